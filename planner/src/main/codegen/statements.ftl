@@ -1,10 +1,14 @@
 <#-- Statements. Their words are not keywords, so they remain usable as names. -->
 
-void Word(String word) : {}
+/** Consumes one of the words in "A|B". */
+void Word(String words) :
+{
+    final boolean matches = isNext(words);
+}
 {
     <IDENTIFIER> {
-        if (!ScriptParser.isWord(token, word)) {
-            throw ScriptParser.createSyntaxError(token, "expected " + word);
+        if (!matches) {
+            throw ScriptParser.createSyntaxError(token, "expected " + words.replace("|", " or "));
         }
     }
 }
@@ -13,6 +17,17 @@ boolean IfExists() : {}
 {
     [ LOOKAHEAD({ isNext("IF EXISTS") }) <IDENTIFIER> <EXISTS> { return true; } ]
     { return false; }
+}
+
+boolean IfNotExists() : {}
+{
+    [ LOOKAHEAD({ isNext("IF NOT EXISTS") }) <IDENTIFIER> <NOT> <EXISTS> { return true; } ]
+    { return false; }
+}
+
+String Text() : {}
+{
+    <STRING_VALUE> { return token.image; }
 }
 
 List<Statement> Script() :
@@ -24,24 +39,63 @@ List<Statement> Script() :
     { return statements; }
 }
 
+List<Statement> Preamble() :
+{
+    final List<Statement> statements = new ArrayList<Statement>();
+}
+{
+    ( <SEMICOLON> )* ( LOOKAHEAD({ isNext("SET|USE") }) AddStatement(statements) ( <SEMICOLON> )* )*
+    { return statements; }
+}
+
 void AddStatement(List<Statement> statements) :
 {
     final Statement statement;
+    final SqlIdentifier name;
+    final String key;
     final SqlNodeList withList;
     final SqlNode query;
 }
 {
     (
-        LOOKAHEAD({ ScriptParser.isWord(getToken(1), "COMMIT") }) <IDENTIFIER> { statement = new Statement.Commit(); }
+        LOOKAHEAD({ isNext("COMMIT") }) <IDENTIFIER> { statement = new Statement.Commit(); }
     |
         LOOKAHEAD({ isNext("CACHE") }) <IDENTIFIER> Cache(statements) { return; }
     |
         LOOKAHEAD({ isNext("UNCACHE") }) <IDENTIFIER> statement = Uncache()
     |
-        LOOKAHEAD({ ScriptParser.isWord(getToken(1), "DROP") }) <IDENTIFIER> statement = Drop(token, statements)
+        LOOKAHEAD({ isNext("REFRESH TABLE") })
+        <IDENTIFIER> <TABLE> name = CompoundIdentifier() { statement = new Statement.Uncache(name, false); }
     |
-        LOOKAHEAD({ ScriptParser.isWord(getToken(1), "SET") })
-        <IDENTIFIER> <STRING_VALUE> { statement = SetStatements.parseOverwriteMode(token); }
+        LOOKAHEAD({ isNext("DROP") }) <IDENTIFIER>
+        (
+            <TABLE> statement = DropTable()
+        |
+            LOOKAHEAD({ isNext("VIEW") }) <IDENTIFIER> statement = DropView()
+        |
+            NamespaceWord() statement = DropNamespace()
+        )
+    |
+        LOOKAHEAD({ isNext("ALTER") }) <IDENTIFIER>
+        (
+            <TABLE> statement = AlterTable()
+        |
+            LOOKAHEAD({ isNext("VIEW") }) <IDENTIFIER> statement = AlterView()
+        |
+            NamespaceWord() statement = AlterNamespace()
+        )
+    |
+        LOOKAHEAD({ isNext("TRUNCATE") })
+        <IDENTIFIER> <TABLE> name = CompoundIdentifier() { statement = new TableStatement.Truncate(name); }
+    |
+        LOOKAHEAD({ isNext("COMMENT") }) <IDENTIFIER> <ON> statement = CommentOn()
+    |
+        LOOKAHEAD({ isNext("USE") }) <IDENTIFIER> statement = Use()
+    |
+        LOOKAHEAD({ isNext("SHOW|DESCRIBE|DESC") }) statement = Inspect()
+    |
+        LOOKAHEAD({ isNext("SET") })
+        <IDENTIFIER> key = Text() <STRING_VALUE> { statement = SetStatements.parseAssignment(key, token); }
     |
         <INSERT> statement = Insert(null)
     |
@@ -60,30 +114,6 @@ void AddStatement(List<Statement> statements) :
     { statements.add(statement); }
 }
 
-/** DROP TABLE and the CREATE TABLE after it become one atomic replacement. */
-Statement Drop(Token keyword, List<Statement> statements) :
-{
-    boolean isTable = false;
-    boolean ifExists = false;
-    final SqlIdentifier name;
-    Statement creation = null;
-}
-{
-    ( <TABLE> { isTable = true; } | Word("VIEW") )
-    [ LOOKAHEAD({ ScriptParser.isWord(getToken(1), "IF") }) <IDENTIFIER> <EXISTS> { ifExists = true; } ]
-    name = CompoundIdentifier()
-    [
-        LOOKAHEAD(<SEMICOLON> <CREATE> <TABLE>, { isTable })
-        <SEMICOLON> <CREATE> <TABLE> creation = CreateTable(true, true)
-    ]
-    {
-        if (isTable && !ifExists) {
-            statements.add(new Statement.CheckExists(name));
-        }
-        return isTable ? ScriptParser.checkRecreation(keyword, name, creation) : new Statement.DropView(name, ifExists);
-    }
-}
-
 Statement Create() :
 {
     boolean replace = false;
@@ -92,10 +122,50 @@ Statement Create() :
 {
     [ <OR> Word("REPLACE") { replace = true; } ]
     (
-        <TABLE> statement = CreateTable(replace, false)
+        <TABLE> statement = CreateTable(replace)
     |
-        ( LOOKAHEAD({ ScriptParser.isWord(getToken(1), "TEMP") }) <IDENTIFIER> | Word("TEMPORARY") )
-        Word("VIEW") statement = CreateView(replace)
+        LOOKAHEAD({ isNext("TEMP|TEMPORARY") }) <IDENTIFIER> Word("VIEW") statement = CreateTemporaryView(replace)
+    |
+        LOOKAHEAD({ replace || isNext("VIEW") }) Word("VIEW") statement = CreateView(replace)
+    |
+        NamespaceWord() statement = CreateNamespace()
     )
     { return statement; }
+}
+
+Statement CommentOn() :
+{
+    boolean isTable = false;
+    final SqlIdentifier name;
+    final PropertyChange change;
+}
+{
+    ( <TABLE> { isTable = true; } | NamespaceWord() ) name = CompoundIdentifier() <IS>
+    (
+        <NULL> { change = new PropertyChange(Map.of(), List.of("comment")); }
+    |
+        <STRING_VALUE> { change = new PropertyChange(Map.of("comment", token.image), List.of()); }
+    )
+    {
+        return isTable
+            ? new TableStatement.Alter(name, List.of(new TableAlteration.ChangeProperties(change)))
+            : new NamespaceStatement.Alter(name, change);
+    }
+}
+
+/** As in Spark with Iceberg, UNSET of a missing property is no error even without IF EXISTS. */
+PropertyChange SetOrUnsetProperties(String keywords) :
+{
+    final Map<String, String> updates = new LinkedHashMap<String, String>();
+    final List<String> removals = new ArrayList<String>();
+    String key;
+}
+{
+    (
+        LOOKAHEAD({ isNext("UNSET") }) <IDENTIFIER> Word(keywords) IfExists()
+        <LPAREN> key = PropertyKey() { removals.add(key); } ( <COMMA> key = PropertyKey() { removals.add(key); } )* <RPAREN>
+    |
+        Word("SET") Word(keywords) AddProperties(updates)
+    )
+    { return new PropertyChange(updates, removals); }
 }

@@ -1,6 +1,6 @@
 <#-- CREATE TABLE. -->
 
-Statement CreateTable(boolean replace, boolean afterDrop) :
+Statement CreateTable(boolean replace) :
 {
     boolean ifNotExists = false;
     final SqlIdentifier table;
@@ -14,10 +14,10 @@ Statement CreateTable(boolean replace, boolean afterDrop) :
 {
     [
         LOOKAHEAD(<IDENTIFIER> <NOT>) Word("IF") <NOT> <EXISTS> {
-            if (replace && !afterDrop) {
+            if (replace) {
                 throw ScriptParser.createSyntaxError(token, "OR REPLACE contradicts IF NOT EXISTS");
             }
-            ifNotExists = !replace;
+            ifNotExists = true;
         }
     ]
     table = CompoundIdentifier()

@@ -4,14 +4,11 @@ void Cache(List<Statement> statements) :
 {
     final SqlIdentifier name;
     boolean isLazy = false;
-    final SqlNode query;
+    final Statement view;
 }
 {
     [ Word("LAZY") { isLazy = true; } ] <TABLE> name = CompoundIdentifier()
-    [
-        LOOKAHEAD(<AS>, { name.isSimple() }) <AS> query = OrderedQueryOrExpr(ExprContext.ACCEPT_QUERY)
-        { statements.add(new Statement.CreateView(name, List.of(), false, query)); }
-    ]
+    [ LOOKAHEAD(<AS>, { name.isSimple() }) view = ViewQuery(name, List.of(), false) { statements.add(view); } ]
     { statements.add(new Statement.Cache(name, isLazy)); }
 }
 
@@ -24,14 +21,83 @@ Statement Uncache() :
     <TABLE> ifExists = IfExists() name = CompoundIdentifier() { return new Statement.Uncache(name, ifExists); }
 }
 
-Statement CreateView(boolean replace) :
+Statement CreateTemporaryView(boolean replace) :
 {
     final SqlIdentifier name;
     SqlNodeList columns = SqlNodeList.EMPTY;
-    final SqlNode query;
+    final Statement view;
 }
 {
     name = SimpleIdentifier() [ columns = ParenthesizedSimpleIdentifierList() ]
+    view = ViewQuery(name, Syntax.getNames(columns), replace) { return view; }
+}
+
+Statement CreateView(boolean replace) :
+{
+    final boolean ifNotExists;
+    final SqlIdentifier name;
+    final List<String> columns = new ArrayList<String>();
+    final Map<String, String> comments = new LinkedHashMap<String, String>();
+    final Map<String, String> properties = new LinkedHashMap<String, String>();
+    final Statement.CreateView view;
+}
+{
+    ifNotExists = IfNotExists() {
+        if (replace && ifNotExists) {
+            throw ScriptParser.createSyntaxError(token, "OR REPLACE contradicts IF NOT EXISTS");
+        }
+    }
+    name = CompoundIdentifier()
+    [ <LPAREN> AddViewColumn(columns, comments) ( <COMMA> AddViewColumn(columns, comments) )* <RPAREN> ]
+    ( LOOKAHEAD({ isNext("COMMENT") }) AddComment(properties) | Word("TBLPROPERTIES") AddProperties(properties) )*
+    view = ViewQuery(name, columns, replace)
+    { return new ViewStatement.Create(view, ifNotExists, comments, properties); }
+}
+
+void AddComment(Map<String, String> properties) : {}
+{
+    Word("COMMENT") <STRING_VALUE> { putProperty(properties, "comment", token.image); }
+}
+
+void AddViewColumn(List<String> columns, Map<String, String> comments) :
+{
+    final String name;
+}
+{
+    name = Identifier() { columns.add(name); } [ Word("COMMENT") <STRING_VALUE> { comments.put(name, token.image); } ]
+}
+
+Statement.CreateView ViewQuery(SqlIdentifier name, List<String> columns, boolean replace) :
+{
+    final Token first = getToken(2);
+    final SqlNode query;
+}
+{
     <AS> query = OrderedQueryOrExpr(ExprContext.ACCEPT_QUERY)
-    { return new Statement.CreateView(name, Syntax.getNames(columns), replace, query); }
+    { return new Statement.CreateView(name, columns, replace, query, ((TokenSource) token_source).getText(first, token)); }
+}
+
+Statement AlterView() :
+{
+    final SqlIdentifier name;
+    final SqlIdentifier newName;
+    final PropertyChange properties;
+}
+{
+    name = CompoundIdentifier()
+    (
+        LOOKAHEAD({ isNext("RENAME") }) <IDENTIFIER> Word("TO") newName = CompoundIdentifier()
+        { return new ViewStatement.Rename(name, newName); }
+    |
+        properties = SetOrUnsetProperties("TBLPROPERTIES") { return new ViewStatement.Alter(name, properties); }
+    )
+}
+
+Statement DropView() :
+{
+    final boolean ifExists;
+    final SqlIdentifier name;
+}
+{
+    ifExists = IfExists() name = CompoundIdentifier() { return new ViewStatement.Drop(name, ifExists); }
 }

@@ -9,12 +9,13 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageOutput;
-import io.lineal.core.table.Catalog;
+import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.TableTarget;
 import io.lineal.functions.FunctionRegistry;
 import io.lineal.planner.Planner;
 import io.lineal.planner.PlanningContext;
 import io.lineal.planner.explain.Explainer;
+import io.lineal.planner.parser.ScriptSettings;
 import io.lineal.planner.stage.PlanLimits;
 import io.lineal.storage.ExpectedMount;
 import io.lineal.storage.KnownMounts;
@@ -58,13 +59,22 @@ public final class JobPlanner {
   }
 
   public String explainRequest(JobRequest request, ExplainFormat format, int slotCount) {
-    JobPlan plan = planJob(request, request.jars(), slotCount, Instant.now());
+    JobPlan plan = planRequest(request, request.jars(), slotCount, Instant.now(), false);
     return format == ExplainFormat.JSON ? Explainer.formatJson(plan) : Explainer.formatText(plan);
   }
 
-  /** Plans with the archives at {@code jarUris} in place of the request's. */
+  /** Plans a job that will run, with the archives at {@code jarUris} in place of the request's. */
   public JobPlan planJob(
       JobRequest request, List<String> jarUris, int slotCount, Instant submitTime) {
+    return planRequest(request, jarUris, slotCount, submitTime, true);
+  }
+
+  private JobPlan planRequest(
+      JobRequest request,
+      List<String> jarUris,
+      int slotCount,
+      Instant submitTime,
+      boolean isSubmitted) {
     PlanningContext context =
         new PlanningContext(
             request.parameters(),
@@ -73,15 +83,17 @@ public final class JobPlanner {
             jarUris,
             hasRemoteWorkers);
     PlanningRun run = new PlanningRun(PlanningRun.MAX_CPU_TIME);
-    return run.runPlanning(() -> planOnThisThread(request, context, run));
+    return run.runPlanning(() -> planOnThisThread(request, context, run, isSubmitted));
   }
 
-  private JobPlan planOnThisThread(JobRequest request, PlanningContext context, PlanningRun run)
+  private JobPlan planOnThisThread(
+      JobRequest request, PlanningContext context, PlanningRun run, boolean isSubmitted)
       throws IOException {
-    Settings settings = Settings.parse(request.settings());
+    Settings settings =
+        ScriptSettings.applyTimeZone(
+            request.sql(), request.parameters(), Settings.parse(request.settings()));
     String warehouse = request.warehouse() != null ? request.warehouse() : defaultWarehouse;
-    Catalog catalog =
-        run.exemptCatalog(new WarehouseCatalog(store, request.tables(), warehouse, settings));
+    WarehouseCatalog catalog = new WarehouseCatalog(store, request.tables(), warehouse, settings);
     List<Path> jars = new ArrayList<>();
     try {
       for (String uri : context.jarUris()) {
@@ -93,7 +105,18 @@ public final class JobPlanner {
         }
       }
       try (FunctionRegistry functions = FunctionRegistry.create(jars)) {
-        JobPlan plan = Planner.planJob(request.sql(), catalog, functions, settings, context);
+        JobPlan plan =
+            Planner.planJob(
+                request.sql(), run.exemptCatalog(catalog), functions, settings, context);
+        List<CatalogChange.CreateNamespace> namespaces =
+            isSubmitted ? catalog.findMetastore().createNamespacesEarly() : List.of();
+        if (!namespaces.isEmpty()) {
+          catalog = new WarehouseCatalog(store, request.tables(), warehouse, settings);
+          catalog.findMetastore().addEarlyCreations(namespaces);
+          plan =
+              Planner.planJob(
+                  request.sql(), run.exemptCatalog(catalog), functions, settings, context);
+        }
         return checkLoadable(plan);
       }
     } finally {

@@ -9,6 +9,7 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.InputFile;
+import io.lineal.core.table.Metastore;
 import io.lineal.core.table.TableBase;
 import io.lineal.core.table.TableDeclaration;
 import io.lineal.core.table.TableScan;
@@ -26,6 +27,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.apache.iceberg.Table;
 import org.jspecify.annotations.Nullable;
 
 /** Plans one request on a thread of its own, while the caller enforces the limits. */
@@ -118,6 +120,11 @@ final class PlanningRun {
               catalog.checkSpelling(name);
               return name;
             });
+      }
+
+      @Override
+      public @Nullable Metastore findMetastore() {
+        return catalog.findMetastore();
       }
 
       @Override

@@ -8,6 +8,7 @@ import io.lineal.core.plan.StagePlan;
 import io.lineal.core.settings.PlannerSettings;
 import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.Catalog;
+import io.lineal.core.table.Metastore;
 import io.lineal.functions.Functions;
 import io.lineal.planner.analyzer.ScriptAnalyzer;
 import io.lineal.planner.draw.SeededDraws;
@@ -22,8 +23,10 @@ import io.lineal.planner.optimizer.LateMaterialization;
 import io.lineal.planner.optimizer.Optimizer;
 import io.lineal.planner.optimizer.SharedPlanReduction;
 import io.lineal.planner.parser.ScriptParser;
+import io.lineal.planner.parser.ScriptSettings;
 import io.lineal.planner.parser.SourceText;
 import io.lineal.planner.parser.Statement;
+import io.lineal.planner.session.SessionState;
 import io.lineal.planner.stage.StagePlanner;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +34,9 @@ import java.util.function.Supplier;
 
 /** Converts a SQL script to a graph of stages. */
 public final class Planner {
+  /** A job, and the state that its session has once it has succeeded. */
+  public record PlannedStatements(JobPlan plan, SessionState session) {}
+
   private Planner() {}
 
   /**
@@ -44,28 +50,87 @@ public final class Planner {
       Functions functions,
       Settings settings,
       PlanningContext context) {
-    SourceText source = new SourceText(sql);
+    List<Statement> statements =
+        limitDepth(() -> ScriptParser.parseScript(sql, context.parameters()));
+    JobPlan plan =
+        planStatements(
+                statements,
+                new SourceText(sql),
+                new SessionState(settings),
+                catalog,
+                functions,
+                context)
+            .plan();
+    if (statements.stream().allMatch(Planner::endsWithJob)) {
+      throw new LinealException(
+          ErrorCode.SQL_INVALID,
+          "The script has no query, and changes no table, view or namespace");
+    }
+    return plan;
+  }
+
+  private static boolean endsWithJob(Statement statement) {
+    return ScriptSettings.isPreamble(statement)
+        || statement instanceof Statement.CreateView
+        || statement instanceof Statement.Commit;
+  }
+
+  /**
+   * Plans the next statements of a session as one job, and changes nothing.
+   *
+   * @param source has the text at the positions of the statements' nodes
+   */
+  public static PlannedStatements planStatements(
+      List<Statement> statements,
+      SourceText source,
+      SessionState session,
+      Catalog catalog,
+      Functions functions,
+      PlanningContext context) {
+    Settings settings = ScriptSettings.applyTimeZone(statements, session.settings());
     ColumnRegistry registry = new ColumnRegistry();
     ExpressionFactory factory =
         new ExpressionFactory(
             functions,
             new Functions.Environment(
                 settings.getValue(SqlSettings.TIME_ZONE), context.submitTimeMicros(), 0));
+    ScriptAnalyzer analyzer =
+        new ScriptAnalyzer(
+            source,
+            new SessionState(settings, session.currentNamespace(), session.temporaryViews()),
+            catalog,
+            registry,
+            factory);
+    List<StagePlan> stages =
+        limitDepth(
+            () -> {
+              statements.forEach(analyzer::analyzeStatement);
+              List<QueryOutput> outputs = analyzer.createOutputs();
+              List<QueryOutput> optimized =
+                  new Optimizer(registry, factory.withScript(outputs), settings)
+                      .optimizeOutputs(SeededDraws.bindCalls(outputs, registry, factory));
+              return planCheapestStages(
+                  optimized,
+                  settings,
+                  () -> new LateMaterialization(registry, factory),
+                  new SharedPlanReduction(registry, factory, settings, context.hasRemoteWorkers()),
+                  () -> new StagePlanner(source, registry, factory, settings, context));
+            });
+    Metastore metastore = catalog.findMetastore();
+    JobPlan plan =
+        new JobPlan(
+            source.getScript(),
+            stages,
+            settings,
+            context.submitTimeMicros(),
+            context.jarUris(),
+            metastore == null ? null : metastore.createUpdate());
+    return new PlannedStatements(plan, analyzer.getSession());
+  }
+
+  private static <T> T limitDepth(Supplier<T> recursion) {
     try {
-      List<Statement> statements = ScriptParser.parseScript(sql, context.parameters());
-      List<QueryOutput> outputs =
-          ScriptAnalyzer.analyzeScript(statements, source, catalog, registry, factory, settings);
-      List<QueryOutput> optimized =
-          new Optimizer(registry, factory.withScript(outputs), settings)
-              .optimizeOutputs(SeededDraws.bindCalls(outputs, registry, factory));
-      List<StagePlan> stages =
-          planCheapestStages(
-              optimized,
-              settings,
-              () -> new LateMaterialization(registry, factory),
-              new SharedPlanReduction(registry, factory, settings, context.hasRemoteWorkers()),
-              () -> new StagePlanner(source, registry, factory, settings, context));
-      return new JobPlan(sql, stages, settings, context.submitTimeMicros(), context.jarUris());
+      return recursion.get();
     } catch (StackOverflowError e) {
       // A chain of thousands of operators passes the parser's limit on parentheses.
       throw new LinealException(

@@ -38,10 +38,9 @@ class RefusalTest {
           SELECT filter(array(a), x -> sum(x) > 1) FROM t   | SQL_INVALID     | 30 | not allowed in a lambda
           SELECT filter(array(a), x -> (SELECT 1) < x) FROM t | SQL_UNSUPPORTED | 25 | in a lambda
           SET spark.sql.ansi.enabled = false; SELECT 1      | SQL_UNSUPPORTED | 1  | cannot change settings
-          DROP TABLE t; CREATE TABLE u AS SELECT 1          | SQL_UNSUPPORTED | 1  | directly before CREATE TABLE
           DROP VIEW v; SELECT 1                             | SQL_INVALID     | 11 | does not exist
           SELEC 1                                           | SQL_SYNTAX      | 1  | a statement is a query
-          ANALYZE TABLE t                                   | SQL_UNSUPPORTED | 1  | A statement other than
+          ANALYZE TABLE t                                   | SQL_UNSUPPORTED | 1  | This kind of statement
           SELECT a FROM t WHERE                             | SQL_SYNTAX      | 21 | end of input
           SELECT a,, b FROM t                               | SQL_SYNTAX      | 10 | Unexpected ','
           SELECT 'open                                      | SQL_SYNTAX      | 8  | not closed

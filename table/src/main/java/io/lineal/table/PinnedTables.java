@@ -29,13 +29,17 @@ final class PinnedTables {
     final Set<String> readRefNames = new HashSet<>();
     boolean readsAllRefs;
 
-    /** The definition after the job's writes so far; null before the first. */
-    @Nullable TableMetadata plannedMetadata;
+    final PlannedDefinition planned;
 
+    /** The name by which the job writes, alters or drops the table; null until it does. */
     @Nullable String writtenName;
+
+    /** The directory that the catalog has given for writes; null until the first. */
+    @Nullable String givenLocation;
 
     private PinnedTable(@Nullable TableMetadata metadata) {
       this.metadata = metadata;
+      this.planned = new PlannedDefinition(metadata);
     }
 
     @Nullable TableBase describeBase() {

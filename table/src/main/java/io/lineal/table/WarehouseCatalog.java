@@ -7,13 +7,15 @@ import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.TableBase;
 import io.lineal.core.table.TableDeclaration;
+import io.lineal.core.table.TableLayout;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUris;
 import io.lineal.core.table.TableVersion;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.PinnedTables.PinnedTable;
-import io.lineal.table.commit.TableChanges;
 import io.lineal.table.commit.WritePlanner;
 import io.lineal.table.files.FileLister;
 import io.lineal.table.files.FileLister.ListedFile;
@@ -30,8 +32,10 @@ import io.lineal.table.iceberg.TableLocations;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -48,7 +52,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The tables of one job. Each is pinned on first use, under all of its names. Not thread-safe. */
 public final class WarehouseCatalog implements Catalog {
-  private record TableKey(String name, @Nullable TableVersion version) {}
+  /** {@code metadata} changes with each ALTER or DROP statement. */
+  private record TableKey(
+      String name, @Nullable TableVersion version, @Nullable TableMetadata metadata) {}
 
   private static final Set<String> ICEBERG_OPTIONS =
       new TreeSet<>(Set.of("data_directory", "exclude_columns", "snapshot", "table", "warehouse"));
@@ -56,6 +62,7 @@ public final class WarehouseCatalog implements Catalog {
   private final Store store;
   private final TableResolver resolver;
   private final Settings settings;
+  private final WarehouseMetastore metastore;
 
   /** The job's commits are later. */
   private final Instant creationTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
@@ -64,7 +71,7 @@ public final class WarehouseCatalog implements Catalog {
   private final PinnedTables pinnedTables = new PinnedTables();
 
   /** By the name in lower case. */
-  private final Map<String, PinnedTable> writtenTables = new HashMap<>();
+  private final Map<String, PinnedTable> writtenTables = new LinkedHashMap<>();
 
   private final Set<String> createdUris = new HashSet<>();
 
@@ -75,6 +82,13 @@ public final class WarehouseCatalog implements Catalog {
     this.store = store;
     this.resolver = new TableResolver(store, definitions, warehouse);
     this.settings = settings;
+    this.metastore =
+        new WarehouseMetastore(this, resolver, settings.getValue(SqlSettings.CATALOG_NAME));
+  }
+
+  @Override
+  public WarehouseMetastore findMetastore() {
+    return metastore;
   }
 
   @Override
@@ -100,7 +114,7 @@ public final class WarehouseCatalog implements Catalog {
     pinned.readsAllRefs |=
         metadataType == MetadataTableType.REFS || metadataType == MetadataTableType.SNAPSHOTS;
     return tables.computeIfAbsent(
-        new TableKey(name.toLowerCase(Locale.ROOT), null),
+        new TableKey(name.toLowerCase(Locale.ROOT), null, null),
         _ -> new MetadataTable(store, name, Objects.requireNonNull(pinned.metadata), metadataType));
   }
 
@@ -110,10 +124,23 @@ public final class WarehouseCatalog implements Catalog {
     if (suffix == null || resolver.hasTable(name)) {
       return null;
     }
-    TableDefinition definition = resolver.findDefinition(suffix.tableName());
-    MetadataCatalog catalog =
-        definition == null ? null : resolver.findCatalog(suffix.tableName(), definition);
-    return catalog != null && pinnedTables.pinTable(catalog).metadata != null ? suffix : null;
+    PinnedTable table = pinName(suffix.tableName());
+    return table != null && table.metadata != null && !table.planned.isDropped() ? suffix : null;
+  }
+
+  /** Returns null if the name cannot be that of an Iceberg table, existing or not. */
+  @Nullable PinnedTable findPinnedTable(String name) {
+    return findSuffix(name) == null ? pinName(name) : null;
+  }
+
+  private @Nullable PinnedTable pinName(String name) {
+    TableDefinition definition = resolver.findDefinition(name);
+    MetadataCatalog catalog = definition == null ? null : resolver.findCatalog(name, definition);
+    return catalog == null ? null : pinnedTables.pinTable(catalog);
+  }
+
+  Collection<PinnedTable> getWrittenTables() {
+    return writtenTables.values();
   }
 
   /** {@code queriedName} is {@code name} and any suffix. */
@@ -124,9 +151,18 @@ public final class WarehouseCatalog implements Catalog {
       return null;
     }
     MetadataCatalog catalog = resolver.findCatalog(name, definition);
+    TableMetadata metadata = null;
     if (catalog != null) {
       PinnedTable pinned = pinnedTables.pinTable(catalog);
-      if (mayFollowWrites(version) && !definition.options().containsKey("snapshot")) {
+      if (pinned.planned.isDropped()) {
+        return null;
+      }
+      metadata = pinned.planned.findReadable();
+      boolean isOnlyAltered =
+          !pinned.planned.hasNewRows() && queriedName.equalsIgnoreCase(pinned.writtenName);
+      if (!isOnlyAltered
+          && mayFollowWrites(version)
+          && !definition.options().containsKey("snapshot")) {
         checkUnwritten(queriedName, pinned);
       }
       pinned.readNames.add(queriedName.toLowerCase(Locale.ROOT));
@@ -135,8 +171,8 @@ public final class WarehouseCatalog implements Catalog {
       }
     }
     return tables.computeIfAbsent(
-        new TableKey(name.toLowerCase(Locale.ROOT), version),
-        _ -> openTable(name, definition, catalog, version));
+        new TableKey(name.toLowerCase(Locale.ROOT), version, metadata),
+        key -> openTable(name, definition, catalog, key.metadata(), version));
   }
 
   @Override
@@ -176,7 +212,7 @@ public final class WarehouseCatalog implements Catalog {
   }
 
   private static void checkUnwritten(String name, PinnedTable table) {
-    if (table.plannedMetadata != null) {
+    if (table.writtenName != null) {
       throw new LinealException(
           ErrorCode.SQL_UNSUPPORTED,
           "Table %s is read after an earlier statement of this job writes it as %s; read a temporary view of the written rows, or use two jobs"
@@ -187,11 +223,56 @@ public final class WarehouseCatalog implements Catalog {
   @Override
   public TableTarget planWrite(
       String name, TableTarget.WriteMode mode, TableDeclaration declaration, boolean readByJob) {
+    PinnedTable table = pinTarget(name);
+    if (table.planned.isDropCommitted()) {
+      throw new LinealException(
+          ErrorCode.SQL_UNSUPPORTED,
+          "Table %1$s is dropped, but not yet removed, which its job does last. Create it without a COMMIT after DROP TABLE, or after that job; if that job has failed, first run DROP TABLE IF EXISTS %1$s alone"
+              .formatted(name));
+    }
+    boolean isNew = table.planned.findDefinition() == null;
+    boolean canLocate = !isNew || metastore.addTable(name, mode);
+    WritePlanner planner = new WritePlanner(name, table.planned.findWriteBase());
+    TableTarget.WriteMode layoutMode =
+        table.planned.isDropped() ? TableTarget.WriteMode.REPLACE : mode;
+    TableUris uris = locateTarget(name, table, declaration.properties(), canLocate);
+    Schema schema = planner.planSchema(layoutMode, declaration.schema());
+    ExcludedColumns.findFieldIds(
+        name,
+        resolver.getDefinition(name),
+        schema,
+        table.metadata == null ? schema : table.metadata.schema());
+    TableTarget target =
+        createTarget(name, mode, table, uris, planner.planLayout(layoutMode, schema, declaration))
+            .withMode(mode, readByJob);
+    table.planned.applyWrite(target);
+    return target;
+  }
+
+  /** Describes a commit that changes only the table's definition. */
+  TableTarget planAlteration(String name) {
+    PinnedTable table = pinTarget(name);
+    new WritePlanner(name, table.metadata).checkFormatVersion();
+    TableLayout layout =
+        new TableLayout(List.of(new Field("none", DataType.INT)), Map.of("none", 1), List.of());
+    TableUris uris =
+        locateTarget(
+            name, table, Map.of(), table.metadata != null || metastore.canLocateTable(name));
+    return createTarget(name, TableTarget.WriteMode.ALTER, table, uris, layout);
+  }
+
+  /** {@code object} is its kind and name, such as "view v". */
+  void checkWritable(String object) {
     if (settings.getValue(SqlSettings.READ_ONLY)) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT,
-          "A read-only query cannot write table %s; use lineal run".formatted(name));
+          "A read-only query cannot write %s; use lineal run".formatted(object));
     }
+  }
+
+  private PinnedTable pinTarget(String name) {
+    checkWritable("table " + name);
+    PlannedNames.checkNotRenamed(name);
     if (findSuffix(name) != null) {
       throw new LinealException(
           ErrorCode.SQL_UNSUPPORTED,
@@ -214,8 +295,20 @@ public final class WarehouseCatalog implements Catalog {
           ErrorCode.SQL_UNSUPPORTED,
           "The job writes one table as both %s and %s; use one name".formatted(firstName, name));
     }
+    return table;
+  }
+
+  /** Unless {@code canLocate}, the plan is only explained or replaced, and has a placeholder. */
+  private TableUris locateTarget(
+      String name, PinnedTable table, Map<String, String> newProperties, boolean canLocate) {
+    MetadataCatalog catalog = resolver.getCatalog(name);
     TableMetadata pinned = table.metadata;
-    String givenLocation = catalog.resolveWriteLocation(pinned);
+    // A REST catalog can choose another location at each request for a new table.
+    if (table.givenLocation == null) {
+      table.givenLocation =
+          canLocate ? catalog.resolveWriteLocation(pinned) : Uris.S3_PREFIX + "unknown/" + name;
+    }
+    String givenLocation = table.givenLocation;
     // A copy of the table finds only files that are named below its location, not by a link to it.
     String location =
         pinned != null && TableLocations.isSameDirectory(givenLocation, pinned.location())
@@ -227,47 +320,44 @@ public final class WarehouseCatalog implements Catalog {
           "is a copy of %s, whose files its metadata names, so it is read-only; move it to that location, or write its rows to a new table"
               .formatted(pinned.location()));
     }
-    TableMetadata base = table.plannedMetadata == null ? pinned : table.plannedMetadata;
-    WritePlanner planner = new WritePlanner(name, base);
-    Schema schema = planner.planSchema(mode, declaration.schema());
-    ExcludedColumns.findFieldIds(
-        name, resolver.getDefinition(name), schema, pinned == null ? schema : pinned.schema());
-    if (!(catalog instanceof RestCatalog) && table.writtenName == null) {
+    boolean isRest = TableDefinition.isCatalogUrl(catalog.getAddress());
+    if (!isRest && table.writtenName == null) {
       checkNotNested(name, location, pinned == null);
     }
     TableDefinition.checkAbsoluteLocation(
-        declaration.properties().getOrDefault(TableProperties.WRITE_DATA_LOCATION, ""));
-    String defaultDataLocation = location + "/data";
+        newProperties.getOrDefault(TableProperties.WRITE_DATA_LOCATION, ""));
+    TableMetadata base = table.planned.findWriteBase();
+    Map<String, String> properties = new HashMap<>(base == null ? Map.of() : base.properties());
+    properties.putAll(newProperties);
     String dataLocation =
-        options.getOrDefault(
-            "data_directory",
-            declaration
-                .properties()
-                .getOrDefault(
-                    TableProperties.WRITE_DATA_LOCATION,
-                    base == null
-                        ? defaultDataLocation
-                        : base.property(TableProperties.WRITE_DATA_LOCATION, defaultDataLocation)));
-    TableTarget target =
-        new TableTarget(
-            name,
-            mode,
-            new TableUris(
-                location,
-                new Relocation(givenLocation + "/", location + "/").resolveUri(dataLocation),
-                catalog instanceof RestCatalog ? catalog.getAddress() : null,
-                pinned == null ? resolver.findWarehouse(name) : null),
-            planner.planLayout(mode, schema, declaration),
-            pinned == null || pinned.currentSnapshot() == null
-                ? null
-                : pinned.currentSnapshot().snapshotId(),
-            table.describeBase(),
-            readByJob,
-            List.of());
-    table.plannedMetadata = TableChanges.applyDefinition(base, target);
-    table.writtenName = firstName;
+        resolver
+            .getDefinition(name)
+            .options()
+            .getOrDefault(
+                "data_directory",
+                properties.getOrDefault(TableProperties.WRITE_DATA_LOCATION, location + "/data"));
+    return new TableUris(
+        location,
+        new Relocation(givenLocation + "/", location + "/").resolveUri(dataLocation),
+        isRest ? catalog.getAddress() : null,
+        pinned == null ? resolver.findWarehouse(name) : null);
+  }
+
+  private TableTarget createTarget(
+      String name,
+      TableTarget.WriteMode mode,
+      PinnedTable table,
+      TableUris uris,
+      TableLayout layout) {
+    table.writtenName = Objects.requireNonNullElse(table.writtenName, name);
     writtenTables.put(name.toLowerCase(Locale.ROOT), table);
-    return target;
+    TableMetadata pinned = table.metadata;
+    Long snapshotId =
+        pinned == null || pinned.currentSnapshot() == null
+            ? null
+            : pinned.currentSnapshot().snapshotId();
+    return new TableTarget(
+        name, mode, uris, layout, snapshotId, table.describeBase(), false, List.of(), null);
   }
 
   /** A table inside another could not be found by its name, or would be among the other's files. */
@@ -298,8 +388,8 @@ public final class WarehouseCatalog implements Catalog {
       String name,
       TableDefinition definition,
       @Nullable MetadataCatalog catalog,
+      @Nullable TableMetadata metadata,
       @Nullable TableVersion version) {
-    TableMetadata metadata = catalog == null ? null : pinnedTables.pinTable(catalog).metadata;
     if (metadata != null) {
       checkIcebergOptions(name, definition);
       Long snapshotId = definition.findSnapshotId();

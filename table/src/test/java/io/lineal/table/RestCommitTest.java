@@ -139,7 +139,8 @@ class RestCommitTest extends RestoredStateContract {
             null,
             planned.base(),
             false,
-            List.of());
+            List.of(),
+            null);
     warehouse.commitRow(APPEND, "a", 1);
     warehouse.commitFiles(target, "b", warehouse.stageFile(target, "b", 2));
     assertThat(warehouse.openMaintenance().verifySnapshot(null).problems()).isEmpty();

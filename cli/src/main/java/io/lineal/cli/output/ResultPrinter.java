@@ -16,6 +16,7 @@ import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.text.ValueFormatter;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
+import io.lineal.planner.parser.ScriptSettings;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
@@ -76,7 +77,9 @@ public final class ResultPrinter {
             service,
             status.jobId(),
             schema,
-            new Settings(request.settings()).getValue(SqlSettings.TIME_ZONE));
+            ScriptSettings.applyTimeZone(
+                    request.sql(), request.parameters(), new Settings(request.settings()))
+                .getValue(SqlSettings.TIME_ZONE));
     switch (format) {
       case TABLE -> printer.printTable();
       case CSV -> printer.printCsv();

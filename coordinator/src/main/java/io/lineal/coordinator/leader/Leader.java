@@ -78,6 +78,7 @@ public final class Leader implements AutoCloseable {
   private final LogWriter logWriter;
   private final RejectedEntries rejectedEntries;
   private final WorkerConnections connections;
+  private final CatalogTasks catalogTasks;
   private final StoreTasks storeTasks;
   private final SplitManifestStore splitManifests;
   private final Function<Command.PublishCommit, Event> commitResolver;
@@ -128,6 +129,7 @@ public final class Leader implements AutoCloseable {
             () -> runQuery((state, _) -> streamRunningJobIds(state).collect(Collectors.toSet())),
             this::checkLeadership);
     this.connections = new WorkerConnections(events::postEvent);
+    this.catalogTasks = new CatalogTasks(context.store());
     this.storeTasks = new StoreTasks(context);
     this.commitResolver =
         context.isAbandonedRun() ? storeTasks::revokeCommit : storeTasks::publishCommit;
@@ -440,6 +442,12 @@ public final class Leader implements AutoCloseable {
               publish.job(),
               Stream.of(publish.intent().key()),
               () -> runWriteStep(publish.job(), false, () -> commitResolver.apply(publish)));
+      case Command.UpdateCatalog update ->
+          executeCommitTask(
+              "catalog",
+              update.job(),
+              Stream.of(CatalogTasks.getUpdate(update).warehouse()),
+              () -> catalogTasks.updateCatalog(update));
       case Command.CleanJob clean -> startPass(clean);
       case Command.AnnounceJobEnd announcement -> announceJobEnd(announcement.job());
       case Command.WriteHistory write ->

@@ -25,6 +25,13 @@ public final class SqlSettings {
           SettingParsers.createEnumParser(PartitionOverwriteMode.class),
           "Which partitions INSERT OVERWRITE replaces: static, for all that match the PARTITION clause; dynamic, for those that get rows; or auto, which is static, but refuses a column without a constant in that clause.");
 
+  public static final SettingKey<String> CATALOG_NAME =
+      new SettingKey<>(
+          "spark.sql.defaultCatalog",
+          "spark_catalog",
+          String::strip,
+          "The catalog name by which a script can qualify the warehouse's tables, besides spark_catalog.");
+
   public static final SettingKey<Boolean> READ_ONLY =
       new SettingKey<>(
           "read_only",
@@ -32,7 +39,8 @@ public final class SqlSettings {
           SettingParsers::parseBoolean,
           "Whether a statement that writes a table is refused: true or false.");
 
-  static final List<SettingKey<?>> KEYS = List.of(TIME_ZONE, PARTITION_OVERWRITE_MODE, READ_ONLY);
+  static final List<SettingKey<?>> KEYS =
+      List.of(TIME_ZONE, PARTITION_OVERWRITE_MODE, CATALOG_NAME, READ_ONLY);
 
   private SqlSettings() {}
 }

@@ -53,6 +53,11 @@ public interface Catalog {
     return Set.of();
   }
 
+  /** Returns null if the catalog has only tables, and no namespaces, views or DDL. */
+  default @Nullable Metastore findMetastore() {
+    return null;
+  }
+
   /** Throws if an earlier name differs only in letter case and denotes another table. */
   default void checkSpelling(String name) {}
 

@@ -2,6 +2,8 @@ package io.lineal.core.table;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * A transformed column, by which a table is partitioned or sorted.
@@ -29,6 +31,18 @@ public record PartitionField(Transform transform, List<String> source) {
 
   public String getSourcePath() {
     return String.join(".", source);
+  }
+
+  /** Returns the field in Spark's spelling, such as {@code days(ts)}. */
+  public String formatCall(UnaryOperator<String> nameQuoter) {
+    String path = source.stream().map(nameQuoter).collect(Collectors.joining("."));
+    String function = transform.kind().name().toLowerCase(Locale.ROOT);
+    return switch (transform.kind()) {
+      case IDENTITY -> path;
+      case YEAR, MONTH, DAY, HOUR -> "%ss(%s)".formatted(function, path);
+      case BUCKET, TRUNCATE -> "%s(%d, %s)".formatted(function, transform.parameter(), path);
+      case VOID -> "%s(%s)".formatted(function, path);
+    };
   }
 
   /** Returns the field as in PARTITIONED BY, such as {@code bucket(16, id)}. */

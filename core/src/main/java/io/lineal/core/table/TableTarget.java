@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param readByJob whether the job also reads the table, so that any change to it is a conflict
  * @param clearedPartitions partitions that OVERWRITE_PARTITIONS replaces even if it has no row for
  *     them; a null element matches every value of its partition field
+ * @param change what ALTER and DROP statements add to the commit; null if there are none
  */
 public record TableTarget(
     String name,
@@ -27,7 +28,8 @@ public record TableTarget(
     @Nullable Long baseSnapshotId,
     @Nullable TableBase base,
     boolean readByJob,
-    List<List<Expression.@Nullable Literal>> clearedPartitions) {
+    List<List<Expression.@Nullable Literal>> clearedPartitions,
+    @Nullable DefinitionChange change) {
   public enum WriteMode {
     CREATE,
     APPEND,
@@ -40,7 +42,9 @@ public record TableTarget(
      * Adds files and removes others. The stage's rows have a column after those of the schema; a
      * row with a value in it is no data, but the key of a file to remove.
      */
-    REWRITE;
+    REWRITE,
+    /** Changes only the definition. The stage has no rows, and the layout is not the table's. */
+    ALTER;
 
     /** Returns whether the statement, and not an existing table, gives the definition. */
     public boolean definesTable() {
@@ -48,7 +52,7 @@ public record TableTarget(
     }
 
     public boolean keepsRows() {
-      return this == APPEND || this == OVERWRITE_PARTITIONS || this == REWRITE;
+      return this == APPEND || this == OVERWRITE_PARTITIONS || this == REWRITE || this == ALTER;
     }
   }
 
@@ -62,26 +66,33 @@ public record TableTarget(
         null,
         null,
         false,
-        List.of());
+        List.of(),
+        null);
   }
 
   public TableTarget withBase(@Nullable TableBase newBase) {
     return new TableTarget(
-        name, mode, uris, layout, baseSnapshotId, newBase, readByJob, clearedPartitions);
+        name, mode, uris, layout, baseSnapshotId, newBase, readByJob, clearedPartitions, change);
   }
 
   public TableTarget withMode(WriteMode newMode, boolean newReadByJob) {
     return new TableTarget(
-        name, newMode, uris, layout, baseSnapshotId, base, newReadByJob, clearedPartitions);
+        name, newMode, uris, layout, baseSnapshotId, base, newReadByJob, clearedPartitions, change);
   }
 
   public TableTarget withClearedPartitions(List<List<Expression.@Nullable Literal>> partitions) {
-    return new TableTarget(name, mode, uris, layout, baseSnapshotId, base, readByJob, partitions);
+    return new TableTarget(
+        name, mode, uris, layout, baseSnapshotId, base, readByJob, partitions, change);
+  }
+
+  public TableTarget withChange(DefinitionChange newChange) {
+    return new TableTarget(
+        name, mode, uris, layout, baseSnapshotId, base, readByJob, clearedPartitions, newChange);
   }
 
   public TableTarget withLayout(TableLayout newLayout) {
     return new TableTarget(
-        name, mode, uris, newLayout, baseSnapshotId, base, readByJob, clearedPartitions);
+        name, mode, uris, newLayout, baseSnapshotId, base, readByJob, clearedPartitions, change);
   }
 
   public String location() {

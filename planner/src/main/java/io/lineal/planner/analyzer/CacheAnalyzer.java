@@ -27,8 +27,9 @@ final class CacheAnalyzer {
 
   void addCache(Statement.Cache statement, int commitGroup) {
     if (statement.isLazy()) {
-      context.namespace().checkExists(statement.name(), context.registry());
-      lazyNames.put(Namespace.getKey(statement.name()), statement.name());
+      lazyNames.put(
+          context.namespace().checkRelationExists(statement.name(), context.registry()),
+          statement.name());
     } else {
       addEvaluation(statement.name(), commitGroup);
     }
@@ -36,9 +37,11 @@ final class CacheAnalyzer {
 
   void removeCache(Statement.Uncache statement) {
     if (!statement.ifExists()) {
-      context.namespace().checkExists(statement.name(), context.registry());
+      context.namespace().checkRelationExists(statement.name(), context.registry());
     }
-    lazyNames.remove(Namespace.getKey(statement.name()));
+    lazyNames
+        .values()
+        .removeIf(name -> Namespace.getKey(name).equals(Namespace.getKey(statement.name())));
   }
 
   /** Evaluates a lazily cached relation at its first read. */
@@ -54,7 +57,11 @@ final class CacheAnalyzer {
   }
 
   private void addEvaluation(SqlIdentifier name, int commitGroup) {
-    Relation rows = context.namespace().readRelation(name, context);
+    addEvaluation(context.namespace().readRelation(name, context), commitGroup);
+  }
+
+  /** Computes {@code rows} only for their errors. */
+  void addEvaluation(Relation rows, int commitGroup) {
     outputs.add(
         new QueryOutput(rows.plan(), rows.getColumns(), new StageOutput.Discard(), commitGroup));
   }

@@ -12,6 +12,7 @@ import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.SqlErrors;
+import io.lineal.planner.parser.SqlText;
 import io.lineal.planner.parser.Syntax;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,6 +106,7 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
       case "grouping_id" -> analyzeIndicator(DataType.BIGINT);
       case TimeWindow.NAME -> TimeWindow.resolveCall(this);
       case FileNameTable.FUNCTION_NAME -> FileNameTable.resolveCall(this);
+      case "current_catalog", "current_database", "current_schema" -> analyzeCurrentName();
       case "decode" -> call.arguments().size() > 2 ? analyzeDecode() : analyzeScalar();
       case "arrays_zip" -> nameZippedFields(analyzeScalar());
       case "struct" -> analyzeStruct(node, call.arguments(), analyzer);
@@ -113,6 +115,18 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
               ? new LambdaAnalyzer(analyzer, call, node).analyzeCall()
               : analyzeScalar();
     };
+  }
+
+  private Expression analyzeCurrentName() {
+    if (!call.arguments().isEmpty()) {
+      throw SqlErrors.createInvalid(node, call.name() + " takes no arguments");
+    }
+    NameResolver names = analyzer.context().namespace().getNames();
+    return new Literal(
+        call.name().equals("current_catalog")
+            ? names.getMetastore().getNames().getCatalogName()
+            : SqlText.formatName(names.getCurrentNamespace()),
+        DataType.STRING);
   }
 
   private Expression analyzeScalar() {

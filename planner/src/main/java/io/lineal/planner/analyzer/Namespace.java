@@ -4,16 +4,17 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.TableVersion;
-import io.lineal.core.type.DataType;
+import io.lineal.core.table.ViewDefinition;
 import io.lineal.core.type.Field;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Statement;
-import java.util.ArrayList;
+import io.lineal.planner.session.SessionState;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,11 +25,16 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.parser.SqlParserPos;
 import org.jspecify.annotations.Nullable;
 
-/** The views and tables of a script. A statement sees what earlier statements wrote. */
+/**
+ * The views and tables of a script. A statement sees what earlier statements wrote. A parameter
+ * {@code givenName} is as in the script, and any other table name comes from {@link NameResolver}.
+ */
 final class Namespace {
   /** An analyzed view, valid until one of the names that it reads is redefined or written. */
   private record ResolvedView(SharedRelation relation, Set<Dependency> dependencies) {}
@@ -44,66 +50,11 @@ final class Namespace {
     }
   }
 
-  /** A view's definition, and what its first analysis fixes for the later ones. */
-  private static final class View {
-    final Statement.CreateView statement;
-
-    /** The names that denote tables in this view, even if a later view has one of them. */
-    final Set<String> tableKeys = new HashSet<>();
-
-    private @Nullable List<String> queryNames;
-    private @Nullable List<DataType> queryTypes;
-
-    View(Statement.CreateView statement) {
-      this.statement = statement;
-    }
-
-    /** Widens the columns to their original types, and refuses a change that could lose a value. */
-    Relation castColumns(Relation query, QueryContext context) {
-      List<DataType> types = Lists.map(query.getColumns(), ColumnReference::type);
-      if (queryTypes == null || queryTypes.equals(types)) {
-        queryTypes = types;
-        return query;
-      }
-      for (int i = 0; i < types.size(); i++) {
-        if (!queryTypes
-            .get(i)
-            .equals(
-                context.factory().getFunctions().findCommonType(queryTypes.get(i), types.get(i)))) {
-          throw SqlErrors.createInvalid(
-              statement.name(),
-              "View '%s' was defined with the types %s, but its query now has %s; define it again"
-                  .formatted(getKey(statement.name()), queryTypes, types));
-        }
-      }
-      return QueryAnalyzer.castColumns(query, queryTypes, context);
-    }
-
-    /** Selects the original columns by name, because a star may expand differently by now. */
-    Relation selectColumns(Relation query) {
-      List<String> names = query.getNames();
-      if (queryNames == null || queryNames.equals(names)) {
-        queryNames = names;
-        return query;
-      }
-      List<Integer> indexes = new ArrayList<>();
-      for (String name : queryNames) {
-        List<Integer> matches = Lists.findIndexes(names, name::equalsIgnoreCase);
-        if (matches.size() != 1 || indexes.contains(matches.getFirst())) {
-          throw SqlErrors.createInvalid(
-              statement.name(),
-              "View '%s' was defined with the columns %s, but its query now has %s; define it again"
-                  .formatted(getKey(statement.name()), queryNames, names));
-        }
-        indexes.add(matches.getFirst());
-      }
-      return Relation.create(query.plan(), queryNames, Lists.select(query.getColumns(), indexes));
-    }
-  }
-
   private final Catalog catalog;
+  private final NameResolver names;
   private final Map<String, View> views = new HashMap<>();
-  private final Map<String, ResolvedView> resolvedViews = new HashMap<>();
+  private final Map<String, View> persistentViews = new HashMap<>();
+  private final Map<View, ResolvedView> resolvedViews = new HashMap<>();
   private final SequencedMap<View, Set<Dependency>> dependenciesOfOpenViews = new LinkedHashMap<>();
   private final Set<String> writtenKeys = new HashSet<>();
   private final Map<String, SharedRelation> writtenTables = new HashMap<>();
@@ -129,9 +80,36 @@ final class Namespace {
   private final Consumer<String> readListener;
 
   /** {@code readListener} gets the key of each table and view that a statement reads. */
-  Namespace(Catalog catalog, Consumer<String> readListener) {
+  Namespace(Catalog catalog, SessionState session, Consumer<String> readListener) {
     this.catalog = catalog;
+    this.names = new NameResolver(catalog.findMetastore(), session.currentNamespace());
     this.readListener = readListener;
+    session
+        .temporaryViews()
+        .forEach(
+            (key, view) -> {
+              View restored =
+                  new View(
+                      new SqlIdentifier(key, new SqlParserPos(1, 1)), view.definition(), false);
+              restored.tableKeys.addAll(view.tableKeys());
+              views.put(key, restored);
+            });
+  }
+
+  NameResolver getNames() {
+    return names;
+  }
+
+  /** Returns the temporary views in the order of their keys. */
+  Map<String, SessionState.TemporaryView> describeViews() {
+    Map<String, SessionState.TemporaryView> described = new TreeMap<>();
+    views.forEach(
+        (key, view) ->
+            described.put(
+                key,
+                new SessionState.TemporaryView(
+                    view.createDefinition(names.getDefaultNamespace()), view.tableKeys)));
+    return described;
   }
 
   List<Catalog.Table> getPinnedTables() {
@@ -162,7 +140,7 @@ final class Namespace {
 
   void defineView(Statement.CreateView statement, QueryContext context) {
     String key = getKey(statement.name());
-    View view = new View(statement);
+    View view = new View(statement, names.findUsedNamespace());
     if (views.put(key, view) == null) {
       view.tableKeys.add(key);
     } else if (!statement.replace()) {
@@ -182,30 +160,107 @@ final class Namespace {
     return keys;
   }
 
-  void dropView(Statement.DropView drop) {
-    String key = getKey(drop.name());
-    if (views.remove(key) == null && !drop.ifExists()) {
-      throw SqlErrors.createInvalid(
-          drop.name(), "View '" + key + "' does not exist; use DROP VIEW IF EXISTS");
+  void dropView(SqlIdentifier name) {
+    views.remove(getKey(name));
+    invalidateViews(new Dependency(getKey(name), true));
+  }
+
+  /** Analyzes the query of a view for the catalog, which would outlast any temporary view. */
+  ViewDefinition analyzePersistentView(Statement.CreateView statement, QueryContext context) {
+    View view = new View(statement, names.findUsedNamespace());
+    Set<Dependency> dependencies = new HashSet<>();
+    dependenciesOfOpenViews.put(view, dependencies);
+    view.analyzeQuery(context);
+    dependenciesOfOpenViews.remove(view);
+    for (Dependency dependency : dependencies) {
+      if (dependency.isView()) {
+        throw SqlErrors.createInvalid(
+            statement.name(),
+            "A view of the catalog cannot read the temporary view '%s'"
+                .formatted(dependency.key()));
+      }
+      if (dependency.getLowerCaseKey().equals(getKey(names.resolveName(statement.name())))) {
+        throw SqlErrors.createInvalid(
+            statement.name(), "View '%s' refers to itself".formatted(statement.name()));
+      }
     }
-    invalidateViews(new Dependency(key, true));
+    readKeys.clear();
+    return view.createDefinition(names.getDefaultNamespace());
+  }
+
+  /** Makes later statements ask the catalog again, in which DDL has changed the table or view. */
+  void reloadDefinition(SqlIdentifier name) {
+    pinnedTables.remove(getKey(name));
+    persistentViews.remove(getKey(name));
+    resolvedViews
+        .values()
+        .removeIf(
+            view ->
+                view.dependencies().stream()
+                    .anyMatch(
+                        item -> !item.isView() && item.getLowerCaseKey().equals(getKey(name))));
+    checkedReads.clear();
+  }
+
+  /** Forgets the rows that the script has written to a dropped table. */
+  void removeTableContent(SqlIdentifier name) {
+    writtenKeys.remove(getKey(name));
+    writtenTables.remove(getKey(name));
+    reloadDefinition(name);
+  }
+
+  /** Returns the key of the temporary view or table that a statement of the script would read. */
+  String checkRelationExists(SqlIdentifier givenName, ColumnRegistry registry) {
+    if (isView(givenName)) {
+      return getKey(givenName);
+    }
+    SqlIdentifier name = names.resolveName(givenName);
+    if (!hasTable(name, registry) && names.findView(name) == null) {
+      throw createTableNotFoundError(name);
+    }
+    return getKey(name);
   }
 
   void checkExists(SqlIdentifier name, ColumnRegistry registry) {
+    if (!hasTable(name, registry)) {
+      throw createTableNotFoundError(name);
+    }
+  }
+
+  boolean hasTable(SqlIdentifier name, ColumnRegistry registry) {
     try {
-      if (!isView(name) && findTable(name, registry) == null) {
-        throw createTableNotFoundError(name);
-      }
+      return findTable(name, registry) != null;
     } catch (LinealException e) {
       // A table that cannot be read, such as one with a uuid column, exists and can be replaced.
       if (e.getCode() != ErrorCode.TABLE_UNSUPPORTED) {
         throw e;
       }
+      return true;
     }
   }
 
-  boolean isView(SqlIdentifier name) {
-    return views.containsKey(getKey(name));
+  /** Returns whether the name denotes a temporary view where it is used. */
+  boolean isView(SqlIdentifier givenName) {
+    View reader = findOpenView();
+    String key = getKey(givenName);
+    return views.containsKey(key)
+        && (reader == null || !(reader.isPersistent || reader.tableKeys.contains(key)));
+  }
+
+  /** Returns the job's name for a table that a statement changes. */
+  SqlIdentifier resolveTarget(SqlIdentifier givenName) {
+    if (isView(givenName)) {
+      throw SqlErrors.createInvalid(
+          givenName, "'" + getKey(givenName) + "' is a view, not a table");
+    }
+    return names.resolveName(givenName);
+  }
+
+  /** Returns the innermost view whose query is being analyzed. */
+  private @Nullable View findOpenView() {
+    return dependenciesOfOpenViews.isEmpty()
+        ? null
+        : dependenciesOfOpenViews.sequencedKeySet().getLast();
   }
 
   /** If {@code content} is null, the catalog refuses later reads. */
@@ -260,29 +315,35 @@ final class Namespace {
     }
   }
 
-  Relation readRelation(SqlIdentifier name, QueryContext context) {
-    String key = getKey(name);
-    View reader =
-        dependenciesOfOpenViews.isEmpty()
-            ? null
-            : dependenciesOfOpenViews.sequencedKeySet().getLast();
-    View view = views.get(key);
-    if (view != null && (reader == null || !reader.tableKeys.contains(key))) {
-      ResolvedView resolved = resolveView(view, context);
-      resolved.dependencies().forEach(this::checkRead);
-      addDependencies(resolved.dependencies());
-      return resolved.relation().createRead(context.registry());
+  Relation readRelation(SqlIdentifier givenName, QueryContext context) {
+    if (isView(givenName)) {
+      return readView(Objects.requireNonNull(views.get(getKey(givenName))), context);
     }
+    View reader = findOpenView();
     if (reader != null) {
-      reader.tableKeys.add(key);
+      reader.tableKeys.add(getKey(givenName));
     }
+    SqlIdentifier name = names.resolveName(givenName, reader);
     namesByKey.putIfAbsent(getPinKey(name), name);
     addDependencies(Set.of(new Dependency(getPinKey(name), false)));
     Relation table = findTable(name, context.registry());
-    if (table == null) {
+    if (table != null) {
+      return table;
+    }
+    ViewDefinition definition = names.findView(name);
+    if (definition == null) {
       throw createTableNotFoundError(name);
     }
-    return table;
+    return readView(
+        persistentViews.computeIfAbsent(getKey(name), _ -> new View(name, definition, true)),
+        context);
+  }
+
+  private Relation readView(View view, QueryContext context) {
+    ResolvedView resolved = resolveView(view, context);
+    resolved.dependencies().forEach(this::checkRead);
+    addDependencies(resolved.dependencies());
+    return resolved.relation().createRead(context.registry());
   }
 
   /** Returns the table's content at this point of the script, or null if it does not exist. */
@@ -341,7 +402,8 @@ final class Namespace {
     }
   }
 
-  Relation readSnapshot(SqlIdentifier name, TableVersion version, ColumnRegistry registry) {
+  Relation readSnapshot(SqlIdentifier givenName, TableVersion version, ColumnRegistry registry) {
+    SqlIdentifier name = names.resolveName(givenName, findOpenView());
     addDependencies(Set.of(new Dependency(getPinKey(name), false, version)));
     Catalog.Table table = pinTable(name, version);
     if (table == null) {
@@ -363,25 +425,21 @@ final class Namespace {
   }
 
   private ResolvedView resolveView(View view, QueryContext context) {
-    SqlIdentifier name = view.statement.name();
-    String key = getKey(name);
-    ResolvedView resolved = resolvedViews.get(key);
+    String key = getKey(view.name);
+    ResolvedView resolved = resolvedViews.get(view);
     if (resolved == null) {
-      Set<Dependency> dependencies = new HashSet<>(Set.of(new Dependency(key, true)));
+      Set<Dependency> dependencies =
+          new HashSet<>(
+              Set.of(
+                  new Dependency(
+                      view.isPersistent ? getPinKey(view.name) : key, !view.isPersistent)));
       if (dependenciesOfOpenViews.put(view, dependencies) != null) {
-        throw SqlErrors.createInvalid(name, "View '" + key + "' refers to itself");
+        throw SqlErrors.createInvalid(view.name, "View '" + key + "' refers to itself");
       }
-      Relation relation =
-          view.castColumns(
-              view.selectColumns(
-                  QueryAnalyzer.analyzeQuery(view.statement.query(), context.getTopLevel())),
-              context);
       resolved =
-          new ResolvedView(
-              new SharedRelation(key, relation.withNames(view.statement.columns(), name)),
-              dependencies);
+          new ResolvedView(new SharedRelation(key, view.analyzeQuery(context)), dependencies);
       dependenciesOfOpenViews.remove(view);
-      resolvedViews.put(key, resolved);
+      resolvedViews.put(view, resolved);
     }
     return resolved;
   }
@@ -396,11 +454,17 @@ final class Namespace {
     return Relation.create(scan, Lists.map(schema, Field::name), columns);
   }
 
-  private static LinealException createTableNotFoundError(SqlIdentifier name) {
+  static LinealException createTableNotFoundError(SqlIdentifier name) {
+    String[] parts = String.join(".", name.names).split("\\.", -1);
+    String remedy =
+        parts.length < 3
+            ? ""
+            : ". If %s is the catalog, pass --set %s=%1$s"
+                .formatted(parts[0], SqlSettings.CATALOG_NAME.name());
     return SqlErrors.create(
         ErrorCode.TABLE_NOT_FOUND,
         SqlErrors.getPosition(name),
-        "Table '%1$s' does not exist; define it with --table %1$s=PATH, or name its --warehouse"
-            .formatted(String.join(".", name.names)));
+        "Table '%1$s' does not exist; define it with --table %1$s=PATH, or name its --warehouse%2$s"
+            .formatted(String.join(".", name.names), remedy));
   }
 }

@@ -1,105 +1,183 @@
 package io.lineal.planner.analyzer;
 
 import io.lineal.core.error.ErrorCode;
-import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.Catalog;
+import io.lineal.core.table.Metastore;
 import io.lineal.core.type.Field;
+import io.lineal.planner.inspection.ResultRows;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.QueryOutput;
+import io.lineal.planner.parser.NamespaceStatement;
+import io.lineal.planner.parser.ScriptSettings;
 import io.lineal.planner.parser.SourceText;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Statement;
+import io.lineal.planner.parser.TableStatement;
+import io.lineal.planner.parser.ViewStatement;
+import io.lineal.planner.session.SessionState;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
-/** Resolves the names and types of a script, and converts it to one logical plan per output. */
+/**
+ * Resolves the names and types of a job's statements, each after the effects of the earlier ones,
+ * and converts them to one logical plan per output.
+ */
 public final class ScriptAnalyzer {
+  private final Catalog catalog;
   private final QueryContext context;
+  private final NameResolver names;
   private final WriteAnalyzer writes;
   private final CacheAnalyzer caches;
+  private final TableHandler tables;
+  private final Map<String, String> settings;
   private final List<QueryOutput> results = new ArrayList<>();
   private @Nullable SqlNode resultNode;
   private int commitGroup;
+  private boolean isInPreamble = true;
 
-  private ScriptAnalyzer(
+  /** The time zone of {@code session} must be that of {@code factory}. */
+  public ScriptAnalyzer(
       SourceText source,
+      SessionState session,
       Catalog catalog,
       ColumnRegistry registry,
-      ExpressionFactory factory,
-      Settings settings) {
-    Namespace namespace = new Namespace(catalog, this::handleRead);
+      ExpressionFactory factory) {
+    this.catalog = catalog;
+    Namespace namespace = new Namespace(catalog, session, this::handleRead);
     context = new QueryContext(source, registry, factory, namespace, Map.of(), Scope.EMPTY);
+    names = namespace.getNames();
     writes =
         new WriteAnalyzer(
-            catalog, context, settings.getValue(SqlSettings.PARTITION_OVERWRITE_MODE));
+            catalog, context, session.settings().getValue(SqlSettings.PARTITION_OVERWRITE_MODE));
     caches = new CacheAnalyzer(context);
+    tables = new TableHandler(context, writes, caches);
+    settings = new TreeMap<>(session.settings().values());
   }
 
-  public static List<QueryOutput> analyzeScript(
-      List<Statement> statements,
-      SourceText source,
-      Catalog catalog,
-      ColumnRegistry registry,
-      ExpressionFactory factory,
-      Settings settings) {
-    ScriptAnalyzer analyzer = new ScriptAnalyzer(source, catalog, registry, factory, settings);
-    statements.forEach(analyzer::analyzeStatement);
-    if (statements.stream()
-        .noneMatch(
-            item ->
-                item instanceof Statement.Write
-                    || item instanceof Statement.ChangeRows
-                    || item instanceof Statement.Cache
-                    || item instanceof Statement.Query)) {
-      throw new LinealException(
-          ErrorCode.SQL_INVALID, "The script has no query, INSERT or CREATE TABLE");
-    }
-    return analyzer.createOutputs();
-  }
-
-  private void analyzeStatement(Statement statement) {
-    if (resultNode != null
-        && !(statement instanceof Statement.Commit
-            || statement instanceof Statement.DropView
-            || statement instanceof Statement.Cache
-            || statement instanceof Statement.Uncache)) {
+  /** Returns the columns of the statement's result, which are empty if it returns no rows. */
+  public List<Field> analyzeStatement(Statement statement) {
+    if (resultNode != null && !mayFollowResult(statement)) {
       throw SqlErrors.createInvalid(
           resultNode, "Only the last statement of a script may return rows");
     }
+    isInPreamble &= ScriptSettings.isPreamble(statement);
     Namespace namespace = context.namespace();
     switch (statement) {
+      case Statement.Query(SqlNode query) -> {
+        return addResult(query, QueryAnalyzer.analyzeQuery(query, context));
+      }
+      case Statement.Inspect inspect -> {
+        return addResult(inspect.keyword(), inspectCatalog(inspect));
+      }
+      case Statement.Write write ->
+          writes.addWrite(write.withTable(namespace.resolveTarget(write.table())), commitGroup);
+      case Statement.ChangeRows change -> writes.addChange(change, commitGroup);
+      case Statement.Definition definition ->
+          SqlErrors.runAt(definition.name(), () -> analyzeDefinition(definition));
       case Statement.CreateView view -> namespace.defineView(view, context);
-      case Statement.DropView drop -> namespace.dropView(drop);
-      case Statement.CheckExists check -> namespace.checkExists(check.name(), context.registry());
       case Statement.Cache cache -> {
         caches.addCache(cache, commitGroup);
         writes.addQuery(commitGroup);
       }
       case Statement.Uncache uncache -> caches.removeCache(uncache);
-      case Statement.Write write -> writes.addWrite(write, commitGroup);
-      case Statement.ChangeRows change -> writes.addChange(change, commitGroup);
-      case Statement.SetOverwriteMode set -> writes.setOverwriteMode(set.mode());
-      case Statement.Commit _ -> commitGroup += writes.hasWrite(commitGroup) ? 1 : 0;
-      case Statement.Query(SqlNode query) ->
-          addResult(query, QueryAnalyzer.analyzeQuery(query, context));
+      case Statement.Use use -> names.useNamespace(use.namespace());
+      case Statement.SetOverwriteMode set -> {
+        writes.setOverwriteMode(set.mode());
+        settings.put(SqlSettings.PARTITION_OVERWRITE_MODE.name(), set.mode().name());
+      }
+      case Statement.SetTimeZone set -> checkTimeZone(set);
+      case Statement.Commit _ -> finishGroup();
     }
+    return List.of();
+  }
+
+  /** Returns the state after the statements so far. */
+  public SessionState getSession() {
+    return new SessionState(
+        new Settings(new TreeMap<>(settings)),
+        names.findUsedNamespace(),
+        context.namespace().describeViews());
+  }
+
+  /** Ends the script. A stage belongs to the group of its first reader, so groups are in order. */
+  public List<QueryOutput> createOutputs() {
+    finishGroup();
+    return Stream.of(caches.getOutputs(), tables.addAlterations(writes.createOutputs()), results)
+        .flatMap(List::stream)
+        .sorted(Comparator.comparingInt(QueryOutput::commitGroup))
+        .toList();
+  }
+
+  /** Scripts end by removing their views and intermediate tables. */
+  private static boolean mayFollowResult(Statement statement) {
+    return statement instanceof Statement.Commit
+        || statement instanceof ViewStatement.Drop
+        || statement instanceof TableStatement.Drop
+        || statement instanceof Statement.Cache
+        || statement instanceof Statement.Uncache;
+  }
+
+  private void analyzeDefinition(Statement.Definition definition) {
+    switch (definition) {
+      case TableStatement table -> tables.handleStatement(table, commitGroup);
+      case ViewStatement view -> new ViewHandler(context, names).handleStatement(view);
+      case NamespaceStatement namespace ->
+          new NamespaceHandler(names, this::analyzeStatement).handleStatement(namespace);
+    }
+  }
+
+  private Relation inspectCatalog(Statement.Inspect statement) {
+    ResultRows rows =
+        SqlErrors.callAt(
+            statement.keyword(),
+            () -> new InspectionHandler(context, names).handleInspection(statement.inspection()));
+    List<ColumnReference> columns =
+        Lists.map(
+            rows.getFields(),
+            field -> context.registry().createColumn(field.name(), field.type(), List.of()));
+    return Relation.create(
+        new LogicalNode.Values(rows.getRows(), columns),
+        Lists.map(rows.getFields(), Field::name),
+        columns);
+  }
+
+  private void checkTimeZone(Statement.SetTimeZone statement) {
+    ZoneId jobZone = new Settings(settings).getValue(SqlSettings.TIME_ZONE);
+    if (!isInPreamble && !statement.zone().getRules().equals(jobZone.getRules())) {
+      throw SqlErrors.create(
+          ErrorCode.SQL_UNSUPPORTED,
+          SqlErrors.getPosition(statement.keyword()),
+          "A job has one time zone, here %s; set it before all statements other than SET and USE"
+              .formatted(jobZone));
+    }
+  }
+
+  private void finishGroup() {
+    Metastore metastore = catalog.findMetastore();
+    boolean altersTables =
+        metastore != null && tables.finishGroup(metastore.getTables(), commitGroup);
+    commitGroup += altersTables || writes.hasWrite(commitGroup) ? 1 : 0;
   }
 
   private void handleRead(String key) {
     caches.handleRead(key, commitGroup);
   }
 
-  private void addResult(SqlNode node, Relation relation) {
+  private List<Field> addResult(SqlNode node, Relation relation) {
     List<Field> fields = WriteAnalyzer.getStorableFields(relation);
     Relation result = QueryAnalyzer.castColumns(relation, Lists.map(fields, Field::type), context);
     results.add(
@@ -107,13 +185,6 @@ public final class ScriptAnalyzer {
             result.plan(), result.getColumns(), new StageOutput.Result(fields), commitGroup));
     resultNode = node;
     writes.addQuery(commitGroup);
-  }
-
-  /** A stage belongs to the commit group of its first reader, so the groups must be in order. */
-  private List<QueryOutput> createOutputs() {
-    return Stream.of(caches.getOutputs(), writes.createOutputs(), results)
-        .flatMap(List::stream)
-        .sorted(Comparator.comparingInt(QueryOutput::commitGroup))
-        .toList();
+    return fields;
   }
 }

@@ -24,6 +24,7 @@ import io.lineal.planner.logical.SharedPlan;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -56,6 +57,10 @@ final class WriteAnalyzer {
   private final Catalog catalog;
   private final QueryContext context;
   private final List<PendingWrite> writes = new ArrayList<>();
+
+  /** By key, the last write of each table that exists, with the table's current layout. */
+  private final Map<String, PendingWrite> lastWrites = new HashMap<>();
+
   private final TableDependencies dependencies;
   private PartitionOverwriteMode overwriteMode;
 
@@ -81,7 +86,6 @@ final class WriteAnalyzer {
 
   void addWrite(Statement.Write statement, int commitGroup) {
     SqlIdentifier name = statement.table();
-    checkNotView(name);
     Relation query = QueryAnalyzer.analyzeQuery(statement.query(), context);
     Relation content =
         needsContent(statement) ? context.namespace().findTarget(name, context.registry()) : null;
@@ -92,7 +96,7 @@ final class WriteAnalyzer {
     }
     List<String> queryNames = query.getNames();
     query = InsertColumns.arrangeColumns(statement, query, content, context);
-    PendingWrite earlier = findLastWrite(Namespace.getKey(name));
+    PendingWrite earlier = lastWrites.get(Namespace.getKey(name));
     TableTarget target = planTarget(statement, query, earlier);
     if (!statement.mode().definesTable()) {
       InsertColumns.checkOmittedColumns(statement, queryNames, target);
@@ -145,28 +149,28 @@ final class WriteAnalyzer {
     }
     RewrittenTable rewritten =
         earlier != null && target.mode() == WriteMode.REWRITE ? earlier.rewritten() : null;
-    writes.add(
+    addPendingWrite(
         new PendingWrite(
             Namespace.getKey(name), commitGroup, target, rows, rewritten, usesDefinition));
   }
 
   /** Applies DELETE, UPDATE or MERGE to the stored rows and to those of the pending write. */
-  void addChange(Statement.ChangeRows statement, int commitGroup) {
-    SqlIdentifier name = statement.table();
-    checkNotView(name);
+  void addChange(Statement.ChangeRows givenStatement, int commitGroup) {
+    SqlIdentifier name = context.namespace().resolveTarget(givenStatement.table());
+    Statement.ChangeRows statement = givenStatement.withTable(name);
     String key = Namespace.getKey(name);
     QueryContext statementContext =
         statement.withList() == null
             ? context
             : QueryAnalyzer.addCommonTables(statement.withList(), context);
-    if (statementContext.commonTables().containsKey(key)) {
+    if (statementContext.commonTables().containsKey(Namespace.getKey(givenStatement.table()))) {
       throw SqlErrors.createInvalid(name, "'" + key + "' is a CTE, not a table");
     }
     Relation source =
         statement.source() == null
             ? null
             : new FromAnalyzer(statementContext, Set.of()).analyzeRelation(statement.source());
-    PendingWrite earlier = findLastWrite(key);
+    PendingWrite earlier = lastWrites.get(key);
     RewrittenTable stored = findStoredRows(name, earlier, commitGroup);
     if (earlier == null) {
       // Subqueries may read the table, which the catalog no longer permits once it plans the write.
@@ -184,7 +188,7 @@ final class WriteAnalyzer {
         result.changedRows(),
         hideColumns(changed.readRows(context), catalog.getExcludedColumns(target.name())));
     writes.remove(earlier);
-    writes.add(
+    addPendingWrite(
         new PendingWrite(
             key,
             commitGroup,
@@ -192,6 +196,56 @@ final class WriteAnalyzer {
             Objects.requireNonNull(changed.newRows()),
             changed.stored(),
             earlier != null && earlier.usesDefinition()));
+  }
+
+  /** Overwrites all rows with {@code emptyQuery}, whatever the overwrite mode is. */
+  void addTruncation(SqlIdentifier name, SqlNode emptyQuery, int commitGroup) {
+    PartitionOverwriteMode mode = overwriteMode;
+    overwriteMode = PartitionOverwriteMode.STATIC;
+    addWrite(Statement.Write.createOverwrite(name, emptyQuery), commitGroup);
+    overwriteMode = mode;
+  }
+
+  /** Forgets a dropped table. Returns the rows of its write in this group, if it has one. */
+  @Nullable Relation removeWrite(SqlIdentifier name, int commitGroup) {
+    PendingWrite last = lastWrites.remove(Namespace.getKey(name));
+    if (last == null || last.commitGroup() < commitGroup) {
+      return null;
+    }
+    writes.remove(last);
+    return last.rows().createRead(context.registry());
+  }
+
+  /** Gives what the script has written the layout that ALTER TABLE has given the table. */
+  void adaptToAlteration(SqlIdentifier name, int commitGroup) {
+    PendingWrite last = lastWrites.get(Namespace.getKey(name));
+    if (last == null) {
+      return;
+    }
+    AlteredLayout altered = new AlteredLayout(name, last.target(), catalog, context);
+    boolean isPending = last.commitGroup() == commitGroup;
+    if (altered.changesColumns()) {
+      Relation content =
+          Objects.requireNonNull(context.namespace().findTable(name, context.registry()));
+      context.namespace().setTableContent(name, altered.convertRows(content));
+    }
+    PendingWrite adapted =
+        new PendingWrite(
+            last.key(),
+            last.commitGroup(),
+            altered.getTarget(),
+            isPending ? altered.convertWrite(last.rows()) : last.rows(),
+            last.rewritten(),
+            last.usesDefinition());
+    lastWrites.put(last.key(), adapted);
+    if (isPending) {
+      writes.set(writes.indexOf(last), adapted);
+    }
+  }
+
+  private void addPendingWrite(PendingWrite write) {
+    writes.add(write);
+    lastWrites.put(write.key(), write);
   }
 
   private void setContent(
@@ -261,13 +315,6 @@ final class WriteAnalyzer {
     return target;
   }
 
-  private void checkNotView(SqlIdentifier name) {
-    if (context.namespace().isView(name)) {
-      throw SqlErrors.createInvalid(
-          name, "'" + Namespace.getKey(name) + "' is a view, not a table");
-    }
-  }
-
   private Relation createInput(PendingWrite write) {
     Relation rows = write.rows().createRead(context.registry());
     return write.rewritten() == null ? rows : write.rewritten().createOutput(rows, context);
@@ -276,7 +323,7 @@ final class WriteAnalyzer {
   /** Returns the writes in the order of their commits. */
   List<QueryOutput> createOutputs() {
     List<QueryOutput> outputs = new ArrayList<>();
-    for (int commitGroup = 0; hasWrite(commitGroup); commitGroup++) {
+    for (int commitGroup : Lists.removeDuplicates(Lists.map(writes, PendingWrite::commitGroup))) {
       for (String key : dependencies.orderCommits(commitGroup)) {
         for (PendingWrite write : writes) {
           if (write.commitGroup() == commitGroup && write.key().equals(key)) {
@@ -312,7 +359,7 @@ final class WriteAnalyzer {
         .toList();
   }
 
-  private static DataType getStorableType(DataType type) {
+  static DataType getStorableType(DataType type) {
     return type.kind() == TypeKind.NULL
         ? DataType.STRING
         : new DataType(
@@ -332,13 +379,6 @@ final class WriteAnalyzer {
         || statement.ifNotExists()
         || statement.byName()
         || !statement.columns().isEmpty();
-  }
-
-  private @Nullable PendingWrite findLastWrite(String key) {
-    return writes.reversed().stream()
-        .filter(write -> write.key().equals(key))
-        .findFirst()
-        .orElse(null);
   }
 
   private TableTarget planTarget(

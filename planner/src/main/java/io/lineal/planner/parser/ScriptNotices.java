@@ -11,7 +11,8 @@ import java.util.regex.Pattern;
 /** Reports the statements and hints that are accepted because they only tune Spark. */
 public final class ScriptNotices {
   /** Saves a client the loading of the lexer for a script without these keywords. */
-  private static final Pattern CANDIDATE = Pattern.compile("(?i)/\\*\\+|\\b(set|uncache)\\b");
+  private static final Pattern CANDIDATE =
+      Pattern.compile("(?i)/\\*\\+|\\b(set|uncache|refresh)\\b");
 
   private record Notice(int line, String subject) {}
 
@@ -33,8 +34,9 @@ public final class ScriptNotices {
     source.getSkippedStatements().forEach(set -> notices.add(new Notice(set.beginLine, "SET")));
     boolean startsStatement = true;
     for (Token token = source.getNextToken(); token.next != null; token = token.next) {
-      if (startsStatement && ScriptParser.isWord(token, "UNCACHE")) {
-        notices.add(new Notice(token.beginLine, "UNCACHE TABLE"));
+      if (startsStatement
+          && (ScriptParser.isWord(token, "UNCACHE") || ScriptParser.isWord(token, "REFRESH"))) {
+        notices.add(new Notice(token.beginLine, token.image.toUpperCase(Locale.ROOT) + " TABLE"));
       } else if (token.kind == SparkGrammarConstants.HINT_BEG) {
         addUnknownHints(token.next, notices);
       }

@@ -28,6 +28,16 @@ public final class ScriptParser {
   private ScriptParser() {}
 
   public static List<Statement> parseScript(String sql, Map<String, String> parameters) {
+    return parseStatements(sql, parameters, false);
+  }
+
+  /** Parses only the SET and USE statements before any other. */
+  static List<Statement> parsePreamble(String sql, Map<String, String> parameters) {
+    return parseStatements(sql, parameters, true);
+  }
+
+  private static List<Statement> parseStatements(
+      String sql, Map<String, String> parameters, boolean isPreamble) {
     if (sql.length() > MAX_SCRIPT_LENGTH) {
       throw new LinealException(
           ErrorCode.SQL_UNSUPPORTED,
@@ -42,13 +52,22 @@ public final class ScriptParser {
     grammar.setConformance(SqlConformanceEnum.LENIENT);
     Token first = grammar.getToken(1);
     try {
-      return parseTokens(grammar);
+      return parseTokens(grammar, isPreamble);
     } catch (LinealException e) {
       throw e.getCode() == ErrorCode.SQL_SYNTAX
           ? Objects.requireNonNullElse(
               UnsupportedSyntax.findError(findStatementStart(first, grammar.token)), e)
           : e;
     }
+  }
+
+  /** Parses the query of a view that is not in the script, after appending it to {@code source}. */
+  public static SqlNode parseQuery(String sql, SourceText source) {
+    List<Statement> statements = parseScript("\n".repeat(source.appendText(sql)) + sql, Map.of());
+    if (statements.size() == 1 && statements.getFirst() instanceof Statement.Query(SqlNode query)) {
+      return query;
+    }
+    throw new LinealException(ErrorCode.SQL_INVALID, "The text is not one query");
   }
 
   /** Returns the token after the last semicolon up to {@code current}, or else {@code first}. */
@@ -62,9 +81,9 @@ public final class ScriptParser {
     return start;
   }
 
-  private static List<Statement> parseTokens(SparkGrammar grammar) {
+  private static List<Statement> parseTokens(SparkGrammar grammar, boolean isPreamble) {
     try {
-      return grammar.Script();
+      return isPreamble ? grammar.Preamble() : grammar.Script();
     } catch (ParseException e) {
       Token token = e.currentToken == null ? grammar.getToken(1) : e.currentToken.next;
       throw createSyntaxError(token, "the syntax is invalid or not supported");
@@ -185,22 +204,23 @@ public final class ScriptParser {
     return createError(ErrorCode.SQL_SYNTAX, token, "Unexpected " + text + ": " + explanation);
   }
 
-  /** Returns {@code creation}, which must create the table that DROP TABLE names. */
-  static Statement checkRecreation(Token drop, SqlIdentifier table, @Nullable Statement creation) {
-    if (creation instanceof Statement.Write write
-        && write.table().toString().equalsIgnoreCase(table.toString())) {
-      return write;
+  /** Returns the table of {@code SHOW COLUMNS IN name IN namespace}. */
+  static SqlIdentifier qualifyName(@Nullable SqlIdentifier namespace, SqlIdentifier name) {
+    if (namespace == null) {
+      return name;
     }
-    throw createError(
-        ErrorCode.SQL_UNSUPPORTED,
-        drop,
-        "DROP TABLE is supported only directly before CREATE TABLE of the same table");
+    SqlIdentifier qualified = namespace.plus(name.names.getLast(), name.getParserPosition());
+    if (!name.isSimple() && !name.toString().equalsIgnoreCase(qualified.toString())) {
+      throw SqlErrors.createInvalid(
+          name, "Table '%s' is not in the namespace '%s'".formatted(name, namespace));
+    }
+    return qualified;
   }
 
   static LinealException createStatementError(Token token) {
     return createSyntaxError(
         token,
-        "a statement is a query, INSERT, DELETE, UPDATE, MERGE, CREATE TABLE, CREATE TEMPORARY VIEW, DROP VIEW or COMMIT");
+        "a statement is a query, INSERT, DELETE, UPDATE, MERGE, CREATE, ALTER, DROP, TRUNCATE, SHOW, DESCRIBE, USE, SET or COMMIT");
   }
 
   static LinealException createError(ErrorCode code, Token token, String message) {

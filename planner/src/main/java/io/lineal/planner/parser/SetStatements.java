@@ -2,11 +2,15 @@ package io.lineal.planner.parser;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.settings.SqlSettings;
+import java.time.DateTimeException;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.calcite.sql.SqlIdentifier;
 
-/** Accepts a SET of the partition overwrite mode, and skips one that only tunes Spark. */
+/** Accepts a SET of the overwrite mode or time zone, and skips one that only tunes Spark. */
 final class SetStatements {
   /**
    * Excludes JVM options, which can set the time zone, and class paths, which can replace
@@ -22,6 +26,11 @@ final class SetStatements {
   private static final Pattern DEFAULT_ASSIGNMENT =
       Pattern.compile("(?i)hive\\.exec\\.dynamic\\.partition(=true|\\.mode=nonstrict)");
 
+  private static final String OVERWRITE_MODE = "spark.sql.sources.partitionOverwriteMode";
+  private static final String TIME_ZONE = "spark.sql.session.timeZone";
+  private static final Pattern TIME_ZONE_CLAUSE =
+      Pattern.compile("(?i)TIMEZONE['\"]([^'\"]*)['\"]");
+
   private SetStatements() {}
 
   /** Returns whether a statement starts with {@code token}, and it is SET. */
@@ -32,7 +41,8 @@ final class SetStatements {
 
   /**
    * Consumes the statement that starts with {@code keyword}, and returns the tokens that replace
-   * it: its terminator, which for the overwrite mode follows SET and a string with the value.
+   * it: its terminator, which for an effective statement follows SET and strings with the key and
+   * the value.
    */
   static List<Token> readStatement(Token keyword, Supplier<Token> tokens) {
     StringBuilder text = new StringBuilder();
@@ -47,16 +57,20 @@ final class SetStatements {
       text.append(token.image);
     }
     String[] assignment = text.toString().split("=", 2);
-    if (assignment.length == 2
-        && assignment[0].equals(SqlSettings.PARTITION_OVERWRITE_MODE.name())) {
-      Token value = new Token();
-      value.kind = SparkGrammarConstants.STRING_VALUE;
-      value.image = "'" + assignment[1] + "'";
-      value.beginLine = keyword.beginLine;
-      value.endLine = keyword.endLine;
-      value.beginColumn = keyword.beginColumn;
-      value.endColumn = keyword.endColumn;
-      return List.of(keyword, value, token);
+    if (assignment.length == 2 && List.of(OVERWRITE_MODE, TIME_ZONE).contains(assignment[0])) {
+      return List.of(
+          keyword,
+          createString(assignment[0], keyword),
+          createString(assignment[1], keyword),
+          token);
+    }
+    Matcher timeZone = TIME_ZONE_CLAUSE.matcher(text);
+    if (timeZone.matches()) {
+      return List.of(
+          keyword,
+          createString(TIME_ZONE, keyword),
+          createString(timeZone.group(1), keyword),
+          token);
     }
     if (!TUNING_PROPERTY.matcher(assignment[0]).matches()
         && !DEFAULT_ASSIGNMENT.matcher(text).matches()) {
@@ -68,7 +82,32 @@ final class SetStatements {
     return List.of(token);
   }
 
-  static Statement parseOverwriteMode(Token value) {
+  static Statement parseAssignment(String key, Token value) {
+    return key.equals(TIME_ZONE) ? parseTimeZone(value) : parseOverwriteMode(value);
+  }
+
+  private static Token createString(String text, Token position) {
+    Token value = new Token();
+    value.kind = SparkGrammarConstants.STRING_VALUE;
+    value.image = "'" + text + "'";
+    value.beginLine = position.beginLine;
+    value.endLine = position.endLine;
+    value.beginColumn = position.beginColumn;
+    value.endColumn = position.endColumn;
+    return value;
+  }
+
+  private static Statement parseTimeZone(Token value) {
+    try {
+      return new Statement.SetTimeZone(
+          new SqlIdentifier("SET", ScriptParser.getParserPosition(value)), ZoneId.of(value.image));
+    } catch (DateTimeException e) {
+      throw ScriptParser.createSyntaxError(
+          value, "a time zone is a region such as Europe/Berlin, or an offset such as +01:00");
+    }
+  }
+
+  private static Statement parseOverwriteMode(Token value) {
     try {
       return new Statement.SetOverwriteMode(
           SqlSettings.PARTITION_OVERWRITE_MODE.parser().apply(value.image));

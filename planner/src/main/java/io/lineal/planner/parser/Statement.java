@@ -4,6 +4,7 @@ import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.ColumnDeclaration;
 import io.lineal.core.table.PartitionField;
 import io.lineal.core.table.TableTarget;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -37,7 +38,37 @@ public sealed interface Statement {
       Map<String, String> properties,
       boolean usesParquet,
       SqlNode query)
-      implements Statement {}
+      implements Statement {
+    public static Write createOverwrite(SqlIdentifier table, SqlNode query) {
+      return new Write(
+          table,
+          TableTarget.WriteMode.OVERWRITE,
+          null,
+          Map.of(),
+          List.of(),
+          false,
+          false,
+          Map.of(),
+          Map.of(),
+          false,
+          query);
+    }
+
+    public Write withTable(SqlIdentifier name) {
+      return new Write(
+          name,
+          mode,
+          partitionFields,
+          partitionValues,
+          columns,
+          byName,
+          ifNotExists,
+          declarations,
+          properties,
+          usesParquet,
+          query);
+    }
+  }
 
   /**
    * DELETE, UPDATE or MERGE.
@@ -53,21 +84,36 @@ public sealed interface Statement {
       @Nullable SqlNode source,
       @Nullable SqlNode condition,
       List<RowChange> clauses)
-      implements Statement {}
+      implements Statement {
+    public ChangeRows withTable(SqlIdentifier name) {
+      return new ChangeRows(withList, name, alias, source, condition, clauses);
+    }
+  }
 
-  record CreateView(SqlIdentifier name, List<String> columns, boolean replace, SqlNode query)
+  /** {@code text} is that of {@code query}, with the values of its parameters. */
+  record CreateView(
+      SqlIdentifier name, List<String> columns, boolean replace, SqlNode query, String text)
       implements Statement {}
-
-  record DropView(SqlIdentifier name, boolean ifExists) implements Statement {}
 
   record Cache(SqlIdentifier name, boolean isLazy) implements Statement {}
 
+  /** UNCACHE TABLE or REFRESH TABLE. */
   record Uncache(SqlIdentifier name, boolean ifExists) implements Statement {}
 
-  /** The check of DROP TABLE that a table or view has the name. */
-  record CheckExists(SqlIdentifier name) implements Statement {}
+  /** A change of the catalog other than CREATE TABLE. */
+  sealed interface Definition extends Statement
+      permits NamespaceStatement, TableStatement, ViewStatement {
+    SqlIdentifier name();
+  }
+
+  /** SHOW or DESCRIBE. */
+  record Inspect(SqlNode keyword, Inspection inspection) implements Statement {}
+
+  record Use(SqlIdentifier namespace) implements Statement {}
 
   record SetOverwriteMode(SqlSettings.PartitionOverwriteMode mode) implements Statement {}
+
+  record SetTimeZone(SqlNode keyword, ZoneId zone) implements Statement {}
 
   record Commit() implements Statement {}
 }

@@ -24,6 +24,7 @@ final class TokenSource extends SparkGrammarTokenManager {
   private final Map<String, String> parameters;
   private final List<Token> tokens = new ArrayList<>();
   private final List<Token> skippedStatements = new ArrayList<>();
+  private final TokenText text;
   private int nextIndex;
 
   TokenSource(String sql, Map<String, String> parameters) {
@@ -33,6 +34,7 @@ final class TokenSource extends SparkGrammarTokenManager {
             new StringReader(sql.replaceFirst("^\\uFEFF", " ")), 1, 1, sql.length() + 2),
         BQID);
     this.parameters = parameters;
+    text = new TokenText(sql);
     input_stream.setTabSize(1);
     do {
       Token token = readToken();
@@ -56,6 +58,10 @@ final class TokenSource extends SparkGrammarTokenManager {
   @Override
   public Token getNextToken() {
     return tokens.get(nextIndex < tokens.size() - 1 ? nextIndex++ : nextIndex);
+  }
+
+  String getText(Token first, Token last) {
+    return text.getText(first, last);
   }
 
   /** Returns the keyword of each SET statement that the parser does not see. */
@@ -95,8 +101,10 @@ final class TokenSource extends SparkGrammarTokenManager {
 
   private void addToken(Token token) {
     switch (token.kind) {
-      case STRING_VALUE, BIG_QUERY_QUOTED_STRING, BIG_QUERY_DOUBLE_QUOTED_STRING ->
-          setString(token, bindEmbeddedParameters(token, StringEscapes.decodeLiteral(token.image)));
+      case STRING_VALUE, BIG_QUERY_QUOTED_STRING, BIG_QUERY_DOUBLE_QUOTED_STRING -> {
+        String value = StringEscapes.decodeLiteral(token.image);
+        setString(token, token.image.contains("${") ? bindEmbeddedParameters(token, value) : value);
+      }
       case RAW_STRING -> setString(token, token.image.substring(2, token.image.length() - 1));
       case JOB_PARAMETER -> bindParameter(token);
       case QUOTE, DOUBLE_QUOTE ->

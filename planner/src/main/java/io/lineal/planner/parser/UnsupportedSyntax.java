@@ -22,10 +22,25 @@ final class UnsupportedSyntax {
   private static final List<Construct> CONSTRUCTS =
       List.of(
           new Construct(
-              "A statement other than a query, INSERT, DELETE, UPDATE, MERGE, CREATE TABLE, CREATE TEMPORARY VIEW, CACHE TABLE, DROP, SET or COMMIT",
-              "^(ADD|ALTER|ANALYZE|BEGIN|CALL|CLEAR|COMMENT|DECLARE|DESC|DESCRIBE|EXECUTE|EXPLAIN|LIST|LOAD|MSCK|REFRESH|REPAIR|REPLACE|RESET|SHOW|TRUNCATE|USE)"
-                  + "|^(CREATE (OR REPLACE )?(TEMP |TEMPORARY )?|DROP (TEMPORARY )?)(DATABASE|EXTERNAL|FUNCTION|GLOBAL|INDEX|MATERIALIZED|NAMESPACE|SCHEMA|VARIABLE)"),
-          new Construct("A view that is not TEMPORARY", "^CREATE (OR REPLACE )?VIEW"),
+              "This kind of statement",
+              "^(ADD|ANALYZE|BEGIN|CALL|CLEAR|DECLARE|EXECUTE|EXPLAIN|LIST|LOAD|MSCK|REFRESH (?!TABLE)\\S+|REPAIR|REPLACE|RESET)"
+                  + "|^(CREATE (OR REPLACE )?(TEMP |TEMPORARY )?|DROP (TEMPORARY )?)(EXTERNAL|FUNCTION|GLOBAL|INDEX|MATERIALIZED|VARIABLE)"
+                  + "|^SHOW (PARTITIONS|PROCEDURES|(\\w+ )?FUNCTIONS)|^(DESC|DESCRIBE) (FUNCTION|PROCEDURE)"),
+          new Construct(
+              "This clause of ALTER",
+              "(CREATE|REPLACE|DROP) (BRANCH|TAG)|IDENTIFIER FIELDS|REPLACE COLUMNS|RECOVER PARTITIONS|SET (SERDE|SERDEPROPERTIES|FILEFORMAT)|DROP DEFAULT|(ADD|DROP) CONSTRAINT"),
+          new Construct(
+              "ALTER VIEW with a query, which CREATE OR REPLACE VIEW replaces,",
+              "^ALTER VIEW .*? AS"),
+          new Construct(
+              "A PARTITION clause outside INSERT",
+              "^(ALTER|DESC|DESCRIBE|SHOW|TRUNCATE) .*?PARTITION \\("),
+          new Construct(
+              "DESCRIBE AS JSON, or SHOW CREATE TABLE AS SERDE,",
+              "^(DESC|DESCRIBE|SHOW) .* AS (JSON|SERDE)"),
+          new Construct(
+              "CREATE TABLE LIKE", "^CREATE TABLE (IF NOT EXISTS )?\\w+ (\\. \\w+ )*+LIKE"),
+          new Construct("The schema mode of a view", "^(CREATE|ALTER) .*? WITH SCHEMA"),
           new Construct("A query that starts with FROM", "^FROM"),
           new Construct("INSERT to a directory", "OVERWRITE (LOCAL )?DIRECTORY"),
           new Construct("MERGE WITH SCHEMA EVOLUTION", "MERGE WITH SCHEMA"),

@@ -66,6 +66,10 @@ public sealed interface Command {
   /** Makes a logged intent, or finds out that it has been made or never can be. */
   record PublishCommit(JobSubmission job, long requestId, CommitIntent intent) implements Command {}
 
+  /** Applies the catalog update of the job's plan, all of whose tables are published. */
+  record UpdateCatalog(JobSubmission job, long requestId, List<TableCommit> commits)
+      implements Command {}
+
   /** The job's end is durable. A new leader repeats this for all jobs that are not archived. */
   record AnnounceJobEnd(EndedJob job) implements Command {}
 

@@ -24,6 +24,10 @@ public sealed interface Event {
 
   record ConnectionClosed(long connectionId) implements Event {}
 
+  /** Answers {@link Command.UpdateCatalog}; {@code code} is null if the update is applied. */
+  record CatalogUpdateFinished(
+      String jobId, long requestId, @Nullable ErrorCode code, String message) implements Event {}
+
   /** Answers {@link Command.WriteMountProbes}. */
   record MountProbesWritten(String jobId, long requestId) implements Event {}
 

@@ -190,6 +190,7 @@ public final class Leader {
           membership.handleClosedConnection(worker);
         }
       }
+      case Event.CatalogUpdateFinished finished -> commits.handleCatalogUpdate(finished);
       case Event.MountProbesWritten written -> commits.handleMountProbes(written);
       case Event.CommitPrepared prepared -> commits.handlePrepared(prepared);
       case Event.CommitSearchFinished finished -> commits.handleSearchResult(finished);

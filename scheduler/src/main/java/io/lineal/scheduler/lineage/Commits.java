@@ -134,7 +134,7 @@ public final class Commits {
             .boxed()
             .toList();
     if (mixedStageIds.isEmpty()) {
-      lifecycle.completeJob(job);
+      updateCatalogAndComplete(job);
     } else {
       lifecycle.failJob(
           job,
@@ -233,6 +233,36 @@ public final class Commits {
         stageAttemptIds,
         JobLifecycle.getCommits(job),
         laterCommits);
+  }
+
+  /** The update is idempotent, so a new leader repeats it without any log record. */
+  private void updateCatalogAndComplete(JobRun job) {
+    if (job.state.getSubmission().plan().catalogUpdate() == null) {
+      lifecycle.completeJob(job);
+      return;
+    }
+    job.setCommitRequestId(ids.allocateSequence());
+    job.channel.issueCommand(
+        new Command.UpdateCatalog(
+            job.state.getSubmission(), job.getCommitRequestId(), JobLifecycle.getCommits(job)));
+  }
+
+  public void handleCatalogUpdate(Event.CatalogUpdateFinished event) {
+    JobRun job = jobs.findJob(event.jobId());
+    if (job == null || job.getCommitRequestId() != event.requestId()) {
+      return;
+    }
+    ErrorCode code = event.code();
+    LogRecord.StopRequested stop = job.state.findStopRequest();
+    if (code == null) {
+      lifecycle.completeJob(job);
+    } else if (code != ErrorCode.STORE_UNAVAILABLE) {
+      lifecycle.failJob(job, code, event.message());
+    } else if (stop != null) {
+      lifecycle.abandonCatalogUpdate(job, stop.message() + " " + event.message());
+    } else {
+      retryLater(event.jobId(), event.requestId(), event.message());
+    }
   }
 
   public void handleMountProbes(Event.MountProbesWritten event) {

@@ -200,6 +200,14 @@ public final class JobLifecycle {
       failJob(job, ErrorCode.OUTCOME_UNKNOWN, lostCommitError);
       return;
     }
+    if (job.state.isUpdatingCatalog()) {
+      if (code == ErrorCode.CANCELLED) {
+        requestStop(job, code, message);
+      } else {
+        abandonCatalogUpdate(job, message);
+      }
+      return;
+    }
     if (job.needsCommitSearch()
         || (job.state.findUnresolvedIntent() != null
             && config.isEnabled(Protection.INTENT_RESOLUTION))) {
@@ -207,6 +215,14 @@ public final class JobLifecycle {
       return;
     }
     failJob(job, code, message);
+  }
+
+  void abandonCatalogUpdate(JobRun job, String cause) {
+    failJob(
+        job,
+        ErrorCode.OUTCOME_UNKNOWN,
+        "It is unknown which of the job's changes to views, namespaces and table names are applied. "
+            + cause);
   }
 
   private static void requestStop(JobRun job, ErrorCode code, String message) {

@@ -208,6 +208,18 @@ public final class DurableJob {
     return submission.jobId();
   }
 
+  /** Returns whether only the plan's catalog update remains, which a leader may have begun. */
+  public boolean isUpdatingCatalog() {
+    return submission.plan().catalogUpdate() != null
+        && getStages().stream()
+            .allMatch(
+                stage ->
+                    stage.isShuffle()
+                        || (stage.findTarget() == null
+                            ? stage.isSealed()
+                            : stage.findCommit() != null));
+  }
+
   public JobSubmission getSubmission() {
     return submission;
   }

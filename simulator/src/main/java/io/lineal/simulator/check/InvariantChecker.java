@@ -128,6 +128,7 @@ public final class InvariantChecker {
           case Command.AnnounceJobEnd announce -> hasEnded(announce.job().status().jobId());
           case Command.WriteHistory write -> hasEnded(write.job().status().jobId());
           case Command.CleanJob clean -> hasEnded(clean.job().status().jobId());
+          case Command.UpdateCatalog update -> durable.findJob(update.job().jobId()) != null;
           case Command.CloseConnection _ -> true;
         };
     Violation.checkThat(

@@ -297,6 +297,7 @@ public final class SimulatedCoordinator {
       case Command.PrepareCommit prepare -> prepareCommit(prepare);
       case Command.FindCommit find -> findCommit(find);
       case Command.PublishCommit publish -> publishCommit(publish);
+      case Command.UpdateCatalog _ -> throw new IllegalStateException("No simulated plan has DDL");
       case Command.WriteHistory write -> {
         String jobId = write.job().status().jobId();
         runInBackground(

@@ -192,6 +192,7 @@ public final class TimedCluster {
           postEvent(new Event.CommitResolved(JOB_ID, publish.requestId(), true));
       case Command.AnnounceJobEnd _ -> ended = true;
       case Command.CloseConnection _,
+          Command.UpdateCatalog _,
           Command.Reply _,
           Command.CleanJob _,
           Command.WriteHistory _ -> {}

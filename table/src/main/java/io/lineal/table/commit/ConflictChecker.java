@@ -2,6 +2,7 @@ package io.lineal.table.commit;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.TableBase;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableTarget.WriteMode;
@@ -46,6 +47,15 @@ final class ConflictChecker {
     if (target.mode() == WriteMode.CREATE) {
       throw createConflictException(target, "another writer has created it");
     }
+    String definitionConflict = DefinitionChanges.findConflict(base, target);
+    if (definitionConflict != null) {
+      throw createConflictException(target, definitionConflict);
+    }
+    DefinitionChange change = target.change();
+    if (target.mode() == WriteMode.ALTER || (change != null && change.structure() != null)) {
+      // Any rows were written for the structure that the commit sets.
+      return;
+    }
     boolean isCompatible =
         target.mode() == WriteMode.REPLACE
             ? !reusesFieldId(base, target)
@@ -54,7 +64,7 @@ final class ConflictChecker {
       throw createConflictException(
           target, "another writer has changed its schema, partitioning or format version");
     }
-    if (target.mode() == WriteMode.REPLACE) {
+    if (target.mode() == WriteMode.REPLACE && (change == null || !change.discardsHistory())) {
       checkBranches(base, target);
     }
   }

@@ -22,12 +22,16 @@ public final class DeclaredTypes {
 
   private DeclaredTypes() {}
 
+  public static String getKey(int fieldId) {
+    return PROPERTY_PREFIX + fieldId;
+  }
+
   /** Ignores the property of a column whose type another engine has changed. */
   public static Map<String, ColumnDeclaration> readDeclarations(TableMetadata table) {
     Map<String, ColumnDeclaration> declarations = new TreeMap<>();
     Map<String, String> properties = areObsolete(table) ? Map.of() : getProperties(table);
     for (Types.NestedField column : table.schema().columns()) {
-      String key = PROPERTY_PREFIX + column.fieldId();
+      String key = getKey(column.fieldId());
       String text = properties.getOrDefault(key, "");
       Matcher varchar = VARCHAR.matcher(text);
       DataType narrowType =

@@ -38,7 +38,7 @@ public final class PartitionSpecs {
         .toList();
   }
 
-  static PartitionField convertField(
+  public static PartitionField convertField(
       String tableName, Schema schema, String transformName, int sourceId) {
     Transform transform = Transform.parseName(transformName);
     List<String> source = findPath(schema.asStruct(), sourceId);

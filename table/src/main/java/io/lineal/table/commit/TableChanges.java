@@ -1,6 +1,7 @@
 package io.lineal.table.commit;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.TableTarget;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.IcebergSchemas;
@@ -20,14 +21,24 @@ import org.jspecify.annotations.Nullable;
 /** Derives new table metadata from old, without I/O. */
 public final class TableChanges {
   static final int FORMAT_VERSION = 2;
+  static final Map<String, String> DEFAULT_PROPERTIES =
+      Map.of(TableProperties.PARQUET_COMPRESSION, "zstd");
 
   private TableChanges() {}
 
-  /**
-   * Returns the table to which the write's snapshot is added. Only REPLACE changes an existing one;
-   * it keeps the properties, tags and other branches.
-   */
+  /** Returns the table to which the write's snapshot is added. */
   public static TableMetadata applyDefinition(@Nullable TableMetadata base, TableTarget target) {
+    DefinitionChange change = target.change();
+    if (change == null) {
+      return applyWriteMode(base, target);
+    }
+    TableMetadata kept =
+        base != null && change.discardsHistory() ? DefinitionChanges.discardHistory(base) : base;
+    return DefinitionChanges.applyChange(applyWriteMode(kept, target), change);
+  }
+
+  /** Only REPLACE changes an existing table; it keeps the properties, tags and other branches. */
+  private static TableMetadata applyWriteMode(@Nullable TableMetadata base, TableTarget target) {
     if (base != null && target.mode() != TableTarget.WriteMode.REPLACE) {
       return DeclaredTypes.areObsolete(base)
           ? startChange(base).removeProperties(DeclaredTypes.getProperties(base).keySet()).build()
@@ -38,7 +49,7 @@ public final class TableChanges {
         base == null
             ? TableMetadata.buildFromEmpty(FORMAT_VERSION)
                 .setLocation(target.location())
-                .setProperties(Map.of(TableProperties.PARQUET_COMPRESSION, "zstd"))
+                .setProperties(DEFAULT_PROPERTIES)
             : startChange(base).removeProperties(DeclaredTypes.getProperties(base).keySet());
     if (base != null && !hasDefinition(base, target)) {
       // The files of the ancestors do not fit the new definition, so a rollback must not reach

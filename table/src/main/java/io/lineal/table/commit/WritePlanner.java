@@ -39,18 +39,32 @@ public final class WritePlanner {
     this.base = base;
   }
 
-  public Schema planSchema(WriteMode mode, List<Field> querySchema) {
-    if (base != null && mode == WriteMode.CREATE) {
-      throw new LinealException(
-          ErrorCode.SQL_INVALID,
-          "Table %s already exists; use CREATE OR REPLACE TABLE or INSERT".formatted(name));
-    }
+  /** Refuses a value with which later writes of the table would fail. */
+  public void checkWriteProperties(Map<String, String> values) {
+    WriteProperties properties =
+        new WriteProperties(
+            name, values, Objects.requireNonNull(base).schema(), SortOrder.unsorted());
+    properties.checkMetricsModes(values);
+    var _ = properties.createOrder();
+    var _ = properties.createFileOptions();
+  }
+
+  public void checkFormatVersion() {
     if (base != null && base.formatVersion() != TableChanges.FORMAT_VERSION) {
       throw IcebergErrors.createUnsupportedException(
           name,
           "has format version %d, but only version 2 can be written"
               .formatted(base.formatVersion()));
     }
+  }
+
+  public Schema planSchema(WriteMode mode, List<Field> querySchema) {
+    if (base != null && mode == WriteMode.CREATE) {
+      throw new LinealException(
+          ErrorCode.SQL_INVALID,
+          "Table %s already exists; use CREATE OR REPLACE TABLE or INSERT".formatted(name));
+    }
+    checkFormatVersion();
     if (base == null || mode.definesTable()) {
       return assignFieldIds(querySchema);
     }
@@ -97,7 +111,7 @@ public final class WritePlanner {
     }
     for (String key : properties.keySet()) {
       if (TableProperties.RESERVED_PROPERTIES.contains(key)
-          || key.startsWith(DeclaredTypes.PROPERTY_PREFIX)
+          || DefinitionChanges.isInternalProperty(key)
           || key.equals("location")
           || key.equals("provider")) {
         throw new LinealException(

@@ -286,7 +286,9 @@ public final class DirectoryCatalog implements MetadataCatalog {
   private static boolean isSuccessor(TableMetadata proposed, TableMetadata base) {
     Snapshot current = base.currentSnapshot();
     return base.lastSequenceNumber() <= proposed.lastSequenceNumber()
-        && (current == null || proposed.snapshot(current.snapshotId()) != null)
+        && (current == null
+            || proposed.snapshot(current.snapshotId()) != null
+            || !proposed.schemasById().containsKey(base.currentSchemaId()))
         && proposed.snapshots().stream()
             .allMatch(
                 snapshot ->

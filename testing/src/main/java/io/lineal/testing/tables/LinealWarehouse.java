@@ -36,7 +36,7 @@ public final class LinealWarehouse implements AutoCloseable {
   }
 
   /** Keeps the tables in the warehouse {@code uri}, which may be a REST catalog. */
-  LinealWarehouse(Path directory, String uri) throws IOException {
+  public LinealWarehouse(Path directory, String uri) throws IOException {
     this.uri = uri;
     engine = StandaloneEngine.startInProcess(uri, ScratchDirectory.create(directory), 2);
   }
@@ -67,6 +67,10 @@ public final class LinealWarehouse implements AutoCloseable {
 
   /** Returns the sorted rows, each with {@code |} between its values. */
   public List<String> readRows(String sql) {
+    return readOrderedRows(sql).stream().sorted().toList();
+  }
+
+  public List<String> readOrderedRows(String sql) {
     List<String> rows = new ArrayList<>();
     engine
         .getJobService()
@@ -74,7 +78,7 @@ public final class LinealWarehouse implements AutoCloseable {
             runJob(sql).jobId(),
             0,
             row -> rows.add(row.stream().map(String::valueOf).collect(Collectors.joining("|"))));
-    return rows.stream().sorted().toList();
+    return rows;
   }
 
   public MetadataCatalog openCatalog(String table) {

@@ -1,0 +1,35 @@
+package io.lineal.coordinator.leader;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.CatalogUpdate;
+import io.lineal.scheduler.api.Command;
+import io.lineal.scheduler.api.Event;
+import io.lineal.storage.Store;
+import io.lineal.table.Warehouse;
+import io.lineal.table.catalog.CatalogClient;
+import io.lineal.table.catalog.CatalogUpdater;
+import java.util.Objects;
+
+/** Carries out the scheduler's commands on namespaces, views and table names. Every call blocks. */
+record CatalogTasks(Store store) {
+  Event updateCatalog(Command.UpdateCatalog command) {
+    String jobId = command.job().jobId();
+    CatalogUpdate update = getUpdate(command);
+    try {
+      CatalogClient client = Warehouse.open(store, update.warehouse()).getClient();
+      new CatalogUpdater(client, jobId, command.commits()).applyChanges(update.changes());
+      return new Event.CatalogUpdateFinished(jobId, command.requestId(), null, "");
+    } catch (RuntimeException e) {
+      JobLogger.logFailure(jobId, "catalog update", e);
+      ErrorCode code =
+          e instanceof LinealException failure ? failure.getCode() : ErrorCode.INTERNAL;
+      return new Event.CatalogUpdateFinished(
+          jobId, command.requestId(), code, String.valueOf(e.getMessage()));
+    }
+  }
+
+  static CatalogUpdate getUpdate(Command.UpdateCatalog command) {
+    return Objects.requireNonNull(command.job().plan().catalogUpdate());
+  }
+}

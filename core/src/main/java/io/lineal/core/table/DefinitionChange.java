@@ -1,0 +1,26 @@
+package io.lineal.core.table;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The combined effect of a commit group's ALTER and DROP statements on one table. It is part of the
+ * same commit as the group's write of that table.
+ *
+ * @param discardsHistory whether the table is dropped and created again, so that the commit removes
+ *     its snapshots, branches, tags and properties
+ * @param baseStructure what the table must have at the commit; null if any will do
+ * @param structure what the table gets; null if no ALTER statement changes it
+ */
+public record DefinitionChange(
+    boolean discardsHistory,
+    @Nullable Structure baseStructure,
+    @Nullable Structure structure,
+    PropertyChange properties) {
+  /** The parts of a definition that assign or use field ids, in Iceberg's JSON. */
+  public record Structure(
+      String schema,
+      String partitionSpec,
+      String sortOrder,
+      int lastColumnId,
+      int lastPartitionId) {}
+}

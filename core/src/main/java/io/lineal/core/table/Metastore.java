@@ -1,0 +1,87 @@
+package io.lineal.core.table;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The names and definitions in a job's warehouse, as the script's earlier statements have left
+ * them. Like {@link Catalog#planWrite}, its methods only plan changes. Except in {@link Names}, a
+ * {@code name} is a result of {@link Names#resolveName}, and {@code levels} are a result of {@link
+ * Names#resolveNamespace}.
+ */
+public interface Metastore {
+  interface Names {
+    String getCatalogName();
+
+    /** Returns the namespace that is current before any USE. */
+    List<String> getDefaultNamespace();
+
+    /**
+     * Returns the job's one name for a table or view: {@code spark_catalog.db.t}, {@code db.t}, and
+     * {@code t} after {@code USE db} all give {@code db.t}. A null {@code namespace} is the
+     * default.
+     */
+    String resolveName(List<String> parts, @Nullable List<String> namespace);
+
+    /** Removes the catalog's name, and returns the levels in the catalog's letter case. */
+    List<String> resolveNamespace(List<String> parts);
+
+    /** Returns the levels of the namespace of {@code name}, followed by its last part. */
+    List<String> qualifyName(String name);
+  }
+
+  interface Namespaces {
+    /** Returns null if the namespace does not exist. */
+    @Nullable Map<String, String> findProperties(List<String> levels);
+
+    /** Returns the last level of each child, in order. */
+    List<String> listNamespaces(List<String> levels);
+
+    void createNamespace(List<String> levels, Map<String, String> properties);
+
+    void updateNamespace(List<String> levels, PropertyChange properties);
+
+    void dropNamespace(List<String> levels);
+  }
+
+  interface Views {
+    @Nullable ViewDefinition findView(String name);
+
+    List<String> listViews(List<String> levels);
+
+    /** Creates or replaces a view, or drops it if {@code definition} is null. */
+    void setView(String name, @Nullable ViewDefinition definition);
+  }
+
+  interface Tables {
+    /** Returns whether an Iceberg table has the name. That does not count as reading it. */
+    boolean isIcebergTable(String name);
+
+    /** Returns null unless an Iceberg table has the name. */
+    @Nullable TableDescription describeTable(String name);
+
+    List<String> listTables(List<String> levels);
+
+    void alterTable(String name, TableAlteration alteration);
+
+    /** A later write of the name in the same commit group makes a new table, in one commit. */
+    void dropTable(String name, boolean purges);
+
+    void renameTable(String name, List<String> levels, String newName);
+
+    /** Ends a commit group, and returns an ALTER target for each table that it alters or drops. */
+    List<TableTarget> finishGroup();
+  }
+
+  Names getNames();
+
+  Namespaces getNamespaces();
+
+  Views getViews();
+
+  Tables getTables();
+
+  /** Returns the changes that are no table commits, or null if the script has none. */
+  @Nullable CatalogUpdate createUpdate();
+}

@@ -1,0 +1,109 @@
+package io.lineal.planner.analyzer;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.settings.SqlSettings;
+import io.lineal.core.table.Metastore;
+import io.lineal.core.table.ViewDefinition;
+import io.lineal.planner.parser.SqlErrors;
+import java.util.List;
+import java.util.Optional;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the catalog's name and the current namespace to the names of a script. */
+final class NameResolver {
+  private final @Nullable Metastore metastore;
+
+  /** Null before any USE. */
+  private @Nullable List<String> usedNamespace;
+
+  NameResolver(@Nullable Metastore metastore, @Nullable List<String> usedNamespace) {
+    this.metastore = metastore;
+    this.usedNamespace = usedNamespace;
+  }
+
+  Metastore getMetastore() {
+    if (metastore == null) {
+      throw new LinealException(
+          ErrorCode.SQL_UNSUPPORTED,
+          "The job's catalog has no namespaces, views or table definitions");
+    }
+    return metastore;
+  }
+
+  @Nullable List<String> findUsedNamespace() {
+    return usedNamespace;
+  }
+
+  List<String> getDefaultNamespace() {
+    return metastore == null ? List.of() : metastore.getNames().getDefaultNamespace();
+  }
+
+  List<String> getCurrentNamespace() {
+    return usedNamespace == null ? getDefaultNamespace() : usedNamespace;
+  }
+
+  /** The name of the catalog alone selects its default namespace. */
+  void useNamespace(SqlIdentifier name) {
+    List<String> levels = resolveExistingNamespace(name);
+    usedNamespace = levels.isEmpty() ? null : levels;
+  }
+
+  List<String> resolveNamespace(SqlIdentifier name) {
+    return SqlErrors.callAt(name, () -> getMetastore().getNames().resolveNamespace(name.names));
+  }
+
+  List<String> resolveExistingNamespace(SqlIdentifier name) {
+    List<String> levels = resolveNamespace(name);
+    if (getMetastore().getNamespaces().findProperties(levels) == null) {
+      throw SqlErrors.create(
+          ErrorCode.TABLE_NOT_FOUND,
+          SqlErrors.getPosition(name),
+          "Namespace '%s' does not exist; create it, or name the catalog with --set %s=NAME"
+              .formatted(name, SqlSettings.CATALOG_NAME.name()));
+    }
+    return levels;
+  }
+
+  /** Returns the job's one name for a table or view of the catalog. */
+  SqlIdentifier resolveName(SqlIdentifier name) {
+    return resolveName(name, null);
+  }
+
+  /** Resolves a name in the query of {@code view}, or in the script if that is null. */
+  SqlIdentifier resolveName(SqlIdentifier name, @Nullable View view) {
+    if (metastore == null) {
+      return name;
+    }
+    Metastore.Names names = metastore.getNames();
+    String resolved =
+        SqlErrors.callAt(
+            name,
+            () ->
+                view == null
+                    ? names.resolveName(name.names, usedNamespace)
+                    : names.resolveName(view.removeCatalogName(name.names), view.namespace));
+    return new SqlIdentifier(resolved, name.getParserPosition());
+  }
+
+  /** Keeps IF EXISTS from skipping {@code lake.db.t}, if only {@code db.t} exists. */
+  void checkKnownPrefix(SqlIdentifier givenName) {
+    if (metastore == null || givenName.names.size() < 3) {
+      return;
+    }
+    SqlIdentifier rest = resolveName(givenName.getComponent(1, givenName.names.size()));
+    if (metastore.getTables().isIcebergTable(rest.getSimple()) || findView(rest) != null) {
+      var _ = resolveExistingNamespace(givenName.getComponent(0));
+    }
+  }
+
+  @Nullable ViewDefinition findView(SqlIdentifier resolvedName) {
+    return SqlErrors.callAt(
+            resolvedName,
+            () ->
+                Optional.ofNullable(metastore)
+                    .map(store -> store.getViews().findView(String.join(".", resolvedName.names))))
+        .orElse(null);
+  }
+}

@@ -1,0 +1,185 @@
+package io.lineal.planner.analyzer;
+
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.table.DefinitionChange;
+import io.lineal.core.table.Metastore;
+import io.lineal.core.table.TableTarget;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.QueryOutput;
+import io.lineal.planner.parser.SqlErrors;
+import io.lineal.planner.parser.Syntax;
+import io.lineal.planner.parser.TableStatement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.calcite.sql.SqlIdentifier;
+
+/**
+ * Plans ALTER, DROP and TRUNCATE TABLE. All statements of a commit group on one table become one
+ * commit, so {@code DROP TABLE t; CREATE TABLE t AS ...} never shows a missing or empty table.
+ */
+final class TableHandler {
+  private record Alteration(int commitGroup, TableTarget target) {}
+
+  private final QueryContext context;
+  private final NameResolver names;
+  private final WriteAnalyzer writes;
+  private final CacheAnalyzer caches;
+  private final List<Alteration> alterations = new ArrayList<>();
+
+  TableHandler(QueryContext context, WriteAnalyzer writes, CacheAnalyzer caches) {
+    this.context = context;
+    this.names = context.namespace().getNames();
+    this.writes = writes;
+    this.caches = caches;
+  }
+
+  void handleStatement(TableStatement statement, int commitGroup) {
+    switch (statement) {
+      case TableStatement.Alter alter -> alterTable(alter, commitGroup);
+      case TableStatement.Rename rename -> renameTable(rename);
+      case TableStatement.Drop drop -> dropTable(drop, commitGroup);
+      case TableStatement.Truncate truncate -> truncateTable(truncate, commitGroup);
+    }
+  }
+
+  /** Returns whether the group alters or drops a table. */
+  boolean finishGroup(Metastore.Tables tables, int commitGroup) {
+    return alterations.addAll(
+        Lists.map(tables.finishGroup(), target -> new Alteration(commitGroup, target)));
+  }
+
+  /**
+   * Adds each alteration to its group's write of the table, or else makes it a write of no rows.
+   */
+  List<QueryOutput> addAlterations(List<QueryOutput> writeOutputs) {
+    List<QueryOutput> outputs = new ArrayList<>(writeOutputs);
+    for (Alteration alteration : alterations) {
+      if (!tryAddToWrite(alteration, outputs)) {
+        ColumnReference column = context.registry().createColumn("none", DataType.INT, List.of());
+        outputs.add(
+            new QueryOutput(
+                new LogicalNode.Values(List.of(), List.of(column)),
+                List.of(column),
+                new StageOutput.TableWrite(alteration.target()),
+                alteration.commitGroup()));
+      }
+    }
+    return outputs;
+  }
+
+  private static boolean tryAddToWrite(Alteration alteration, List<QueryOutput> outputs) {
+    DefinitionChange change = Objects.requireNonNull(alteration.target().change());
+    for (int i = 0; i < outputs.size(); i++) {
+      QueryOutput output = outputs.get(i);
+      if (output.commitGroup() == alteration.commitGroup()
+          && output.destination() instanceof StageOutput.TableWrite(TableTarget target)
+          && target.name().equalsIgnoreCase(alteration.target().name())) {
+        TableTarget changed =
+            target
+                .withChange(change)
+                .withMode(
+                    change.discardsHistory() ? TableTarget.WriteMode.REPLACE : target.mode(),
+                    target.readByJob());
+        outputs.set(
+            i,
+            new QueryOutput(
+                output.plan(),
+                output.columns(),
+                new StageOutput.TableWrite(changed),
+                output.commitGroup()));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void alterTable(TableStatement.Alter statement, int commitGroup) {
+    SqlIdentifier name = resolveTable(statement.name());
+    statement
+        .alterations()
+        .forEach(alteration -> getTables().alterTable(name.getSimple(), alteration));
+    context.namespace().reloadDefinition(name);
+    writes.adaptToAlteration(name, commitGroup);
+  }
+
+  /** As in Spark, a new name without a namespace keeps the table's. */
+  private void renameTable(TableStatement.Rename statement) {
+    SqlIdentifier name = resolveTable(statement.name());
+    SqlIdentifier newName = statement.newName();
+    List<String> parts = names.getMetastore().getNames().qualifyName(name.getSimple());
+    getTables()
+        .renameTable(
+            name.getSimple(),
+            newName.isSimple()
+                ? parts.subList(0, parts.size() - 1)
+                : names.resolveExistingNamespace(newName.skipLast(1)),
+            newName.names.getLast());
+    context.namespace().reloadDefinition(name);
+  }
+
+  private void dropTable(TableStatement.Drop statement, int commitGroup) {
+    Namespace namespace = context.namespace();
+    if (namespace.isView(statement.name())) {
+      namespace.dropView(statement.name());
+      return;
+    }
+    SqlIdentifier name = names.resolveName(statement.name());
+    if (!hasIcebergTable(name)) {
+      if (!statement.ifExists()) {
+        throw createMissingTableError(name);
+      }
+      names.checkKnownPrefix(statement.name());
+    }
+    getTables().dropTable(name.getSimple(), statement.purges());
+    Relation unpublishedRows = writes.removeWrite(name, commitGroup);
+    if (unpublishedRows != null) {
+      caches.addEvaluation(unpublishedRows, commitGroup);
+    }
+    namespace.removeTableContent(name);
+  }
+
+  private void truncateTable(TableStatement.Truncate statement, int commitGroup) {
+    SqlIdentifier name = resolveTable(statement.name());
+    List<Field> fields =
+        Lists.map(
+            Objects.requireNonNull(getTables().describeTable(name.getSimple())).columns(),
+            column -> new Field(column.name(), column.type()));
+    writes.addTruncation(name, Syntax.wrap(new Syntax.EmptyRelation(fields), name), commitGroup);
+  }
+
+  private SqlIdentifier resolveTable(SqlIdentifier givenName) {
+    SqlIdentifier name = context.namespace().resolveTarget(givenName);
+    if (!hasIcebergTable(name)) {
+      throw createMissingTableError(name);
+    }
+    return name;
+  }
+
+  /** Throws for a table of another kind. */
+  private boolean hasIcebergTable(SqlIdentifier name) {
+    if (getTables().isIcebergTable(name.getSimple())) {
+      return true;
+    }
+    if (context.namespace().isStored(name)) {
+      throw SqlErrors.createUnsupported(
+          name, "ALTER, DROP or TRUNCATE of '%s', which is not an Iceberg table,".formatted(name));
+    }
+    return false;
+  }
+
+  private LinealException createMissingTableError(SqlIdentifier name) {
+    return names.findView(name) == null
+        ? Namespace.createTableNotFoundError(name)
+        : SqlErrors.createInvalid(name, "'%s' is a view, not a table".formatted(name));
+  }
+
+  private Metastore.Tables getTables() {
+    return names.getMetastore().getTables();
+  }
+}

@@ -1,0 +1,173 @@
+package io.lineal.planner.analyzer;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.table.ColumnDescription;
+import io.lineal.core.table.ViewDefinition;
+import io.lineal.core.type.DataType;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.parser.ScriptParser;
+import io.lineal.planner.parser.SqlErrors;
+import io.lineal.planner.parser.SqlText;
+import io.lineal.planner.parser.Statement;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
+/** A view's definition, and what its first analysis fixes for the later ones. */
+final class View {
+  final SqlIdentifier name;
+
+  /** Whether the view is in the catalog, and so cannot read temporary views. */
+  final boolean isPersistent;
+
+  /** The names that denote tables in this view, even if a later view has one of them. */
+  final Set<String> tableKeys = new HashSet<>();
+
+  /** Of the unqualified names in the query; null for the warehouse's default. */
+  final @Nullable List<String> namespace;
+
+  private final @Nullable String catalogName;
+  private final String text;
+  private final List<String> columnNames;
+  private final boolean isInScript;
+  private @Nullable SqlNode query;
+  private @Nullable List<String> queryNames;
+  private @Nullable List<DataType> queryTypes;
+
+  View(Statement.CreateView statement, @Nullable List<String> namespace) {
+    this.name = statement.name();
+    this.isPersistent = false;
+    this.namespace = namespace;
+    this.catalogName = null;
+    this.text = statement.text();
+    this.columnNames = statement.columns();
+    this.isInScript = true;
+    this.query = statement.query();
+  }
+
+  /** Creates a view of the catalog, or one that an earlier job of the session has defined. */
+  View(SqlIdentifier name, ViewDefinition definition, boolean isPersistent) {
+    this.name = name;
+    this.isPersistent = isPersistent;
+    this.namespace = definition.defaultNamespace();
+    this.catalogName = definition.defaultCatalog();
+    this.text = definition.sql();
+    this.columnNames = Lists.map(definition.columns(), ColumnDescription::name);
+    this.isInScript = false;
+    this.queryNames = definition.queryColumnNames();
+    this.queryTypes = Lists.map(definition.columns(), ColumnDescription::type);
+  }
+
+  /** Removes the name that the view's author had for the catalog. */
+  List<String> removeCatalogName(List<String> parts) {
+    return parts.size() > 1 && parts.getFirst().equalsIgnoreCase(catalogName)
+        ? parts.subList(1, parts.size())
+        : parts;
+  }
+
+  Relation analyzeQuery(QueryContext context) {
+    try {
+      if (query == null) {
+        query = ScriptParser.parseQuery(text, context.source());
+      }
+      Relation rows = selectColumns(QueryAnalyzer.analyzeQuery(query, context.getTopLevel()));
+      return castColumns(rows, context).withNames(columnNames, name);
+    } catch (LinealException e) {
+      if (isInScript || e.getCode().getCategory() != ErrorCode.Category.USAGE) {
+        throw e;
+      }
+      // The position of the error is beyond the script's last line.
+      throw SqlErrors.create(
+          e.getCode(),
+          SqlErrors.getPosition(name),
+          "In view %s: %s".formatted(name, SqlErrors.getProblem(e)));
+    }
+  }
+
+  /** Describes a view that has been analyzed. */
+  ViewDefinition createDefinition(List<String> defaultNamespace) {
+    List<String> originalNames = Objects.requireNonNull(queryNames);
+    List<String> names = columnNames.isEmpty() ? originalNames : columnNames;
+    List<DataType> types = Objects.requireNonNull(queryTypes);
+    List<ColumnDescription> columns =
+        IntStream.range(0, names.size())
+            .mapToObj(i -> new ColumnDescription(names.get(i), types.get(i), false, null))
+            .toList();
+    return new ViewDefinition(
+        text,
+        columns,
+        originalNames,
+        catalogName,
+        Objects.requireNonNullElse(namespace, defaultNamespace),
+        Map.of());
+  }
+
+  /** Widens the columns to their original types, and refuses a change that could lose a value. */
+  private Relation castColumns(Relation query, QueryContext context) {
+    List<DataType> types = Lists.map(query.getColumns(), ColumnReference::type);
+    if (queryTypes == null || queryTypes.equals(types)) {
+      queryTypes = types;
+      return query;
+    }
+    for (int i = 0; i < types.size(); i++) {
+      if (!queryTypes
+          .get(i)
+          .equals(
+              context.factory().getFunctions().findCommonType(queryTypes.get(i), types.get(i)))) {
+        throw SqlErrors.createInvalid(
+            name,
+            "View '%s' was defined with the types %s, but its query now has %s; define it again"
+                .formatted(Namespace.getKey(name), queryTypes, types));
+      }
+    }
+    return QueryAnalyzer.castColumns(query, queryTypes, context);
+  }
+
+  /** Selects the original columns by name, because a star may expand differently by now. */
+  private Relation selectColumns(Relation query) {
+    List<String> names = query.getNames();
+    if (queryNames == null || queryNames.equals(names)) {
+      queryNames = names;
+      return query;
+    }
+    List<Integer> indexes = Lists.map(queryNames, queryName -> findColumn(names, queryName));
+    if (!indexes.contains(-1) && Set.copyOf(indexes).size() == indexes.size()) {
+      return Relation.create(query.plan(), queryNames, Lists.select(query.getColumns(), indexes));
+    }
+    List<String> expectedNames = queryNames;
+    // Spark names an expression without an alias differently, such as (a + 1) for a + 1.
+    if (isPersistent
+        && names.size() == indexes.size()
+        && IntStream.range(0, indexes.size())
+            .allMatch(
+                i ->
+                    indexes.get(i) == i
+                        || (indexes.get(i) == -1
+                            && !(isPlainName(names.get(i))
+                                && isPlainName(expectedNames.get(i)))))) {
+      return query;
+    }
+    throw SqlErrors.createInvalid(
+        name,
+        "View '%s' was defined with the columns %s, but its query now has %s; define it again"
+            .formatted(Namespace.getKey(name), queryNames, names));
+  }
+
+  private static boolean isPlainName(String columnName) {
+    return SqlText.quoteName(columnName).equals(columnName);
+  }
+
+  /** Returns -1 unless exactly one of {@code names} matches. */
+  private static int findColumn(List<String> names, String columnName) {
+    List<Integer> matches = Lists.findIndexes(names, columnName::equalsIgnoreCase);
+    return matches.size() == 1 ? matches.getFirst() : -1;
+  }
+}

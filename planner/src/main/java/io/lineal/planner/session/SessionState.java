@@ -1,0 +1,39 @@
+package io.lineal.planner.session;
+
+import io.lineal.core.plan.Settings;
+import io.lineal.core.table.ViewDefinition;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What statements leave for later ones outside the catalog. It is immutable and serializable, and
+ * refers to no table version, so a session can keep it between jobs.
+ *
+ * @param currentNamespace null before any USE, for the warehouse's default
+ * @param temporaryViews by the name in lower case
+ */
+public record SessionState(
+    Settings settings,
+    @Nullable List<String> currentNamespace,
+    Map<String, TemporaryView> temporaryViews) {
+  /**
+   * {@code tableKeys} are the names that denote tables in the view, even if a later view has one.
+   */
+  public record TemporaryView(ViewDefinition definition, Set<String> tableKeys) {
+    public TemporaryView {
+      tableKeys = Set.copyOf(tableKeys);
+    }
+  }
+
+  public SessionState {
+    currentNamespace = currentNamespace == null ? null : List.copyOf(currentNamespace);
+    temporaryViews = Map.copyOf(temporaryViews);
+  }
+
+  /** Creates the state before the first statement. */
+  public SessionState(Settings settings) {
+    this(settings, null, Map.of());
+  }
+}

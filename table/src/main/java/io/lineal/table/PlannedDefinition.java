@@ -1,0 +1,144 @@
+package io.lineal.table;
+
+import io.lineal.core.table.DefinitionChange;
+import io.lineal.core.table.PropertyChange;
+import io.lineal.core.table.TableAlteration;
+import io.lineal.core.table.TableTarget;
+import io.lineal.table.commit.DefinitionChanges;
+import io.lineal.table.commit.TableChanges;
+import io.lineal.table.ddl.TableAlterer;
+import io.lineal.table.iceberg.DroppedTables;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The metadata that a script's statements so far would give one table, apart from new snapshots.
+ */
+final class PlannedDefinition {
+  /** After DROP TABLE, an empty table that the next write defines; null if there is no table. */
+  private @Nullable TableMetadata current;
+
+  /** Has the snapshots and the schema with which the table's stored rows are read. */
+  private @Nullable TableMetadata readable;
+
+  /** {@link #current} at the start of the commit group. */
+  private @Nullable TableMetadata groupBase;
+
+  private final Set<String> changedKeys = new TreeSet<>();
+  private boolean changesStructure;
+  private boolean discardsHistory;
+  private boolean isDropped;
+  private boolean isDropCommitted;
+  private boolean hasNewRows;
+
+  PlannedDefinition(@Nullable TableMetadata pinned) {
+    isDropped = DroppedTables.isDropped(pinned);
+    isDropCommitted = isDropped;
+    current = pinned;
+    readable = pinned;
+    groupBase = pinned;
+  }
+
+  /** Returns null if the table does not exist at this point of the script. */
+  @Nullable TableMetadata findDefinition() {
+    return isDropped ? null : current;
+  }
+
+  @Nullable TableMetadata findReadable() {
+    return isDropped ? null : readable;
+  }
+
+  /** Returns what the next write changes, or null if its commit creates the table. */
+  @Nullable TableMetadata findWriteBase() {
+    return current;
+  }
+
+  boolean isDropped() {
+    return isDropped;
+  }
+
+  /** Returns whether an earlier commit has dropped the table, which is still in its catalog. */
+  boolean isDropCommitted() {
+    return isDropCommitted;
+  }
+
+  boolean hasNewRows() {
+    return hasNewRows;
+  }
+
+  void applyWrite(TableTarget target) {
+    current =
+        TableChanges.applyDefinition(
+            current, isDropped ? target.withMode(TableTarget.WriteMode.REPLACE, false) : target);
+    isDropped = false;
+    hasNewRows = true;
+  }
+
+  void applyAlteration(String name, TableAlteration alteration) {
+    TableMetadata before = Objects.requireNonNull(current);
+    TableMetadata after = TableAlterer.applyAlteration(name, before, alteration);
+    // A property is also set if it has that value, which another job may change before the commit.
+    PropertyChange properties =
+        alteration instanceof TableAlteration.ChangeProperties(PropertyChange requested)
+            ? requested
+            : PropertyChange.compareProperties(before.properties(), after.properties());
+    changedKeys.addAll(properties.updates().keySet());
+    changedKeys.addAll(properties.removals());
+    changesStructure |= !(alteration instanceof TableAlteration.ChangeProperties);
+    current = after;
+    if (!hasNewRows) {
+      readable = after;
+    }
+  }
+
+  /** Returns whether the catalog has the table, as opposed to only this commit group. */
+  boolean applyDrop() {
+    changedKeys.clear();
+    changesStructure = false;
+    hasNewRows = false;
+    isDropped = groupBase != null;
+    discardsHistory = isDropped;
+    current = isDropped ? DefinitionChanges.clearDefinition(Objects.requireNonNull(current)) : null;
+    readable = readable == null ? null : current;
+    return isDropped;
+  }
+
+  /** Returns null if the group has no effective ALTER or DROP statement for the table. */
+  @Nullable DefinitionChange finishGroup() {
+    DefinitionChange change = describeChange();
+    groupBase = current;
+    isDropCommitted = isDropped;
+    changedKeys.clear();
+    changesStructure = false;
+    discardsHistory = false;
+    return change;
+  }
+
+  private @Nullable DefinitionChange describeChange() {
+    if (current == null
+        || isDropCommitted
+        || !(discardsHistory || changesStructure || !changedKeys.isEmpty())) {
+      return null;
+    }
+    if (isDropped) {
+      return new DefinitionChange(
+          false, null, null, new PropertyChange(Map.of(DroppedTables.PROPERTY, "true"), List.of()));
+    }
+    Map<String, String> updates = new TreeMap<>(current.properties());
+    updates.keySet().retainAll(changedKeys);
+    return new DefinitionChange(
+        discardsHistory,
+        changesStructure && groupBase != null
+            ? DefinitionChanges.describeStructure(groupBase)
+            : null,
+        changesStructure ? DefinitionChanges.describeStructure(current) : null,
+        new PropertyChange(
+            updates, changedKeys.stream().filter(key -> !updates.containsKey(key)).toList()));
+  }
+}

@@ -1,0 +1,200 @@
+package io.lineal.table;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.CatalogChange;
+import io.lineal.core.table.DefinitionChange;
+import io.lineal.core.table.Metastore;
+import io.lineal.core.table.TableAlteration;
+import io.lineal.core.table.TableDescription;
+import io.lineal.core.table.TableTarget;
+import io.lineal.table.catalog.CatalogClient;
+import io.lineal.table.catalog.CatalogNames;
+import io.lineal.table.ddl.TableDescriber;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
+
+/** The warehouse's table names and definitions after a script's statements so far. */
+final class PlannedTables implements Metastore.Tables {
+  private final WarehouseCatalog catalog;
+  private final TableResolver resolver;
+  private final PlannedNames names;
+  private final PlannedViews views;
+
+  /** The ALTER target of each table that the commit group alters or drops. */
+  private final Map<String, TableTarget> targetsByName =
+      new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+  /** The tables that the script creates, renames or drops. */
+  private final Set<String> changedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+
+  private final List<CatalogChange> changes = new ArrayList<>();
+
+  PlannedTables(
+      WarehouseCatalog catalog, TableResolver resolver, PlannedNames names, PlannedViews views) {
+    this.catalog = catalog;
+    this.resolver = resolver;
+    this.names = names;
+    this.views = views;
+  }
+
+  @Override
+  public boolean isIcebergTable(String name) {
+    return findDefinition(name) != null;
+  }
+
+  @Override
+  public @Nullable TableDescription describeTable(String name) {
+    TableMetadata table = findDefinition(name);
+    return table == null ? null : TableDescriber.describeTable(name, table);
+  }
+
+  @Override
+  public List<String> listTables(List<String> levels) {
+    Warehouse warehouse = resolver.findWarehouse();
+    Set<String> tableNames =
+        new TreeSet<>(
+            warehouse == null
+                ? List.of()
+                : warehouse.getClient().listTables(CatalogNames.createNamespace(levels)));
+    tableNames.removeIf(name -> names.isRenamed(PlannedNames.appendPart(levels, name)));
+    Set<String> addedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    for (String name :
+        Stream.concat(changedNames.stream(), resolver.getDeclaredNames().stream()).toList()) {
+      String lastPart = names.qualifyName(name).getLast();
+      if (names.isInNamespace(name, levels)) {
+        var _ =
+            resolver.isDeclared(name) || isIcebergTable(name)
+                ? addedNames.add(lastPart)
+                : tableNames.removeIf(lastPart::equalsIgnoreCase);
+      }
+    }
+    tableNames.forEach(addedNames::remove);
+    tableNames.addAll(addedNames);
+    return List.copyOf(tableNames);
+  }
+
+  @Override
+  public void alterTable(String name, TableAlteration alteration) {
+    targetsByName.computeIfAbsent(name, catalog::planAlteration);
+    getPinnedTable(name).planned.applyAlteration(name, alteration);
+  }
+
+  /** Also finishes the drop of a job whose log was lost after its commit. */
+  @Override
+  public void dropTable(String name, boolean purges) {
+    PinnedTables.PinnedTable table = catalog.findPinnedTable(name);
+    if (table == null || table.planned.findWriteBase() == null) {
+      return;
+    }
+    TableTarget target = targetsByName.computeIfAbsent(name, catalog::planAlteration);
+    changedNames.add(name);
+    changes.removeIf(change -> isRemoval(change, name));
+    if (table.planned.applyDrop() && !resolver.isDeclared(name)) {
+      boolean isRenamed =
+          changes.stream()
+              .anyMatch(
+                  change ->
+                      change instanceof CatalogChange.RenameTable rename
+                          && rename.name().equalsIgnoreCase(name));
+      String address =
+          isRenamed
+              ? resolver
+                  .getWarehouse()
+                  .getClient()
+                  .openTable(CatalogNames.createIdentifier(names.qualifyName(name)))
+                  .getAddress()
+              : target.getAddress();
+      changes.add(new CatalogChange.RemoveTable(name, address, purges));
+    }
+  }
+
+  @Override
+  public void renameTable(String name, List<String> levels, String newName) {
+    catalog.checkWritable("table " + name);
+    if (resolver.isDeclared(name)
+        || !resolver
+            .getWarehouse()
+            .getClient()
+            .hasCapability(CatalogClient.Capability.RENAME_TABLES)) {
+      throw new LinealException(
+          ErrorCode.SQL_UNSUPPORTED,
+          "RENAME TO needs a table of a REST warehouse; as in Iceberg's hadoop catalog, the name of %s is its location"
+              .formatted(name));
+    }
+    List<String> destination =
+        PlannedNames.appendPart(
+            resolver.getWarehouse().resolveNamespace(levels),
+            CatalogNames.checkName(newName).toLowerCase(Locale.ROOT));
+    if (isIcebergTable(names.resolveName(destination, null)) || views.hasView(destination)) {
+      throw new LinealException(
+          ErrorCode.SQL_INVALID,
+          "A table or view with the name %s exists".formatted(String.join(".", destination)));
+    }
+    List<String> source =
+        CatalogNames.listParts(
+            new CatalogNames(resolver.getWarehouse().getClient())
+                .findTable(names.qualifyName(name)));
+    TableMetadata pinned = getPinnedTable(name).metadata;
+    changes.add(
+        new CatalogChange.RenameTable(
+            name, pinned == null ? null : pinned.uuid(), source, destination));
+    changedNames.add(name);
+    names.addRename(name, destination);
+  }
+
+  @Override
+  public List<TableTarget> finishGroup() {
+    List<TableTarget> targets = new ArrayList<>();
+    for (PinnedTables.PinnedTable table : catalog.getWrittenTables()) {
+      DefinitionChange change = table.planned.finishGroup();
+      if (change != null) {
+        TableTarget target = Objects.requireNonNull(targetsByName.get(table.writtenName));
+        if (table.planned.isDropped() && resolver.isDeclared(target.name())) {
+          throw new LinealException(
+              ErrorCode.SQL_UNSUPPORTED,
+              "Table %s is defined by --table, so DROP TABLE must be followed by its creation; name it in its --warehouse to remove it"
+                  .formatted(target.name()));
+        }
+        // Rows that arrive after the script has copied a table must not be dropped with it.
+        boolean readByJob = table.planned.isDropped() && !table.readNames.isEmpty();
+        targets.add(target.withChange(change).withMode(target.mode(), readByJob));
+      }
+    }
+    return targets;
+  }
+
+  /** Notes a write that creates the table, or keeps one that the commit group has dropped. */
+  void addCreation(String name) {
+    changedNames.add(name);
+    changes.removeIf(change -> isRemoval(change, name));
+  }
+
+  /** Returns the removals and renames in the script's order. */
+  List<CatalogChange> listChanges() {
+    return changes;
+  }
+
+  private static boolean isRemoval(CatalogChange change, String name) {
+    return change instanceof CatalogChange.RemoveTable removal
+        && removal.name().equalsIgnoreCase(name);
+  }
+
+  private @Nullable TableMetadata findDefinition(String name) {
+    PinnedTables.PinnedTable table = catalog.findPinnedTable(name);
+    return table == null ? null : table.planned.findDefinition();
+  }
+
+  private PinnedTables.PinnedTable getPinnedTable(String name) {
+    return Objects.requireNonNull(catalog.findPinnedTable(name));
+  }
+}

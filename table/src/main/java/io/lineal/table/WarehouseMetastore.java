@@ -1,0 +1,107 @@
+package io.lineal.table;
+
+import io.lineal.core.table.CatalogChange;
+import io.lineal.core.table.CatalogUpdate;
+import io.lineal.core.table.Metastore;
+import io.lineal.core.table.TableTarget;
+import io.lineal.table.catalog.CatalogNames;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The names and definitions of one job's warehouse. Not thread-safe. */
+public final class WarehouseMetastore implements Metastore {
+  private final TableResolver resolver;
+  private final PlannedNames names;
+  private final PlannedNamespaces namespaces;
+  private final PlannedViews views;
+  private final PlannedTables tables;
+
+  WarehouseMetastore(WarehouseCatalog catalog, TableResolver resolver, String catalogName) {
+    this.resolver = resolver;
+    names = new PlannedNames(resolver, catalogName);
+    namespaces = new PlannedNamespaces(resolver, catalog::checkWritable);
+    views = new PlannedViews(resolver, names, namespaces, catalog::checkWritable);
+    tables = new PlannedTables(catalog, resolver, names, views);
+  }
+
+  @Override
+  public Names getNames() {
+    return names;
+  }
+
+  @Override
+  public Namespaces getNamespaces() {
+    return namespaces;
+  }
+
+  @Override
+  public Views getViews() {
+    return views;
+  }
+
+  @Override
+  public Tables getTables() {
+    return tables;
+  }
+
+  /** Each namespace and view has one change, so that repeating the list undoes nothing. */
+  @Override
+  public @Nullable CatalogUpdate createUpdate() {
+    List<CatalogChange> changes =
+        Stream.of(
+                namespaces.listUpdates(),
+                views.listDrops(),
+                tables.listChanges(),
+                views.listUpdates(),
+                namespaces.listDrops())
+            .flatMap(List::stream)
+            .toList();
+    return changes.isEmpty() ? null : new CatalogUpdate(resolver.getWarehouse().getUri(), changes);
+  }
+
+  /**
+   * A REST catalog chooses the location of a new table only if its namespace exists. If the script
+   * creates both, this creates its namespaces now. The caller must then discard the plan, and pass
+   * the result to {@link #addEarlyCreations} of the next planning.
+   */
+  public List<CatalogChange.CreateNamespace> createNamespacesEarly() {
+    List<CatalogChange.CreateNamespace> creations = namespaces.listEarlyCreations();
+    creations.forEach(
+        creation ->
+            resolver
+                .getWarehouse()
+                .getClient()
+                .createNamespace(
+                    CatalogNames.createNamespace(creation.levels()), creation.properties()));
+    return creations;
+  }
+
+  public void addEarlyCreations(List<CatalogChange.CreateNamespace> creations) {
+    creations.forEach(namespaces::addEarlyCreation);
+  }
+
+  /** Checks the name of a table that a write creates. Returns whether the catalog can locate it. */
+  boolean addTable(String name, TableTarget.WriteMode mode) {
+    tables.addCreation(name);
+    if (!names.isInWarehouse(name)) {
+      return true;
+    }
+    List<String> levels = names.getNamespace(name);
+    List<String> identifier = PlannedNames.appendPart(levels, names.qualifyName(name).getLast());
+    // INSERT INTO lake.t may mean the table t of the catalog lake.
+    if (mode != TableTarget.WriteMode.CREATE
+        && levels.size() == 1
+        && namespaces.findProperties(levels) == null
+        && tables.isIcebergTable(identifier.getLast())) {
+      throw PlannedNamespaces.createUnknownPrefixException(identifier);
+    }
+    namespaces.addMember(identifier);
+    views.checkNewTable(name);
+    return namespaces.canLocateTable(levels);
+  }
+
+  boolean canLocateTable(String name) {
+    return !names.isInWarehouse(name) || namespaces.canLocateTable(names.getNamespace(name));
+  }
+}

@@ -1,0 +1,129 @@
+package io.lineal.table.catalog;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.CatalogChange;
+import io.lineal.core.table.TableCommit;
+import java.util.List;
+import java.util.Objects;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.view.ViewMetadata;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a job's {@link CatalogUpdate}. After an interruption it is repeated from the start. */
+public final class CatalogUpdater {
+  private final CatalogClient client;
+  private final String jobId;
+  private final List<TableCommit> commits;
+
+  /** {@code commits} are those of the job, which identify the tables that it has created. */
+  public CatalogUpdater(CatalogClient client, String jobId, List<TableCommit> commits) {
+    this.client = client;
+    this.jobId = jobId;
+    this.commits = commits;
+  }
+
+  public void applyChanges(List<CatalogChange> changes) {
+    for (int i = 0; i < changes.size(); i++) {
+      try {
+        applyChange(changes.get(i), changes.subList(i + 1, changes.size()));
+      } catch (LinealException e) {
+        List<String> applied =
+            changes.subList(0, i).stream().map(CatalogChange::describeChange).toList();
+        throw new LinealException(
+            e.getCode(),
+            "%s failed: %s.%s"
+                .formatted(
+                    changes.get(i).describeChange(),
+                    e.getMessage(),
+                    applied.isEmpty()
+                        ? ""
+                        : " Already applied: " + String.join(", ", applied) + "."),
+            e);
+      }
+    }
+  }
+
+  private void applyChange(CatalogChange change, List<CatalogChange> laterChanges) {
+    switch (change) {
+      case CatalogChange.CreateNamespace creation ->
+          client.createNamespace(
+              CatalogNames.createNamespace(creation.levels()), creation.properties());
+      case CatalogChange.UpdateNamespace update ->
+          client.updateNamespace(
+              CatalogNames.createNamespace(update.levels()), update.properties());
+      case CatalogChange.DropNamespace drop ->
+          client.dropNamespace(CatalogNames.createNamespace(drop.levels()));
+      case CatalogChange.RemoveTable removal ->
+          client.removeTable(removal.address(), removal.purges());
+      case CatalogChange.RenameTable rename -> renameTable(rename, laterChanges);
+      case CatalogChange.SetView view -> setView(view);
+      case CatalogChange.DropView drop -> dropView(drop);
+    }
+  }
+
+  private void renameTable(CatalogChange.RenameTable rename, List<CatalogChange> laterChanges) {
+    String uuid =
+        rename.uuid() != null
+            ? rename.uuid()
+            : commits.stream()
+                .filter(commit -> commit.tableName().equalsIgnoreCase(rename.name()))
+                .findFirst()
+                .map(TableCommit::tableUuid)
+                .orElse(null);
+    if (hasTable(rename.source(), uuid)) {
+      client.renameTable(
+          CatalogNames.createIdentifier(rename.source()),
+          CatalogNames.createIdentifier(rename.destination()));
+    } else if (!hasTable(rename.destination(), uuid)
+        && laterChanges.stream().noneMatch(later -> movesTable(later, rename.name()))) {
+      throw createConflict("another writer has dropped or renamed the table");
+    }
+  }
+
+  private static boolean movesTable(CatalogChange change, String name) {
+    return (change instanceof CatalogChange.RenameTable rename
+            && rename.name().equalsIgnoreCase(name))
+        || (change instanceof CatalogChange.RemoveTable removal
+            && removal.name().equalsIgnoreCase(name));
+  }
+
+  private boolean hasTable(List<String> identifier, @Nullable String uuid) {
+    TableMetadata table =
+        client.openTable(CatalogNames.createIdentifier(identifier)).loadMetadata();
+    return table != null && Objects.equals(table.uuid(), uuid);
+  }
+
+  private void setView(CatalogChange.SetView change) {
+    TableIdentifier identifier = CatalogNames.createIdentifier(change.identifier());
+    ViewMetadata current = client.loadView(identifier);
+    if (IcebergViews.hasVersionOfJob(current, jobId)) {
+      return;
+    }
+    if (!Objects.equals(IcebergViews.findVersion(current), change.base())) {
+      throw createConflict("another writer has created, changed or dropped the view");
+    }
+    if (current == null && client.openTable(identifier).loadMetadata() != null) {
+      throw createConflict("another writer has created a table with that name");
+    }
+    client.commitView(
+        identifier, current, IcebergViews.addVersion(current, change.definition(), jobId));
+  }
+
+  private void dropView(CatalogChange.DropView drop) {
+    TableIdentifier identifier = CatalogNames.createIdentifier(drop.identifier());
+    ViewMetadata current = client.loadView(identifier);
+    if (current == null || !current.uuid().equals(drop.base().uuid())) {
+      return;
+    }
+    if (current.currentVersionId() != drop.base().versionId()) {
+      throw createConflict("another writer has changed the view");
+    }
+    client.dropView(identifier, current);
+  }
+
+  private static LinealException createConflict(String cause) {
+    return new LinealException(ErrorCode.COMMIT_CONFLICT, cause);
+  }
+}

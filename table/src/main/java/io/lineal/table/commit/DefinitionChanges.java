@@ -1,0 +1,136 @@
+package io.lineal.table.commit;
+
+import io.lineal.core.table.DefinitionChange;
+import io.lineal.core.table.DefinitionChange.Structure;
+import io.lineal.core.table.TableTarget;
+import io.lineal.table.iceberg.DroppedTables;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.SortOrderParser;
+import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a {@link DefinitionChange} to the metadata that a table has at the commit. */
+public final class DefinitionChanges {
+  /** These identify commits, and so outlast the table's history. */
+  static final String TRANSACTION_PREFIX = "lineal.transaction.";
+
+  private DefinitionChanges() {}
+
+  /** Returns whether only Lineal itself may set the property. */
+  public static boolean isInternalProperty(String key) {
+    return key.startsWith(TRANSACTION_PREFIX)
+        || key.startsWith(DeclaredTypes.PROPERTY_PREFIX)
+        || key.equals(DroppedTables.PROPERTY);
+  }
+
+  public static Structure describeStructure(TableMetadata table) {
+    return new Structure(
+        SchemaParser.toJson(table.schema()),
+        PartitionSpecParser.toJson(table.spec()),
+        SortOrderParser.toJson(table.sortOrder()),
+        table.lastColumnId(),
+        table.lastAssignedPartitionId());
+  }
+
+  /**
+   * Returns a table without history or columns. A catalog cannot replace a table's UUID atomically,
+   * but each new column gets a new field id, so a write for the dropped table conflicts.
+   */
+  public static TableMetadata clearDefinition(TableMetadata table) {
+    TableMetadata unpartitioned =
+        TableChanges.startChange(discardHistory(table))
+            .setDefaultPartitionSpec(PartitionSpec.unpartitioned())
+            .setDefaultSortOrder(SortOrder.unsorted())
+            .build();
+    return TableChanges.startChange(unpartitioned)
+        .setCurrentSchema(new Schema(), table.lastColumnId())
+        .discardChanges()
+        .withMetadataLocation(table.metadataFileLocation())
+        .build();
+  }
+
+  /** Removes all snapshots, branches, tags and properties. */
+  static TableMetadata discardHistory(TableMetadata table) {
+    TableMetadata.Builder builder = TableChanges.startChange(table);
+    table.refs().keySet().forEach(builder::removeRef);
+    return builder
+        .removeSnapshots(table.snapshots())
+        .removeProperties(
+            table.properties().keySet().stream()
+                .filter(key -> !key.startsWith(TRANSACTION_PREFIX))
+                .collect(Collectors.toSet()))
+        .setProperties(TableChanges.DEFAULT_PROPERTIES)
+        .build();
+  }
+
+  /** Applies the parts of {@code change} that follow the definition of the commit's write. */
+  static TableMetadata applyChange(TableMetadata table, DefinitionChange change) {
+    TableMetadata.Builder builder = TableChanges.startChange(table);
+    Structure structure = change.structure();
+    if (structure != null) {
+      Schema schema = SchemaParser.fromJson(structure.schema());
+      builder
+          .setCurrentSchema(schema, Math.max(structure.lastColumnId(), table.lastColumnId()))
+          .setDefaultPartitionSpec(PartitionSpecParser.fromJson(schema, structure.partitionSpec()))
+          .setDefaultSortOrder(SortOrderParser.fromJson(schema, structure.sortOrder()));
+    }
+    TableMetadata changed =
+        builder
+            .removeProperties(Set.copyOf(change.properties().removals()))
+            .setProperties(change.properties().updates())
+            .build();
+    return change.discardsHistory() ? removeEarlierDefinitions(changed) : changed;
+  }
+
+  /** Returns why the commit of {@code target} cannot follow {@code table}, or null if it can. */
+  static @Nullable String findConflict(TableMetadata table, TableTarget target) {
+    DefinitionChange change = target.change();
+    if (DroppedTables.isDropped(table)) {
+      return "another job has dropped it";
+    }
+    return change != null
+            && change.structure() != null
+            && !hasStructure(table, change.baseStructure())
+        ? "another writer has changed its schema, partitioning or sort order"
+        : null;
+  }
+
+  /** The ids of schemas and specs can differ, because a commit omits the intermediate ones. */
+  private static boolean hasStructure(TableMetadata table, @Nullable Structure expected) {
+    if (expected == null) {
+      return false;
+    }
+    Schema schema = SchemaParser.fromJson(expected.schema());
+    return table.schema().sameSchema(schema)
+        && table
+            .spec()
+            .fields()
+            .equals(PartitionSpecParser.fromJson(schema, expected.partitionSpec()).fields())
+        && table.sortOrder().sameOrder(SortOrderParser.fromJson(schema, expected.sortOrder()))
+        && table.lastColumnId() <= expected.lastColumnId()
+        && table.lastAssignedPartitionId() <= expected.lastPartitionId();
+  }
+
+  private static TableMetadata removeEarlierDefinitions(TableMetadata table) {
+    Set<Integer> specIds = new TreeSet<>(table.specsById().keySet());
+    Set<Integer> schemaIds = new TreeSet<>(table.schemasById().keySet());
+    specIds.remove(table.defaultSpecId());
+    schemaIds.remove(table.currentSchemaId());
+    TableMetadata.Builder builder = TableChanges.startChange(table);
+    if (!specIds.isEmpty()) {
+      new MetadataUpdate.RemovePartitionSpecs(specIds).applyTo(builder);
+    }
+    if (!schemaIds.isEmpty()) {
+      new MetadataUpdate.RemoveSchemas(schemaIds).applyTo(builder);
+    }
+    return builder.build();
+  }
+}

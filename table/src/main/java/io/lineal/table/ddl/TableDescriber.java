@@ -1,0 +1,68 @@
+package io.lineal.table.ddl;
+
+import io.lineal.core.table.PartitionField;
+import io.lineal.core.table.TableDescription;
+import io.lineal.table.commit.DefinitionChanges;
+import io.lineal.table.commit.PartitionSpecs;
+import io.lineal.table.iceberg.IcebergColumns;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+
+/** Describes table metadata as Spark's Iceberg catalog does. */
+public final class TableDescriber {
+  private TableDescriber() {}
+
+  public static TableDescription describeTable(String name, TableMetadata table) {
+    Schema schema = table.schema();
+    Map<String, String> properties = new TreeMap<>(table.properties());
+    properties.keySet().removeIf(DefinitionChanges::isInternalProperty);
+    properties.put(
+        "current-snapshot-id",
+        table.currentSnapshot() == null
+            ? "none"
+            : Long.toString(table.currentSnapshot().snapshotId()));
+    properties.put(
+        "format", "iceberg/" + table.property(TableProperties.DEFAULT_FILE_FORMAT, "parquet"));
+    properties.put(TableProperties.FORMAT_VERSION, Integer.toString(table.formatVersion()));
+    if (!schema.identifierFieldIds().isEmpty()) {
+      properties.put(
+          "identifier-fields",
+          "[" + String.join(",", new TreeSet<>(schema.identifierFieldNames())) + "]");
+    }
+    if (table.sortOrder().isSorted()) {
+      properties.put(
+          "sort-order",
+          table.sortOrder().fields().stream()
+              .map(
+                  field ->
+                      "%s %s %s"
+                          .formatted(
+                              PartitionSpecs.convertField(
+                                      name, schema, field.transform().toString(), field.sourceId())
+                                  .formatCall(UnaryOperator.identity()),
+                              field.direction(),
+                              field.nullOrder()))
+              .collect(Collectors.joining(", ")));
+    }
+    List<PartitionField> partitionFields =
+        table.spec().fields().stream()
+            .filter(field -> !field.transform().isVoid())
+            .map(
+                field ->
+                    PartitionSpecs.convertField(
+                        name, schema, field.transform().toString(), field.sourceId()))
+            .toList();
+    return new TableDescription(
+        IcebergColumns.describeColumns(name, schema),
+        partitionFields,
+        table.location(),
+        properties);
+  }
+}

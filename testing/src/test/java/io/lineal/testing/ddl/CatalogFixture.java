@@ -1,0 +1,85 @@
+package io.lineal.testing.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.fixtures.RestCatalogServer;
+import io.lineal.storage.Uris;
+import io.lineal.testing.tables.LinealWarehouse;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.iceberg.TableMetadata;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs each test in a new, current namespace of a directory or of a REST catalog. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+abstract class CatalogFixture {
+  Path directory;
+  RestCatalogServer server;
+  LinealWarehouse warehouse;
+
+  /** Replaces {@code $N} in statements. */
+  String namespace;
+
+  private int namespaceCount;
+
+  boolean isRest() {
+    return false;
+  }
+
+  @BeforeAll
+  void startEngine(@TempDir Path classDirectory) throws Exception {
+    directory = classDirectory;
+    server = new RestCatalogServer(Uris.convertToUri(directory.resolve("rest")));
+    warehouse =
+        isRest()
+            ? new LinealWarehouse(
+                directory, server.getUrl() + "?namespace=" + RestCatalogServer.NAMESPACE)
+            : new LinealWarehouse(directory);
+  }
+
+  @AfterAll
+  void stopEngine() throws Exception {
+    warehouse.close();
+    server.close();
+  }
+
+  @BeforeEach
+  void createNamespace() {
+    server.setGate(_ -> 0);
+    namespace = "n" + ++namespaceCount;
+    warehouse.runJob("CREATE NAMESPACE " + namespace);
+  }
+
+  String expandScript(String sql) {
+    return ("USE $N; " + sql).replace("$N", namespace);
+  }
+
+  void runJob(String sql) {
+    warehouse.runJob(expandScript(sql));
+  }
+
+  /** Returns the rows in their order, with {@code $N} for the namespace. */
+  List<String> readRows(String sql) {
+    return warehouse.readOrderedRows(expandScript(sql)).stream()
+        .map(row -> row.replace(namespace, "$N"))
+        .toList();
+  }
+
+  TableMetadata loadMetadata(String table) {
+    return warehouse.openCatalog(namespace + "." + table).loadMetadata();
+  }
+
+  void assertFailure(String sql, ErrorCode code, String message) {
+    assertThatThrownBy(() -> runJob(sql))
+        .hasMessageContaining(message)
+        .isInstanceOfSatisfying(
+            LinealException.class, error -> assertThat(error.getCode()).isEqualTo(code));
+  }
+}

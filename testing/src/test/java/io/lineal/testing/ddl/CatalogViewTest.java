@@ -1,0 +1,135 @@
+package io.lineal.testing.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.client.JobRequest;
+import io.lineal.core.error.ErrorCode;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CatalogViewTest extends CatalogFixture {
+  @BeforeEach
+  void createTable() {
+    runJob("CREATE TABLE t AS SELECT 1 a; CREATE VIEW v (b COMMENT 'next') AS SELECT a + 1 FROM t");
+  }
+
+  @Test
+  void viewResolvesItsNamesInItsOwnNamespace() {
+    assertThat(readRows("USE spark_catalog; CREATE TEMP VIEW t AS SELECT 7 a; SELECT b FROM $N.V"))
+        .containsExactly("2");
+    assertThat(readRows("INSERT INTO t VALUES (5); SELECT sum(b) FROM v")).containsExactly("8");
+  }
+
+  @Test
+  void dropViewRemovesItFromTheCatalog() {
+    runJob("DROP VIEW IF EXISTS $N.v; INSERT INTO t VALUES (2)");
+
+    assertFailure("TABLE v", ErrorCode.TABLE_NOT_FOUND, "does not exist");
+    assertFailure("DROP VIEW v", ErrorCode.SQL_INVALID, "does not exist");
+    assertThat(readRows("CREATE VIEW v AS SELECT 3; SHOW VIEWS")).containsExactly("$N|v|false");
+    assertThat(readRows("TABLE v")).containsExactly("3");
+  }
+
+  @Test
+  void dropViewPrefersATemporaryView() {
+    assertThat(readRows("CREATE TEMP VIEW v AS SELECT 7; DROP VIEW v; TABLE v"))
+        .containsExactly("2");
+    assertThat(readRows("TABLE v")).containsExactly("2");
+  }
+
+  @Test
+  void failedScriptChangesNoView() {
+    assertFailure(
+        "DROP VIEW v; CREATE VIEW w AS SELECT 1; SELECT 1 / (a - 1) FROM t",
+        ErrorCode.DIVIDE_BY_ZERO,
+        "");
+
+    assertThat(readRows("SHOW VIEWS")).containsExactly("$N|v|false");
+  }
+
+  @Test
+  void viewCanBeReplacedAlteredAndRenamed() {
+    runJob("CREATE VIEW w AS SELECT b * 10 c FROM v; CREATE VIEW IF NOT EXISTS v AS SELECT 0 b");
+    assertThat(
+            readRows(
+                "CACHE TABLE w; CREATE OR REPLACE VIEW v TBLPROPERTIES (gone = 1) AS SELECT 3 b; TABLE w"))
+        .containsExactly("30");
+    runJob(
+        "ALTER VIEW v SET TBLPROPERTIES (k = 'v'); ALTER VIEW v UNSET TBLPROPERTIES (gone); ALTER VIEW w RENAME TO x");
+
+    assertThat(readRows("TABLE x")).containsExactly("30");
+    assertThat(readRows("SHOW TBLPROPERTIES v")).containsExactly("k|v");
+    assertThat(readRows("CREATE TEMP VIEW z AS SELECT 1; SHOW VIEWS"))
+        .containsExactly("$N|v|false", "$N|x|false", "|z|true");
+  }
+
+  @Test
+  void viewKeepsItsColumns() {
+    runJob("CREATE VIEW star AS SELECT * FROM t");
+    runJob("ALTER TABLE t ADD COLUMN z INT FIRST");
+    assertThat(readRows("TABLE star")).containsExactly("1");
+
+    runJob("ALTER TABLE t DROP COLUMN a");
+    assertFailure(
+        "TABLE v", ErrorCode.SQL_INVALID, "In view " + namespace + ".v: Column 'a' does not exist");
+    assertFailure("TABLE star", ErrorCode.SQL_INVALID, "define it again");
+  }
+
+  @Test
+  void viewStoresTheValuesOfParameters() {
+    String sql =
+        expandScript(
+            "CREATE VIEW w AS SELECT :text t,\r\n 1-${n} n /* ${x} */, r'${y}' r FROM ${table} -- end");
+    warehouse.runJob(
+        new JobRequest(
+            sql,
+            Map.of(),
+            warehouse.getUri(),
+            Map.of(),
+            Map.of("text", "it's \\ ${z}", "n", "-2", "table", "t"),
+            List.of(),
+            null));
+
+    assertThat(readRows("TABLE w")).containsExactly("it's \\ ${z}|3|${y}");
+  }
+
+  @Test
+  void callsAtEqualPositionsOfTwoViewsAreIndependent() {
+    runJob(
+        "CREATE VIEW r1 AS SELECT rand() r FROM range(50); CREATE VIEW r2 AS SELECT rand() s, r FROM r1");
+
+    assertThat(readRows("SELECT count(*) FROM r2 WHERE r <> s")).containsExactly("50");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
+      CREATE VIEW v AS SELECT 1                                  => exists
+      CREATE OR REPLACE VIEW t AS SELECT 1                       => is a table
+      CREATE VIEW w AS TABLE v; CREATE OR REPLACE VIEW v AS TABLE w => refers to itself
+      CREATE TEMP VIEW x AS SELECT 1; CREATE VIEW w AS TABLE x   => temporary view
+      CREATE VIEW w AS SELECT 1 a, 2 A                           => two columns
+      DROP TABLE v                                               => is a view
+      ALTER TABLE v ADD COLUMN c INT                             => is a view
+      CREATE VIEW w AS SELECT 1; INSERT INTO w VALUES (1)        => is a view
+      """)
+  void invalidStatementIsRefused(String script, String message) {
+    assertFailure(script, ErrorCode.SQL_INVALID, message);
+  }
+
+  @Test
+  void insertCreatesNoTableWithTheNameOfAView() {
+    assertThatThrownBy(() -> runJob("INSERT INTO v VALUES (1)"))
+        .message()
+        .containsIgnoringCase("view");
+
+    assertThat(loadMetadata("v")).isNull();
+  }
+}

@@ -1,0 +1,8 @@
+package io.lineal.testing.ddl;
+
+class RestInspectionTest extends InspectionTest {
+  @Override
+  boolean isRest() {
+    return true;
+  }
+}

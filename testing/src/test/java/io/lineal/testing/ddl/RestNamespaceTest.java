@@ -1,0 +1,8 @@
+package io.lineal.testing.ddl;
+
+class RestNamespaceTest extends NamespaceTest {
+  @Override
+  boolean isRest() {
+    return true;
+  }
+}
