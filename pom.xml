@@ -19,6 +19,7 @@
     <module>core</module>
     <module>fixtures</module>
     <module>storage</module>
+    <module>transaction</module>
     <module>functions</module>
     <module>format</module>
     <module>table</module>

@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.lineal</groupId>
+      <artifactId>lineal-transaction</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.lineal</groupId>
       <artifactId>lineal-scheduler</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -11,6 +11,7 @@ import io.lineal.cli.command.QueryCommand;
 import io.lineal.cli.command.ReferenceCommand;
 import io.lineal.cli.command.RunCommand;
 import io.lineal.cli.command.TableCommand;
+import io.lineal.cli.command.TransactionCommand;
 import io.lineal.cli.command.VerifyCommand;
 import io.lineal.cli.command.WorkerCommand;
 import io.lineal.cli.option.ClientOptions;
@@ -51,6 +52,7 @@ public final class Main {
           GenerateCommand.class,
           JobCommand.class,
           TableCommand.class,
+          TransactionCommand.class,
           VerifyCommand.class,
           ClusterCommand.class,
           CoordinatorCommand.class,

@@ -56,6 +56,15 @@ public record JobStatus(
     }
   }
 
+  /** Returns whether the job is known to have published nothing, so that its key may run again. */
+  public boolean releasesKey() {
+    return SubmissionKeys.findUserKey(submissionKey) != null
+        && (state == JobState.FAILED || state == JobState.CANCELLED)
+        && outputs.isEmpty()
+        && errorCode != ErrorCode.OUTCOME_UNKNOWN
+        && errorCode != ErrorCode.TRANSACTION_BLOCKED;
+  }
+
   public JobStatus withCpuSeconds(double seconds) {
     return copyStatus(seconds, attached);
   }

@@ -49,7 +49,9 @@ final class SubmitCall {
         new RetryPolicy(
             retryTimeout, RetryPolicy.MIN_RESPONSE_TIMEOUT, Set.of(ErrorCode.NOT_LEADER));
     this.key =
-        Objects.requireNonNullElseGet(request.submissionKey(), () -> UUID.randomUUID().toString());
+        Objects.requireNonNullElseGet(
+            request.submissionKey(),
+            () -> SubmissionKeys.formatGeneratedKey(UUID.randomUUID().toString()));
     this.body = HttpTransport.encodeBody(request.withSubmissionKey(key));
   }
 

@@ -29,7 +29,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +59,7 @@ public final class Coordinator implements AutoCloseable {
             SchedulerConfig.DEFAULT.withStateUri(config.stateUri()),
             new CoordinatorMetrics(),
             new RejectedEntries(),
+            ConcurrentHashMap.newKeySet(),
             false);
     try {
       controlServer =
@@ -96,6 +99,14 @@ public final class Coordinator implements AutoCloseable {
 
   public JobService getJobService() {
     return jobService;
+  }
+
+  /**
+   * Returns the mutable set of killed runs' transactions that this process has finished. The next
+   * job without a key that writes and uses one of their tables fails with TRANSACTION_RECOVERED.
+   */
+  public Set<String> getRecoveredTransactionUris() {
+    return context.recoveredTransactionUris();
   }
 
   public InetSocketAddress getControlAddress() {

@@ -24,6 +24,7 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import io.lineal.table.WarehouseCatalog;
+import io.lineal.transaction.Marker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +33,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,14 +61,22 @@ public final class JobPlanner {
   }
 
   public String explainRequest(JobRequest request, ExplainFormat format, int slotCount) {
-    JobPlan plan = planRequest(request, request.jars(), slotCount, Instant.now(), false);
+    JobPlan plan = planRequest(request, request.jars(), slotCount, Instant.now(), false, _ -> {});
     return format == ExplainFormat.JSON ? Explainer.formatJson(plan) : Explainer.formatText(plan);
   }
 
-  /** Plans a job that will run, with the archives at {@code jarUris} in place of the request's. */
+  /**
+   * Plans a job that will run, with the archives at {@code jarUris} in place of the request's.
+   *
+   * @param markerListener gets the markers of the pinned tables, also if the planning fails
+   */
   public JobPlan planJob(
-      JobRequest request, List<String> jarUris, int slotCount, Instant submitTime) {
-    return planRequest(request, jarUris, slotCount, submitTime, true);
+      JobRequest request,
+      List<String> jarUris,
+      int slotCount,
+      Instant submitTime,
+      Consumer<List<Marker>> markerListener) {
+    return planRequest(request, jarUris, slotCount, submitTime, true, markerListener);
   }
 
   private JobPlan planRequest(
@@ -74,7 +84,8 @@ public final class JobPlanner {
       List<String> jarUris,
       int slotCount,
       Instant submitTime,
-      boolean isSubmitted) {
+      boolean isSubmitted,
+      Consumer<List<Marker>> markerListener) {
     PlanningContext context =
         new PlanningContext(
             request.parameters(),
@@ -83,11 +94,16 @@ public final class JobPlanner {
             jarUris,
             hasRemoteWorkers);
     PlanningRun run = new PlanningRun(PlanningRun.MAX_CPU_TIME);
-    return run.runPlanning(() -> planOnThisThread(request, context, run, isSubmitted));
+    return run.runPlanning(
+        () -> planOnThisThread(request, context, run, isSubmitted, markerListener));
   }
 
   private JobPlan planOnThisThread(
-      JobRequest request, PlanningContext context, PlanningRun run, boolean isSubmitted)
+      JobRequest request,
+      PlanningContext context,
+      PlanningRun run,
+      boolean isSubmitted,
+      Consumer<List<Marker>> markerListener)
       throws IOException {
     Settings settings =
         ScriptSettings.applyTimeZone(
@@ -123,6 +139,7 @@ public final class JobPlanner {
       for (Path jar : jars) {
         Files.delete(jar);
       }
+      markerListener.accept(catalog.listMarkers());
     }
   }
 

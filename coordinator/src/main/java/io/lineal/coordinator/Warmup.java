@@ -8,7 +8,7 @@ import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.scheduler.api.LogRecord;
-import io.lineal.table.TableCommitter;
+import io.lineal.table.CommitWarmup;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -27,7 +27,7 @@ final class Warmup {
         () ->
             Serialization.preloadBinaryCodecs(
                 JobPlan.class, WorkerMessage.class, CoordinatorMessage.class, LogRecord.class));
-    startTask(TableCommitter::preloadClasses);
+    startTask(CommitWarmup::preloadClasses);
     if (!standalone) {
       startTask(Warmup::planSample);
     }

@@ -11,6 +11,7 @@ import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
+import io.lineal.client.SubmissionKeys;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.coordinator.leader.LogCodec;
 import io.lineal.core.error.ErrorCode;
@@ -126,7 +127,8 @@ class JobLogTest {
     List<String> jobIds = new ArrayList<>();
     String sql = "SELECT 1 -- " + "x".repeat(4_000_000);
     for (int index = 0; index < 20; index++) {
-      requests.add(createRequest(sql).withSubmissionKey("key" + index));
+      requests.add(
+          createRequest(sql).withSubmissionKey(SubmissionKeys.formatGeneratedKey("key" + index)));
       jobIds.add(service.submitJob(requests.getLast()).jobId());
       service.cancelJob(jobIds.getLast());
       waitForHistory(index + 1);
@@ -165,7 +167,7 @@ class JobLogTest {
     assertThat(jobIds)
         .allMatch(jobId -> service.waitForJob(jobId, TIMEOUT).state() == JobState.SUCCEEDED);
     waitForHistory(jobCount);
-    assertThat(countLoggedIntents()).isEqualTo(jobCount);
+    assertThat(countStartedCommits()).isEqualTo(jobCount);
     assertThat(TestCluster.queryRows(service, "SELECT COUNT(DISTINCT id), COUNT(*) FROM t"))
         .containsExactly(List.of(20L, 20L));
   }
@@ -480,11 +482,11 @@ class JobLogTest {
         .doesNotThrowAnyException();
   }
 
-  private long countLoggedIntents() {
+  private long countStartedCommits() {
     return new FencedLog(cluster.createStore().asStore(), cluster.getUri("state/log"), "reader")
         .readUpdate().entries().stream()
             .flatMap(entry -> LogCodec.decodeRecords(entry).stream())
-            .filter(LogRecord.IntentLogged.class::isInstance)
+            .filter(LogRecord.CommitStarted.class::isInstance)
             .count();
   }
 

@@ -74,7 +74,7 @@ class StandaloneTest {
   }
 
   @Test
-  void nextRunDoesNotPublishTheRemainingTablesOfAKilledRun() {
+  void nextRunPublishesTheRemainingTablesOfAKilledRun() {
     try (TestCluster cluster = new TestCluster(directory)) {
       FaultyStore store = cluster.createStore();
       store.crashAfterWriteTo("u/metadata/v1.metadata.json");
@@ -83,7 +83,7 @@ class StandaloneTest {
       cluster.startStandalone(cluster.createStore()).close();
 
       assertThat(cluster.listFiles("warehouse/u/data")).hasSize(1);
-      assertThat(cluster.listFiles("warehouse/t")).isEmpty();
+      assertThat(listHistory(cluster)).hasSize(1);
       assertThat(cluster.listFiles("warehouse/_lineal")).isEmpty();
     }
   }
@@ -144,9 +144,7 @@ class StandaloneTest {
             .hasSize(outcome.endsWith("SUCCEEDED") ? 1 : 0);
       }
     }
-    assertThat(outcomes)
-        .containsExactlyInAnyOrder(
-            "new SUCCEEDED", "OUTCOME_UNKNOWN", "attached CANCELLED", "attached SUCCEEDED");
+    assertThat(outcomes).containsExactlyInAnyOrder("new SUCCEEDED", "attached SUCCEEDED");
   }
 
   private static String runKeyedAppend(TestCluster cluster, FaultyStore store) {
@@ -195,8 +193,8 @@ class StandaloneTest {
       }
 
       assertThat(cluster.listFiles("warehouse/t"))
-          .isNotEmpty()
-          .hasSameSizeAs(cluster.listFiles("warehouse/u"));
+          .filteredOn(uri -> uri.endsWith(".avro"))
+          .hasSize(2);
     }
   }
 

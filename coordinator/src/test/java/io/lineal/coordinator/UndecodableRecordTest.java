@@ -33,14 +33,14 @@ class UndecodableRecordTest {
   @CsvSource({
     // The undecodable type, the first type that the log lacks, the job's query, and its outcome.
     "JobSubmitted, JobEnded, '', SUCCEEDED null 1",
-    "JobSubmitted, IntentResolved, '', SUCCEEDED null 1",
+    "JobSubmitted, CommitFinished, '', SUCCEEDED null 1",
     "JobSubmitted, JobEnded, ; SELECT 1, FAILED STORE_UNSUPPORTED 1",
     "BatchAccepted, JobEnded, '', SUCCEEDED null 1",
-    "BatchAccepted, IntentLogged, '', SUCCEEDED null 1",
+    "BatchAccepted, CommitStarted, '', SUCCEEDED null 1",
     "TimelineExtended, JobEnded, ; SELECT 1, FAILED STORE_UNSUPPORTED 1",
-    "IntentLogged, JobEnded, '', FAILED OUTCOME_UNKNOWN 0",
-    "IntentResolved, JobEnded, '', FAILED OUTCOME_UNKNOWN 0",
-    "IntentResolved, JobCleaned, '', SUCCEEDED null 1",
+    "CommitStarted, JobEnded, '', SUCCEEDED null 1",
+    "CommitFinished, JobEnded, '', FAILED OUTCOME_UNKNOWN 0",
+    "CommitFinished, JobCleaned, '', SUCCEEDED null 1",
     "JobEnded, JobCleaned, ; SELECT 1, SUCCEEDED null 1"
   })
   void affectsOnlyItsJobAndKeepsTheTable(

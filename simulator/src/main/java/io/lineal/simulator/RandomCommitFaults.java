@@ -23,10 +23,7 @@ final class RandomCommitFaults {
   private final SplittableRandom random;
   private final List<Fault> enabledFaults;
 
-  /**
-   * A stale log repeats a commit of which compaction and expiry have left no trace, and cannot
-   * detect a stage that falsely claims to be deterministic, so it comes with neither.
-   */
+  /** A stale log cannot detect a stage that falsely claims to be deterministic. */
   RandomCommitFaults(Simulation simulation, SplittableRandom random, boolean hasMislabelledStage) {
     this.simulation = simulation;
     this.faults = simulation.getCommitFaults();
@@ -69,10 +66,7 @@ final class RandomCommitFaults {
       case MAINTAIN_TABLES -> {
         for (String table : List.of("t0", "t1", "t2")) {
           if (random.nextInt(4) > 0) {
-            faults.compactTable(table);
-          }
-          if (random.nextInt(4) > 0) {
-            faults.expireSnapshots(table);
+            faults.maintainTable(table);
           }
         }
       }

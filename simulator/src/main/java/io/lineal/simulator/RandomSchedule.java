@@ -159,9 +159,9 @@ public final class RandomSchedule {
   private void observeStep(Object step) {
     observer.accept(step);
     boolean critical =
-        step instanceof Command.PrepareCommit
-            || step instanceof LogRecord.IntentLogged
-            || step instanceof LogRecord.IntentResolved
+        step instanceof Command.RunTransaction
+            || step instanceof LogRecord.CommitStarted
+            || step instanceof LogRecord.CommitFinished
             || step instanceof LogRecord.RolledBack
             || step instanceof LogRecord.JobEnded;
     if (critical && random.nextInt(commitFaults == null ? 4 : 2) == 0) {

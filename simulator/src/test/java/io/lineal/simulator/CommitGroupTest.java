@@ -8,10 +8,10 @@ import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.settings.RecoverySettings;
-import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.TableCommit;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;
+import io.lineal.scheduler.api.LogRecord;
 import io.lineal.simulator.plan.PlanBuilder;
 import io.lineal.testsupport.KnownIssue;
 import java.util.List;
@@ -26,28 +26,28 @@ class CommitGroupTest {
   private final ManualCluster cluster = new ManualCluster(4);
 
   @Test
-  void onlyTheFirstPreparationOfAGroupChecksItsOtherTables() {
+  void eachCommitGroupIsOneTransaction() {
     PlanBuilder plan = createWrites("a", "b", "c");
     plan.addStage(DETERMINISTIC).writeTable("later", 1);
     runStages(JOB_ID, plan);
+    assertThat(cluster.getLastTransaction().updates())
+        .extracting(update -> update.target().name())
+        .containsExactly("a", "b", "c");
 
-    assertThat(getLastPreparation().laterCommits())
-        .extracting(later -> later.target().name())
-        .containsExactly("b", "c");
     cluster.completeCommit();
-    assertThat(getLastPreparation().laterCommits()).isEmpty();
+    cluster.completeBatches(_ -> true);
+
+    assertThat(cluster.getLastTransaction().index()).isEqualTo(1);
+    assertThat(cluster.getLastTransaction().earlierCommits()).hasSize(3);
   }
 
   @ParameterizedTest
-  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-  void cancellationTakesEffectAfterTheGroup(boolean isIntentOpen, boolean replacesLeader) {
+  @ValueSource(booleans = {false, true})
+  void cancellationTakesEffectAfterADecidedGroup(boolean replacesLeader) {
     PlanBuilder plan = createWrites("a", "b");
     plan.addStage(DETERMINISTIC).writeTable("later", 1);
     runStages(JOB_ID, plan);
-    Event resolution =
-        new Event.CommitResolved(JOB_ID, cluster.completePrepare().requestId(), true);
-    List<Event> events = List.of(new Event.CancelJob(1, JOB_ID), resolution);
-    (isIntentOpen ? events : events.reversed()).forEach(cluster::handleEvent);
+    cluster.handleEvent(new Event.CancelJob(1, JOB_ID));
     if (replacesLeader) {
       cluster.replaceLeader();
     }
@@ -61,78 +61,73 @@ class CommitGroupTest {
   }
 
   @Test
-  void cancellationPublishesNothingIfTheFirstIntentLosesItsRace() {
+  void cancellationDoesNotWaitForAHungCommitStep() {
     runStages(JOB_ID, createWrites("a", "b"));
-    long requestId = cluster.completePrepare().requestId();
-    cluster.handleEvent(new Event.CancelJob(1, JOB_ID));
 
-    cluster.handleEvent(new Event.CommitResolved(JOB_ID, requestId, false));
+    cluster.handleEvent(new Event.CancelJob(1, JOB_ID));
+    assertThat(cluster.getLastTransaction().goal()).isEqualTo(Command.RunTransaction.Goal.STOP);
+    cluster.abortTransaction(ErrorCode.COMMIT_CONFLICT);
 
     assertThat(cluster.getStatus().state()).isEqualTo(JobState.CANCELLED);
     assertThat(cluster.getStatus().outputs()).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void conflictEndsAJobWhoseCancellationIsDeferred(boolean replacesLeader) {
+  @Test
+  void blockedTransactionEndsACancelledJobWithItsPublishedTables() {
     runStages(JOB_ID, createWrites("a", "b"));
-    cluster.completeCommit();
-    if (replacesLeader) {
-      cluster.replaceLeader();
-    }
     cluster.handleEvent(new Event.CancelJob(1, JOB_ID));
 
-    failPreparation(ErrorCode.COMMIT_CONFLICT);
+    cluster.handleEvent(
+        new Event.TransactionUnfinished(
+            JOB_ID,
+            cluster.getLastTransaction().requestId(),
+            ErrorCode.TRANSACTION_BLOCKED,
+            "injected",
+            List.of(new TableCommit("a", 7, 0, "", false))));
 
-    assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.COMMIT_CONFLICT);
+    assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.TRANSACTION_BLOCKED);
+    assertThat(cluster.getStatus().outputs())
+        .extracting(JobStatus.Output::table)
+        .containsExactly("a");
   }
 
   @Test
   void outageBetweenCommitsHasAtLeastTheDefaultTimeout() {
-    runStages(
-        JOB_ID, createWrites("a", "b").setSetting(RecoverySettings.PROGRESS_TIMEOUT.name(), "5"));
-    cluster.completeCommit();
-    failPreparation(ErrorCode.STORE_UNAVAILABLE);
+    runStages(JOB_ID, createWrites("a", "b").setSetting("progress.timeout_seconds", "5"));
 
-    cluster.advanceTime(1_790_000);
-    assertThat(cluster.getStatus().state()).isEqualTo(JobState.COMMITTING);
-    cluster.advanceTime(20_000);
-    assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.NO_PROGRESS);
+    for (long delayMillis : List.of(1_790_000L, 20_000L, 0L)) {
+      assertThat(cluster.getStatus().state()).isEqualTo(JobState.COMMITTING);
+      cluster.interruptTransaction();
+      cluster.advanceTime(delayMillis);
+    }
+
+    assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
   }
 
   @Test
-  void cancellationDoesNotShortenTheWaitForAnIntent() {
+  void cancellationDoesNotShortenTheWaitForATransaction() {
     runStages(JOB_ID, createWrites("a", "b"));
-    cluster.completePrepare();
     cluster.handleEvent(new Event.CancelJob(1, JOB_ID));
+
     for (int i = 0; i < 2; i++) {
-      cluster.handleEvent(new Event.CommitOutcomeUnknown(JOB_ID, getLastPublicationId(), "503"));
+      cluster.interruptTransaction();
       cluster.advanceTime(120_000);
     }
-
-    cluster.handleEvent(new Event.CommitResolved(JOB_ID, getLastPublicationId(), true));
     cluster.completeCommit();
 
     assertThat(cluster.getStatus().state()).isEqualTo(JobState.SUCCEEDED);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void noJobCommitsToAnUnpublishedTableOfAStartedGroup(boolean replacesLeader) {
+  @Test
+  void noJobCommitsToATableOfARunningTransaction() {
     runStages(JOB_ID, createWrites("a", "b", "c"));
     runStages("other", createWrites("c"));
-    cluster.completeCommit();
-    failPreparation(ErrorCode.STORE_UNAVAILABLE);
-    if (replacesLeader) {
-      cluster.replaceLeader();
-    }
     cluster.advanceTime(1000);
-    assertThat(cluster.getCommands(Command.PrepareCommit.class))
-        .allMatch(prepare -> prepare.job().jobId().equals(JOB_ID));
+    assertThat(cluster.getCommands(Command.RunTransaction.class)).hasSize(1);
 
-    failPreparation(ErrorCode.COMMIT_CONFLICT);
+    cluster.abortTransaction(ErrorCode.COMMIT_CONFLICT);
 
-    assertThat(getLastPreparation().job().jobId()).isEqualTo("other");
+    assertThat(cluster.getLastTransaction().job().jobId()).isEqualTo("other");
   }
 
   @Test
@@ -143,14 +138,9 @@ class CommitGroupTest {
     runStages("backward", createWrites("b", "a"));
     cluster.handleEvent(new Event.CancelJob(1, "cancelled"));
 
-    for (String jobId : List.of(JOB_ID, "forward", "forward", "backward", "backward")) {
-      Command.PrepareCommit prepare = getLastPreparation();
-      assertThat(prepare.job().jobId()).isEqualTo(jobId);
-      TableCommit commit = new TableCommit(prepare.target().name(), 7, 0, "", false);
-      cluster.handleEvent(
-          new Event.CommitPrepared(
-              jobId, prepare.requestId(), new CommitIntent(commit, "key", new byte[0])));
-      cluster.handleEvent(new Event.CommitResolved(jobId, getLastPublicationId(), true));
+    for (String jobId : List.of(JOB_ID, "forward", "backward")) {
+      assertThat(cluster.getLastTransaction().job().jobId()).isEqualTo(jobId);
+      cluster.completeCommit();
     }
 
     assertThat(cluster.getScheduler().getRunningSubmissions()).isEmpty();
@@ -169,7 +159,7 @@ class CommitGroupTest {
     runStages("waiting", createWrites("b", "a"));
     runStages("other", createWrites("a"));
 
-    assertThat(getLastPreparation().job().jobId()).isEqualTo("other");
+    assertThat(cluster.getLastTransaction().job().jobId()).isEqualTo("other");
   }
 
   @ParameterizedTest
@@ -185,10 +175,13 @@ class CommitGroupTest {
 
     cluster.handleEvent(new Event.CancelJob(1, "group"));
     cluster.handleEvent(new Event.CancelJob(2, "first"));
+    cluster.abortTransaction(ErrorCode.CANCELLED);
 
     cluster.advanceTime(5000);
-    assertThat(cluster.getStatus().errorCode()).isNull();
+    assertThat(cluster.getRecords(LogRecord.StopRequested.class))
+        .noneMatch(stop -> stop.jobId().equals(JOB_ID));
     cluster.advanceTime(500);
+    cluster.abortTransaction(ErrorCode.COMMIT_CONFLICT);
     assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.NO_PROGRESS);
   }
 
@@ -203,18 +196,5 @@ class CommitGroupTest {
   private void runStages(String jobId, PlanBuilder plan) {
     cluster.submitJob(jobId, plan);
     cluster.completeBatches(_ -> true);
-  }
-
-  private void failPreparation(ErrorCode code) {
-    cluster.handleEvent(
-        new Event.PrepareFailed(JOB_ID, getLastPreparation().requestId(), code, "injected"));
-  }
-
-  private Command.PrepareCommit getLastPreparation() {
-    return cluster.getCommands(Command.PrepareCommit.class).getLast();
-  }
-
-  private long getLastPublicationId() {
-    return cluster.getCommands(Command.PublishCommit.class).getLast().requestId();
   }
 }

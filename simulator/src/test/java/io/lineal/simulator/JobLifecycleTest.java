@@ -9,7 +9,6 @@ import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.PartitionSizes;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.StageInput;
-import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
@@ -61,21 +60,18 @@ class JobLifecycleTest {
     cluster.submitJob(plan);
     cluster.replaceLeader();
     cluster.setCommitSearch(
-        find -> {
-          TableCommit commit = new TableCommit(find.target().name(), 7, 1, "", false, "", 1, true);
-          return new Event.CommitSearchFinished(
-              ManualCluster.JOB_ID,
-              find.requestId(),
-              find.loggedCommits().size() < commitCount
-                  ? new CommitIntent(commit, "", new byte[0])
-                  : null);
+        run -> {
+          TableCommit commit =
+              new TableCommit(
+                  run.job().listTargets().get(run.index()).name(), 7, 1, "", false, "", 1, true);
+          return run.index() < commitCount
+              ? new Event.TransactionCommitted(
+                  ManualCluster.JOB_ID, run.requestId(), List.of(commit))
+              : new Event.TransactionAborted(
+                  ManualCluster.JOB_ID, run.requestId(), ErrorCode.COMMIT_CONFLICT, "");
         });
 
     cluster.handleEvent(new Event.CancelJob(1, ManualCluster.JOB_ID));
-    for (int index = 0; index < commitCount; index++) {
-      long requestId = cluster.getCommands(Command.PublishCommit.class).get(index).requestId();
-      cluster.handleEvent(new Event.CommitResolved(ManualCluster.JOB_ID, requestId, true));
-    }
 
     assertThat(cluster.getStatus().state()).isEqualTo(expectedState);
     assertThat(cluster.getStatus().outputs()).hasSize(commitCount);
@@ -86,7 +82,9 @@ class JobLifecycleTest {
     cluster.submitJob(createWrite(4, 1));
     cluster.replaceLeader();
     cluster.setCommitSearch(
-        find -> new Event.CommitSearchFailed(ManualCluster.JOB_ID, find.requestId(), "expired"));
+        find ->
+            Event.TransactionUnfinished.createUnknown(
+                ManualCluster.JOB_ID, find.requestId(), "expired"));
 
     cluster.handleEvent(new Event.CancelJob(1, ManualCluster.JOB_ID));
 
@@ -104,21 +102,18 @@ class JobLifecycleTest {
     PlanBuilder plan = new PlanBuilder(1);
     plan.addStage(determinism);
     plan.addStage(DETERMINISTIC, 1).writeTable("first", 0);
-    plan.addStage(DETERMINISTIC, 1).writeTable("second", 0);
-    cluster.submitJob(plan);
-    cluster.completeBatches(_ -> true);
+    plan.addStage(DETERMINISTIC, 1).writeTable("second", 1);
+    cluster.submitJob(plan.setSetting("checkpoint", "never"));
 
     for (boolean isAdopted : List.of(adoptsFirst, true)) {
-      Command.PrepareCommit prepare = cluster.getCommands(Command.PrepareCommit.class).getLast();
-      TableCommit commit =
-          new TableCommit(prepare.target().name(), 7, 1, "", false, "", 1, isAdopted);
-      cluster.handleEvent(
-          new Event.CommitPrepared(
-              ManualCluster.JOB_ID,
-              prepare.requestId(),
-              new CommitIntent(commit, "", new byte[0])));
-      long requestId = cluster.getCommands(Command.PublishCommit.class).getLast().requestId();
-      cluster.handleEvent(new Event.CommitResolved(ManualCluster.JOB_ID, requestId, true));
+      cluster.setCommitSearch(
+          run ->
+              new Event.TransactionCommitted(
+                  ManualCluster.JOB_ID,
+                  run.requestId(),
+                  List.of(new TableCommit("second", 7, 1, "", false).markAdopted())));
+      cluster.completeBatches(_ -> true);
+      cluster.completeCommit(isAdopted);
     }
 
     assertThat(cluster.getStatus().state()).isEqualTo(expectedState);
@@ -126,41 +121,38 @@ class JobLifecycleTest {
   }
 
   @Test
-  void aRefusedCommitFailsTheJobWithoutAnotherIntent() {
+  void aRefusedCommitFailsTheJobWithoutAnotherAttempt() {
     cluster.submitJob(createWrite(4, 1));
     cluster.completeBatches(_ -> true);
-    long requestId = cluster.completePrepare().requestId();
 
-    cluster.handleEvent(
-        new Event.CommitRefused(
-            ManualCluster.JOB_ID, requestId, ErrorCode.TABLE_UNSUPPORTED, "HTTP 400"));
+    cluster.abortTransaction(ErrorCode.TABLE_UNSUPPORTED);
 
     assertThat(cluster.getStatus().state()).isEqualTo(JobState.FAILED);
-    assertThat(cluster.getCommands(Command.PrepareCommit.class)).hasSize(1);
+    assertThat(cluster.getCommands(Command.RunTransaction.class)).hasSize(1);
     assertThat(cluster.getCommands(Command.CleanJob.class).getFirst().job().commits()).isEmpty();
   }
 
   @ParameterizedTest
   @CsvSource({"true, SUCCEEDED", "false, CANCELLED"})
-  void cancellationWaitsForTheIntentAcrossAFailoverF30(boolean committed, JobState expectedState) {
+  void cancellationWaitsForTheTransactionAcrossAFailoverF30(
+      boolean committed, JobState expectedState) {
     cluster.submitJob(createWrite(4, 1));
     cluster.completeBatches(_ -> true);
-    Command.PublishCommit first = cluster.completePrepare();
+    Command.RunTransaction first = cluster.getLastTransaction();
     cluster.handleEvent(new Event.CancelJob(1, ManualCluster.JOB_ID));
-    cluster.handleEvent(
-        new Event.CommitOutcomeUnknown(ManualCluster.JOB_ID, first.requestId(), "timeout"));
+    cluster.interruptTransaction();
     cluster.replaceLeader();
     assertThat(cluster.getStatus().state()).isEqualTo(JobState.COMMITTING);
     assertThat(cluster.getCommands(Command.CleanJob.class)).isEmpty();
 
-    Command.PublishCommit repeated = cluster.getCommands(Command.PublishCommit.class).getLast();
-    cluster.handleEvent(
-        new Event.CommitResolved(ManualCluster.JOB_ID, repeated.requestId(), committed));
-
-    assertThat(repeated)
-        .isNotSameAs(first)
-        .extracting(Command.PublishCommit::intent)
-        .isEqualTo(first.intent());
+    Command.RunTransaction repeated = cluster.getLastTransaction();
+    if (committed) {
+      cluster.completeCommit();
+    } else {
+      cluster.abortTransaction(ErrorCode.COMMIT_CONFLICT);
+    }
+    assertThat(repeated.isInherited()).isTrue();
+    assertThat(repeated.getUri()).isEqualTo(first.getUri());
     assertThat(cluster.getStatus().state()).isEqualTo(expectedState);
     assertThat(cluster.getCommands(Command.CleanJob.class).getFirst().job().commits())
         .hasSize(committed ? 1 : 0);
@@ -171,22 +163,20 @@ class JobLifecycleTest {
   void anUndecidedCommitEndsTheJobAfterItsTimeout(boolean cancels, int timeoutSeconds) {
     cluster.submitJob(createWrite(4, 1));
     cluster.completeBatches(_ -> true);
-    Command.PublishCommit first = cluster.completePrepare();
+    Command.RunTransaction first = cluster.getLastTransaction();
     if (cancels) {
       cluster.handleEvent(new Event.CancelJob(1, ManualCluster.JOB_ID));
     }
 
-    for (long delayMillis : List.of(timeoutSeconds * 1000L - 1000, 1000L, 0L)) {
+    for (long delayMillis : List.of(timeoutSeconds * 1000L - 1000, 5000L, 0L)) {
       assertThat(cluster.getStatus().state()).isEqualTo(JobState.COMMITTING);
-      long requestId = cluster.getCommands(Command.PublishCommit.class).getLast().requestId();
-      cluster.handleEvent(new Event.CommitOutcomeUnknown(ManualCluster.JOB_ID, requestId, "503"));
-      cluster.pauseLeader(delayMillis);
+      cluster.interruptTransaction();
+      cluster.advanceTime(delayMillis);
     }
 
     assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
-    assertThat(cluster.getCommands(Command.PrepareCommit.class)).hasSize(1);
-    assertThat(cluster.getCommands(Command.CleanJob.class).getFirst().job().undecidedCommit())
-        .isEqualTo(first.intent().commit());
+    assertThat(cluster.getCommands(Command.CleanJob.class).getFirst().job().transactionUris())
+        .containsExactly(first.getUri());
   }
 
   @Test

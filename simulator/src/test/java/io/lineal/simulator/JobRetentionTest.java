@@ -3,9 +3,9 @@ package io.lineal.simulator;
 import static io.lineal.core.plan.Determinism.DETERMINISTIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.client.SubmissionKeys;
 import io.lineal.core.Serialization;
-import io.lineal.core.table.CommitIntent;
-import io.lineal.core.table.TableCommit;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.scheduler.Scheduler;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;
@@ -16,7 +16,7 @@ import io.lineal.simulator.plan.PlanBuilder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** What the log keeps of jobs, of their intents and of their stalls. */
+/** What the log keeps of jobs and of their stalls. */
 class JobRetentionTest {
   private static final long DAY_MILLIS = 24 * 3_600_000;
 
@@ -37,10 +37,12 @@ class JobRetentionTest {
     cluster.pauseLeader(DAY_MILLIS);
 
     assertThat(cluster.getCommands(Command.WriteHistory.class)).hasSize(2);
-    assertThat(cluster.getScheduler().findJobIdByKey("job")).isEqualTo("job");
+    assertThat(cluster.getScheduler().findJobIdByKey(SubmissionKeys.formatGeneratedKey("job")))
+        .isEqualTo("job");
     cluster.handleEvent(new Event.HistoryWriteFinished("job", true));
     cluster.pauseLeader(1000);
-    assertThat(cluster.getScheduler().findJobIdByKey("job")).isNull();
+    assertThat(cluster.getScheduler().findJobIdByKey(SubmissionKeys.formatGeneratedKey("job")))
+        .isNull();
     cluster.pauseLeader(30 * DAY_MILLIS);
     assertThat(cluster.getScheduler().createSnapshot()).isEmpty();
   }
@@ -63,35 +65,12 @@ class JobRetentionTest {
     assertThat(Serialization.measureBinarySize(snapshot))
         .isLessThan(SchedulerConfig.MAX_ENDED_JOB_BYTES);
     assertThat(scheduler.getJobIds()).contains("job0", "job39").doesNotContain("job1");
-    assertThat(scheduler.findJobIdByKey("job1")).isNull();
+    assertThat(scheduler.findJobIdByKey(SubmissionKeys.formatGeneratedKey("job1"))).isNull();
     assertThat(cluster.getCommands(Command.WriteHistory.class))
         .allMatch(write -> write.job().attachment().length() == attachment.length());
     assertThat(cluster.getCommands(Command.CleanJob.class))
         .hasSize(40)
         .allMatch(pass -> pass.job().targets().size() == 1);
-  }
-
-  @Test
-  void aSnapshotHasNoContentOfResolvedIntents() {
-    PlanBuilder plan = createWrite();
-    plan.addStage(DETERMINISTIC).writeTable("later", 1);
-    cluster.submitJob(plan);
-    cluster.completeBatches(_ -> true);
-    CommitIntent intent =
-        new CommitIntent(new TableCommit("output", 7, 0, "", false), "key", new byte[1 << 20]);
-    for (boolean committed : List.of(false, false, true)) {
-      long prepareId = cluster.getCommands(Command.PrepareCommit.class).getLast().requestId();
-      cluster.handleEvent(new Event.CommitPrepared(ManualCluster.JOB_ID, prepareId, intent));
-      long publishId = cluster.getCommands(Command.PublishCommit.class).getLast().requestId();
-      cluster.handleEvent(new Event.CommitResolved(ManualCluster.JOB_ID, publishId, committed));
-    }
-
-    List<LogRecord> snapshot = cluster.getScheduler().createSnapshot();
-
-    assertThat(Serialization.measureBinarySize(snapshot)).isLessThan(1 << 20);
-    Scheduler standby = new Scheduler(SchedulerConfig.DEFAULT);
-    snapshot.forEach(standby::replayRecord);
-    assertThat(standby.findJobStatus(ManualCluster.JOB_ID, 0).outputs()).hasSize(1);
   }
 
   @Test
@@ -101,25 +80,18 @@ class JobRetentionTest {
       cluster.completeBatches(_ -> true);
     }
     cluster.handleEvent(new Event.CancelJob(1, "b"));
-    CommitIntent intent =
-        new CommitIntent(new TableCommit("output", 7, 0, "", false), "key", new byte[0]);
+    // The commit of job a is interrupted, and job c is cancelled during its commit.
+    cluster.interruptTransaction();
+    assertThat(cluster.getLastTransaction().job().jobId()).isEqualTo("c");
+    cluster.advanceTime(1000);
+    cluster.handleEvent(new Event.CancelJob(2, "c"));
+    cluster.abortTransaction(ErrorCode.CANCELLED);
+    cluster.completeCommit();
+    cluster.completeCommit();
 
-    // Job a loses a race against another writer, and job c is cancelled during its preparation.
-    for (String jobId : List.of("a", "c", "d", "a")) {
-      Command.PrepareCommit prepare = cluster.getCommands(Command.PrepareCommit.class).getLast();
-      boolean firstAttempt = cluster.getCommands(Command.PrepareCommit.class).size() == 1;
-      assertThat(prepare.job().jobId()).isEqualTo(jobId);
-      if (jobId.equals("c")) {
-        cluster.handleEvent(new Event.CancelJob(2, jobId));
-      }
-      cluster.handleEvent(new Event.CommitPrepared(jobId, prepare.requestId(), intent));
-      if (!jobId.equals("c")) {
-        long publishId = cluster.getCommands(Command.PublishCommit.class).getLast().requestId();
-        cluster.handleEvent(new Event.CommitResolved(jobId, publishId, !firstAttempt));
-      }
-    }
-
-    assertThat(cluster.getCommands(Command.PrepareCommit.class)).hasSize(4);
+    assertThat(cluster.getCommands(Command.RunTransaction.class))
+        .extracting(run -> run.job().jobId())
+        .containsExactly("a", "c", "c", "d", "a");
     assertThat(cluster.getScheduler().getRunningSubmissions()).isEmpty();
   }
 
@@ -183,7 +155,12 @@ class JobRetentionTest {
   private void runCancelledJob(String jobId, String attachment) {
     JobSubmission submission =
         new JobSubmission(
-            jobId, jobId, createWrite().buildPlan().plan(), "file:///cluster", 0, attachment);
+            jobId,
+            SubmissionKeys.formatGeneratedKey(jobId),
+            createWrite().buildPlan().plan(),
+            "file:///cluster",
+            0,
+            attachment);
     cluster.handleEvent(new Event.SubmitJob(0, submission));
     cluster.handleEvent(new Event.CancelJob(1, jobId));
   }

@@ -11,7 +11,6 @@ import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.PartitionSizes;
 import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.message.WorkerMessage;
-import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.task.TaskResults;
@@ -63,8 +62,9 @@ final class ManualCluster {
   private long epoch = 1;
   private long nowMillis;
   private long nextWorkerId = 1;
-  private Function<Command.FindCommit, Event> commitSearch =
-      find -> new Event.CommitSearchFinished(find.job().jobId(), find.requestId(), null);
+  private Function<Command.RunTransaction, Event> commitSearch =
+      run ->
+          new Event.TransactionAborted(run.job().jobId(), run.requestId(), ErrorCode.CANCELLED, "");
   private boolean isWarehouseMounted = true;
   private long durableRecordCount;
   private long totalDiskBytes = 1L << 40;
@@ -124,7 +124,8 @@ final class ManualCluster {
     handleEvent(new Event.Tick());
   }
 
-  void setCommitSearch(Function<Command.FindCommit, Event> search) {
+  /** Sets the answer to the stop of a transaction that the log has not started. */
+  void setCommitSearch(Function<Command.RunTransaction, Event> search) {
     commitSearch = search;
   }
 
@@ -168,8 +169,8 @@ final class ManualCluster {
                 ? new Event.MountProbesWritten(jobId, write.requestId())
                 : new Event.PrepareFailed(
                     jobId, write.requestId(), ErrorCode.STORE_UNAVAILABLE, "unmounted"));
-      } else if (command instanceof Command.FindCommit find) {
-        handleEvent(commitSearch.apply(find));
+      } else if (command instanceof Command.RunTransaction run && run.updates().isEmpty()) {
+        handleEvent(commitSearch.apply(run));
       }
     }
   }
@@ -329,22 +330,34 @@ final class ManualCluster {
     }
   }
 
-  /** Answers the latest prepare request, and returns the publish command that follows. */
-  Command.PublishCommit completePrepare() {
-    answerPrepare(getCommands(Command.PrepareCommit.class).getLast());
-    return getCommands(Command.PublishCommit.class).getLast();
+  Command.RunTransaction getLastTransaction() {
+    return getCommands(Command.RunTransaction.class).getLast();
   }
 
-  void answerPrepare(Command.PrepareCommit prepare) {
-    TableCommit commit =
-        new TableCommit(prepare.target().name(), 70 + prepare.stageId(), 0, "", false);
-    handleEvent(
-        new Event.CommitPrepared(
-            JOB_ID, prepare.requestId(), new CommitIntent(commit, "key", new byte[0])));
+  void abortTransaction(ErrorCode code) {
+    Command.RunTransaction run = getLastTransaction();
+    handleEvent(new Event.TransactionAborted(run.job().jobId(), run.requestId(), code, "injected"));
+  }
+
+  void interruptTransaction() {
+    Command.RunTransaction run = getLastTransaction();
+    handleEvent(new Event.TransactionInterrupted(run.job().jobId(), run.requestId(), "503"));
   }
 
   void completeCommit() {
-    handleEvent(new Event.CommitResolved(JOB_ID, completePrepare().requestId(), true));
+    completeCommit(false);
+  }
+
+  void completeCommit(boolean isAdopted) {
+    Command.RunTransaction run = getLastTransaction();
+    List<TableCommit> commits =
+        run.updates().stream()
+            .map(
+                update ->
+                    new TableCommit(
+                        update.target().name(), 72 + run.index(), 0, "", false, "", 1, isAdopted))
+            .toList();
+    handleEvent(new Event.TransactionCommitted(run.job().jobId(), run.requestId(), commits));
   }
 
   <T extends Command> List<T> getCommands(Class<T> type) {

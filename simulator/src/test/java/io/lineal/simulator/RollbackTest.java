@@ -15,6 +15,7 @@ import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.StageInput;
 import io.lineal.core.table.DataFile;
+import io.lineal.core.table.TableUpdate;
 import io.lineal.core.task.TaskResults;
 import io.lineal.scheduler.api.CheckpointScope;
 import io.lineal.scheduler.api.Command;
@@ -161,7 +162,7 @@ class RollbackTest {
     cluster.completeBatches(_ -> true);
 
     assertThat(cluster.getAttemptCounts()).containsExactly(1, 2, 2);
-    assertThat(cluster.getCommands(Command.PrepareCommit.class).getLast().files())
+    assertThat(getFiles(cluster.getLastTransaction()))
         .hasSize(12)
         .allMatch(file -> file.uri().contains("attempt=2"));
   }
@@ -256,7 +257,7 @@ class RollbackTest {
   @Test
   void copiesASharedStageBeforeTheFirstCommit() {
     cluster.submitJob(createTwoCommits("auto"));
-    while (cluster.getCommands(Command.PrepareCommit.class).isEmpty()) {
+    while (cluster.getCommands(Command.RunTransaction.class).isEmpty()) {
       cluster.completeBatches(_ -> true);
       cluster.completeCheckpoints();
     }
@@ -406,14 +407,11 @@ class RollbackTest {
     cluster.reportSuccess(cluster.assignments.getLast());
     cluster.killWorker(1);
     cluster.completeBatches(assignment -> assignment.getBatch().tasks().end() < 1009);
-    assertThat(cluster.getCommands(Command.PrepareCommit.class)).isEmpty();
+    assertThat(cluster.getCommands(Command.RunTransaction.class)).isEmpty();
 
     cluster.completeBatches(_ -> true);
 
-    assertThat(
-            cluster.getCommands(Command.PrepareCommit.class).getFirst().files().stream()
-                .mapToLong(DataFile::rowCount)
-                .sum())
+    assertThat(getFiles(cluster.getLastTransaction()).stream().mapToLong(DataFile::rowCount).sum())
         .isEqualTo(1009);
   }
 
@@ -427,29 +425,30 @@ class RollbackTest {
 
     cluster.reportSuccess(late);
 
-    assertThat(cluster.getCommands(Command.PrepareCommit.class))
+    assertThat(cluster.getCommands(Command.RunTransaction.class))
         .singleElement()
         .satisfies(
             prepare ->
-                assertThat(prepare.files())
+                assertThat(getFiles(prepare))
                     .hasSize(12)
                     .allMatch(file -> file.uri().contains("attempt=2")));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void dropsACommitThatWasPreparedBeforeARollback(boolean protectionEnabled) {
-    ManualCluster tested =
-        protectionEnabled ? cluster : new ManualCluster(3, Protection.STALE_COMMIT_CHECK);
-    tested.submitJob(createTwoCommits("never"));
-    tested.completeBatches(_ -> true);
-    Command.PrepareCommit stale = tested.getCommands(Command.PrepareCommit.class).getFirst();
-    tested.killWorker(1);
-    tested.completeBatches(_ -> true);
+  @Test
+  void aStartedCommitIsNotRolledBack() {
+    cluster.submitJob(createTwoCommits("never"));
+    cluster.completeBatches(_ -> true);
 
-    tested.answerPrepare(stale);
+    cluster.killWorker(1);
+    cluster.completeBatches(_ -> true);
+    cluster.completeCommit();
 
-    assertThat(tested.getRecords(LogRecord.IntentLogged.class)).hasSize(protectionEnabled ? 0 : 1);
+    assertThat(cluster.getRecords(LogRecord.RolledBack.class)).isEmpty();
+    assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.CONSUMER_ALREADY_COMMITTED);
+  }
+
+  private static List<DataFile> getFiles(Command.RunTransaction run) {
+    return ((TableUpdate.DataChange) run.updates().getFirst()).files();
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableUpdate;
 import java.util.List;
 import java.util.Map;
 
@@ -14,7 +15,7 @@ import java.util.Map;
  * @param inputs the job's scans, for the consistency record
  * @param stageAttemptIds the STAGE_ATTEMPT_ID of each nondeterministic ancestor, by stage id
  * @param earlierCommits the job's logged commits, to any table
- * @param isResumed whether a leader has taken the job over, so that its log may be a restored one
+ * @param isForced whether an operator accepts that rows which the job has read have changed
  */
 public record CommitRequest(
     String jobId,
@@ -23,9 +24,10 @@ public record CommitRequest(
     List<TableScan> inputs,
     Map<Integer, Long> stageAttemptIds,
     List<TableCommit> earlierCommits,
-    boolean isResumed) {
+    String branch,
+    boolean isForced) {
 
-  /** Describes a commit of a job that no leader has taken over. */
+  /** Describes a commit to the main branch. */
   public CommitRequest(
       String jobId,
       TableTarget target,
@@ -33,7 +35,15 @@ public record CommitRequest(
       List<TableScan> inputs,
       Map<Integer, Long> stageAttemptIds,
       List<TableCommit> earlierCommits) {
-    this(jobId, target, entries, inputs, stageAttemptIds, earlierCommits, false);
+    this(
+        jobId,
+        target,
+        entries,
+        inputs,
+        stageAttemptIds,
+        earlierCommits,
+        TableUpdate.MAIN_BRANCH,
+        false);
   }
 
   /** Describes the first commit of a job. */

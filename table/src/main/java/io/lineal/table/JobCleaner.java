@@ -5,35 +5,37 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableUpdate;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreErrors;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.AtomicFiles;
 import io.lineal.table.commit.ConsistencyRecord;
+import io.lineal.table.commit.PendingCreations;
 import io.lineal.table.commit.RecordCopies;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.transaction.JobTransactions;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes what an ended job wrote and its tables do not name. It looks only at the job's own
  * directories, and never at a file's age (F29, F34). It deletes a file only if the table, or else a
- * complete log together with the records of sent commits, shows that no commit names it. Idempotent
- * and thread-safe.
+ * complete log together with the transactions, shows that no commit names it. Idempotent and
+ * thread-safe.
  */
 public final class JobCleaner {
   /** Which commits of a job its log can lack. */
@@ -42,16 +44,24 @@ public final class JobCleaner {
     SUCCEEDED,
     /** Those of a live copy of the log. One leader has led the job from its submit to its end. */
     UNINTERRUPTED,
-    /** Any, because the log may be a restored one. */
+    /** Any, because the log may be a restored one, or has an unfinished transaction. */
     RESUMED
   }
 
-  private record Job(
+  /**
+   * An ended job.
+   *
+   * @param commits those that its log has
+   * @param transactionUris empty for a job of a release up to 0.3.0
+   * @param hasNoOtherLeader whether no process that has led the job can merely be paused
+   */
+  public record Job(
       String id,
       List<TableTarget> targets,
       List<TableCommit> commits,
-      @Nullable TableCommit undecidedCommit,
-      LogState logState) {}
+      List<String> transactionUris,
+      LogState logState,
+      boolean hasNoOtherLeader) {}
 
   private final Store store;
   private final CircuitBreaker breaker;
@@ -65,33 +75,31 @@ public final class JobCleaner {
     this.breaker = new CircuitBreaker(nanoClock);
   }
 
-  /** Cleans the tables of a job whose intents are all resolved. */
-  public int cleanTables(String jobId, List<TableTarget> targets, List<TableCommit> commits) {
-    return cleanTables(jobId, targets, commits, null, LogState.RESUMED);
-  }
-
   /**
    * Cleans the job's directories in its tables, and returns the number of deleted objects. The end
    * of the job must be durable.
-   *
-   * @param commits every committed intent of the job
-   * @param undecidedCommit the intent that may have applied or still can
    */
-  public int cleanTables(
-      String jobId,
-      List<TableTarget> targets,
-      List<TableCommit> commits,
-      @Nullable TableCommit undecidedCommit,
-      LogState logState) {
-    Job job = new Job(jobId, targets, commits, undecidedCommit, logState);
+  public int cleanTables(Job job) {
+    JobTransactions transactions =
+        new JobTransactions(
+            store,
+            job.logState() == LogState.SUCCEEDED ? List.of() : job.transactionUris(),
+            job.commits(),
+            job.logState() != LogState.RESUMED);
     // Tables can share a data directory, and a script can write one table several times.
     Collection<List<TableTarget>> groups =
-        targets.stream().collect(Collectors.groupingBy(TableTarget::dataLocation)).values();
+        job.targets().stream().collect(Collectors.groupingBy(TableTarget::dataLocation)).values();
+    int deletedCount = cleanGroups(groups, group -> deleteUnusedFiles(job, transactions, group));
+    transactions.deleteAbortedTransactions(job.hasNoOtherLeader());
+    return deletedCount + cleanGroups(groups, group -> cleanDirectories(job, group));
+  }
+
+  private int cleanGroups(
+      Collection<List<TableTarget>> groups, ToIntFunction<List<TableTarget>> step) {
     return runSteps(
         groups.stream()
             .<IntSupplier>map(
-                group ->
-                    () -> breaker.runStep(listLocations(group), () -> cleanDirectories(job, group)))
+                group -> () -> breaker.runStep(listLocations(group), () -> step.applyAsInt(group)))
             .toList());
   }
 
@@ -134,135 +142,128 @@ public final class JobCleaner {
         .toList();
   }
 
-  private int cleanDirectories(Job job, List<TableTarget> targets) {
-    List<String> directoryUris =
-        targets.stream()
-            .flatMap(
-                target ->
-                    Stream.of(
-                        JobLayout.getDataDirectory(target, job.id()),
-                        JobLayout.getMetadataDirectory(target, job.id())))
-            .distinct()
-            .toList();
+  private static List<String> listDirectoryUris(Job job, List<TableTarget> targets) {
+    return targets.stream()
+        .flatMap(
+            target ->
+                Stream.of(
+                    JobLayout.getDataDirectory(target, job.id()),
+                    JobLayout.getMetadataDirectory(target, job.id())))
+        .distinct()
+        .toList();
+  }
+
+  private int deleteUnusedFiles(Job job, JobTransactions transactions, List<TableTarget> targets) {
     // Listed before the tables are loaded, so a file that a restore adds meanwhile is not judged.
     Set<String> candidateUris = new HashSet<>();
-    directoryUris.forEach(directoryUri -> candidateUris.addAll(listUris(directoryUri)));
-    List<String> probeUris =
-        targets.stream()
-            .flatMap(
-                target ->
-                    Stream.of(
-                        JobLayout.getMountProbeUri(target, job.id()),
-                        JobLayout.getMetadataProbeUri(target, job.id())))
-            .filter(candidateUris::remove)
-            .toList();
-    Set<String> lockUris = new HashSet<>();
-    directoryUris.stream()
-        .map(CleanupLock::getLockUri)
+    listDirectoryUris(job, targets).forEach(uri -> candidateUris.addAll(listUris(uri)));
+    List<String> creationUris =
+        candidateUris.stream().filter(PendingCreations::isMarkerUri).toList();
+    candidateUris.removeIf(JobLayout::isTransactionObject);
+    List<String> deletedUris = new ArrayList<>();
+    targets.stream()
+        .flatMap(
+            target ->
+                Stream.of(
+                    JobLayout.getMountProbeUri(target, job.id()),
+                    JobLayout.getMetadataProbeUri(target, job.id())))
         .filter(candidateUris::remove)
-        .forEach(lockUris::add);
-    targets.forEach(target -> removeNamedUris(candidateUris, job, target));
-    List<TableTarget> owners = listSharingTargets(job, targets, candidateUris);
-    owners.stream()
-        .filter(target -> !targets.contains(target))
-        .forEach(target -> removeNamedUris(candidateUris, job, target));
-    if (job.logState() != LogState.SUCCEEDED) {
-      for (String directoryUri : directoryUris) {
-        if (candidateUris.stream().anyMatch(uri -> uri.startsWith(directoryUri + "/"))) {
-          CleanupLock.writeLock(store, directoryUri);
-          lockUris.add(CleanupLock.getLockUri(directoryUri));
-        }
-      }
-      owners.forEach(target -> removeNamedUris(candidateUris, job, target));
+        .forEach(deletedUris::add);
+    if (!candidateUris.isEmpty() || !creationUris.isEmpty()) {
+      transactions.closeTransactions();
     }
-    candidateUris.addAll(probeUris);
-    // A withdrawal outlasts its copy, and a lock the files that it covers.
-    Map<Boolean, List<String>> urisByIsLast =
-        Stream.concat(candidateUris.stream(), lockUris.stream())
-            .collect(
-                Collectors.partitioningBy(
-                    uri -> RecordCopies.isWithdrawalUri(uri) || lockUris.contains(uri)));
-    Stream.of(false, true).map(urisByIsLast::get).forEach(store::deleteObjects);
-    directoryUris.forEach(store::deleteEmptyDirectories);
-    return candidateUris.size()
-        + targets.stream()
-            .filter(target -> target.catalogUrl() == null)
-            .map(TableTarget::location)
-            .distinct()
-            .mapToInt(location -> deleteWriteProbes(location) + cleanSharedMetadata(location))
-            .sum();
+    if (targets.stream()
+        .allMatch(
+            target ->
+                transactions.listCommits(target).isEmpty()
+                    && transactions.listUndecidedUpdates(target).isEmpty())) {
+      deletedUris.addAll(creationUris);
+    }
+    targets.forEach(target -> removeNamedUris(candidateUris, job, transactions, target));
+    listSharingTargets(job, targets, candidateUris).stream()
+        .filter(target -> !targets.contains(target))
+        .forEach(target -> removeNamedUris(candidateUris, job, transactions, target));
+    deletedUris.addAll(candidateUris);
+    store.deleteObjects(deletedUris);
+    return deletedUris.size();
+  }
+
+  private int cleanDirectories(Job job, List<TableTarget> targets) {
+    listDirectoryUris(job, targets).forEach(store::deleteEmptyDirectories);
+    return targets.stream()
+        .filter(target -> target.catalogUrl() == null)
+        .map(TableTarget::location)
+        .distinct()
+        .mapToInt(location -> deleteWriteProbes(location) + cleanSharedMetadata(location))
+        .sum();
   }
 
   /** Removes the candidates that the table names or may name. Most passes need not load it. */
-  private void removeNamedUris(Set<String> candidateUris, Job job, TableTarget target) {
+  private void removeNamedUris(
+      Set<String> candidateUris, Job job, JobTransactions transactions, TableTarget target) {
     if (candidateUris.isEmpty()) {
       return;
     }
-    List<TableCommit> commits =
-        job.commits().stream().filter(commit -> commit.isTo(target)).toList();
+    List<TableCommit> commits = transactions.listCommits(target);
     boolean hasAllRecords = true;
     for (TableCommit commit : commits) {
-      hasAllRecords &= removeRecordedUris(candidateUris, job, target, commit);
+      hasAllRecords &=
+          !commit.addsSnapshot() || removeRecordedUris(candidateUris, job, target, commit);
+    }
+    transactions
+        .listUndecidedUpdates(target)
+        .forEach(update -> removeStagedUris(candidateUris, update));
+    if (job.transactionUris().isEmpty()
+        && job.logState() != LogState.SUCCEEDED
+        && candidateUris.stream()
+            .anyMatch(uri -> ConsistencyRecord.isRecordUri(uri) || uri.endsWith(".avro"))) {
+      // An earlier release has prepared a commit, and has not recorded its outcome.
+      candidateUris.clear();
     }
     if (candidateUris.isEmpty()) {
       return;
     }
-    List<ConsistencyRecord> sentRecords = RecordCopies.readSentRecords(store, job.id(), target);
     TableMetadata table;
     try {
       table = MetadataCatalog.openForTarget(store, target).loadMetadata();
     } catch (LinealException e) {
-      // The token has expired, but a commit that was never sent is in no table.
+      // The token has expired, but a transaction that has not committed is in no table.
       if (e.getCode() == ErrorCode.ACCESS_DENIED
           && target.catalogUrl() != null
           && job.logState() == LogState.UNINTERRUPTED
-          && job.undecidedCommit() == null
-          && commits.isEmpty()
-          && sentRecords.isEmpty()) {
+          && commits.isEmpty()) {
         return;
       }
       throw e;
     }
     JobSnapshots snapshots =
         table == null ? null : new JobSnapshots(store, job.id(), target, table);
-    // Once its sequence number is taken, a sent commit is in the table or never will be.
-    for (ConsistencyRecord record : sentRecords) {
-      ConsistencyRecord.Publication sent = Objects.requireNonNull(record.publication());
-      boolean hasLostCreation =
-          table != null
-              && !target.existedAtSubmit()
-              && !sent.tableUuid().equals(table.uuid())
-              && !RecordCopies.mayHaveMoved(store, target, record);
-      if (!hasLostCreation
-          && (snapshots == null
-              || !snapshots.hasReached(sent.tableUuid(), sent.sequenceNumber()))) {
-        removeRecordedUris(candidateUris, record);
-      }
-    }
-    TableCommit undecided = job.undecidedCommit();
-    if (undecided != null
-        && undecided.isTo(target)
-        && (snapshots == null || !snapshots.followsCommit(undecided))
-        && !removeRecordedUris(candidateUris, job, target, undecided)) {
-      candidateUris.clear();
-      return;
-    }
     boolean isSameTable =
         snapshots == null
             ? !target.existedAtSubmit() && commits.isEmpty()
             : commits.isEmpty()
                 ? snapshots.followsSubmit()
                 : commits.stream().allMatch(snapshots::followsCommit);
-    boolean knowsAllFiles = hasAllRecords && job.logState() != LogState.RESUMED;
-    if ((!isSameTable && !knowsAllFiles) || mayHaveRenamedTable(job, target, table)) {
-      // The table was dropped, moved, replaced or restored, or is not mounted.
+    if (!isSameTable && !(hasAllRecords && job.logState() != LogState.RESUMED)) {
+      // The table was dropped, moved, replaced or restored.
       candidateUris.clear();
     } else if (snapshots != null && isSameTable) {
       removeReachableUris(
           candidateUris, JobLayout.getMetadataDirectory(target, job.id()), snapshots);
-    } else {
-      sentRecords.forEach(record -> removeRecordedUris(candidateUris, record));
     }
+  }
+
+  /** Any of the job's metadata files can belong to the request that has applied, or will. */
+  private static void removeStagedUris(Set<String> candidateUris, TableUpdate update) {
+    Set<String> names =
+        update instanceof TableUpdate.DataChange change
+            ? change.files().stream()
+                .filter(file -> !file.isRemoval())
+                .map(file -> Uris.getFileName(file.uri()))
+                .collect(Collectors.toSet())
+            : Set.of();
+    candidateUris.removeIf(
+        uri -> !uri.endsWith(".parquet") || names.contains(Uris.getFileName(uri)));
   }
 
   /**
@@ -289,21 +290,6 @@ public final class JobCleaner {
         || (uri.startsWith(Uris.FILE_PREFIX)
             && directoryUri.startsWith(Uris.FILE_PREFIX)
             && Files.exists(Uris.convertToPath(directoryUri).resolve(Uris.getFileName(uri))));
-  }
-
-  /** Finds the unlogged commits of earlier releases, whose records have no copy. */
-  private boolean mayHaveRenamedTable(Job job, TableTarget target, @Nullable TableMetadata table) {
-    return job.logState() != LogState.UNINTERRUPTED
-        && RenamedTables.mayHaveJobSnapshot(
-            store,
-            RenamedTables.streamVersions(store, target, table)
-                .filter(
-                    other ->
-                        job.commits().stream()
-                            .map(TableCommit::tableUuid)
-                            .filter(Objects::nonNull)
-                            .noneMatch(uuid -> uuid.equals(other.uuid()))),
-            job.id());
   }
 
   /** Returns false if the record does not exist: expiry deletes it, and a drop of the table. */

@@ -9,13 +9,10 @@ import io.lineal.table.commit.ConsistencyRecord;
 import io.lineal.table.iceberg.Manifests;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.apache.iceberg.ManifestContent;
-import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 
@@ -94,44 +91,6 @@ final class JobSnapshots {
             .distinct()
             .count()
         < table.lastSequenceNumber() - sequenceNumber;
-  }
-
-  /**
-   * Returns whether a manifest or data file shows a commit of the job after {@code sequenceNumber}.
-   * The caller has found no such snapshot, so the files are read only if one may have expired.
-   *
-   * @param unknownNumbers loses the sequence numbers that a manifest or data file has
-   */
-  boolean hasExpiredCommitAfter(long sequenceNumber, Set<Long> unknownNumbers) {
-    long minimum = Math.max(sequenceNumber, baseSequenceNumber);
-    if (!hasExpiredSnapshotAfter(minimum)) {
-      return false;
-    }
-    record Trace(long sequenceNumber, boolean isOwn) {}
-    String jobDirectory = "/" + JobLayout.JOB_DIRECTORY_PREFIX + jobId + "/";
-    Manifests manifests = new Manifests(store, table);
-    List<ManifestFile> laterManifests =
-        listLaterSnapshots().stream()
-            .flatMap(snapshot -> manifests.listManifests(snapshot).stream())
-            .filter(manifest -> manifest.sequenceNumber() > minimum)
-            .distinct()
-            .toList();
-    Set<Trace> traces =
-        new HashSet<>(
-            manifests.mapDataFiles(
-                laterManifests.stream()
-                    .filter(manifest -> manifest.content() == ManifestContent.DATA)
-                    .toList(),
-                file ->
-                    new Trace(
-                        Objects.requireNonNullElse(file.fileSequenceNumber(), 0L),
-                        file.location().contains(jobDirectory))));
-    laterManifests.forEach(
-        manifest ->
-            traces.add(
-                new Trace(manifest.sequenceNumber(), manifest.path().contains(jobDirectory))));
-    traces.forEach(trace -> unknownNumbers.remove(trace.sequenceNumber()));
-    return traces.stream().anyMatch(trace -> trace.isOwn() && trace.sequenceNumber() > minimum);
   }
 
   /**

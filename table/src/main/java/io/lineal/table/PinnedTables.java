@@ -2,8 +2,10 @@ package io.lineal.table;
 
 import io.lineal.core.table.TableBase;
 import io.lineal.storage.Uris;
+import io.lineal.table.commit.MarkerProperties;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.TableLocations;
+import io.lineal.transaction.Marker;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -125,5 +127,12 @@ final class PinnedTables {
                 entry ->
                     name.equals(Uris.getFileName(entry.file()))
                         && entry.timestampMillis() == version.lastUpdatedMillis());
+  }
+
+  /** Omits copies of tables, whose markers lead to the transactions of the originals. */
+  List<Marker> listMarkers() {
+    return firstUses.stream()
+        .flatMap(use -> MarkerProperties.listMarkers(use.metadata()).stream())
+        .toList();
   }
 }

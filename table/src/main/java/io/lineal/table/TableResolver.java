@@ -7,12 +7,12 @@ import io.lineal.storage.Uris;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogNames;
 import io.lineal.table.catalog.RestCatalogClient;
-import io.lineal.table.commit.RecordCopies;
+import io.lineal.table.commit.PendingCreations;
 import io.lineal.table.files.Globs;
-import io.lineal.table.iceberg.CommitBlockedException;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.TableLocations;
+import io.lineal.transaction.CommitBlockedException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -116,7 +116,7 @@ public final class TableResolver {
 
   private boolean containsTable(String uri, boolean isRecursive, boolean includesPending) {
     return DirectoryWarehouse.isIcebergTable(store, uri)
-        || (includesPending && RecordCopies.hasSentCommit(store, uri))
+        || (includesPending && PendingCreations.isPending(store, uri))
         || (isRecursive
             && store.listDirectory(uri).directoryUris().stream()
                 .anyMatch(child -> containsTable(child, true, includesPending)));

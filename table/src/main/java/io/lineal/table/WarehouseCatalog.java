@@ -29,6 +29,7 @@ import io.lineal.table.iceberg.PinnedSnapshot;
 import io.lineal.table.iceberg.Relocation;
 import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.table.iceberg.TableLocations;
+import io.lineal.transaction.Marker;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -173,6 +174,11 @@ public final class WarehouseCatalog implements Catalog {
     return tables.computeIfAbsent(
         new TableKey(name.toLowerCase(Locale.ROOT), version, metadata),
         key -> openTable(name, definition, catalog, key.metadata(), version));
+  }
+
+  /** Returns the markers of transactions that the tables had when they were pinned. */
+  public List<Marker> listMarkers() {
+    return pinnedTables.listMarkers();
   }
 
   @Override

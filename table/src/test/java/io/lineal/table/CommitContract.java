@@ -14,7 +14,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.table.Catalog;
-import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.FileList;
 import io.lineal.core.table.InputFile;
@@ -25,6 +24,7 @@ import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
+import io.lineal.transaction.TransactionRecord;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -90,27 +90,28 @@ abstract class CommitContract {
   }
 
   @Test
-  void repeatedIntentFindsItsOwnCommitAfterLaterOnes() { // F31
+  void repeatedRequestFindsItsOwnCommitAfterLaterOnes() { // F31
     TableTarget target = warehouse.planWrite(APPEND);
-    CommitIntent intent = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
-    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    PendingCommit pending =
+        warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
+    assertThat(pending.trySend()).isTrue();
     warehouse.commitRow(APPEND, "b", 2);
 
-    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    assertThat(pending.trySend()).isTrue();
     assertThat(warehouse.readIds()).containsExactly(1L, 2L);
   }
 
   @Test
-  void intentThatLostItsVersionNeverCommits() {
+  void requestThatLostItsVersionNeverCommits() {
     warehouse.commitRow(CREATE, "a", 1);
     TableTarget target = warehouse.planWrite(APPEND);
     DataFile file = warehouse.stageFile(target, "b", 2);
-    CommitIntent lostIntent = warehouse.prepareCommit(target, "b", file);
+    PendingCommit lostRequest = warehouse.prepareCommit(target, "b", file);
     warehouse.commitRow(APPEND, "c", 3);
 
-    assertThat(warehouse.committer.publishCommit(lostIntent)).isFalse();
+    assertThat(lostRequest.trySend()).isFalse();
     warehouse.commitFiles(target, "b", file);
-    assertThat(warehouse.committer.publishCommit(lostIntent)).isFalse();
+    assertThat(lostRequest.trySend()).isFalse();
     assertThat(warehouse.readIds()).containsExactly(1L, 2L, 3L);
   }
 
@@ -126,7 +127,7 @@ abstract class CommitContract {
   }
 
   /** Plans a rewrite that replaces the file with the id 1 by one with the id 9. */
-  private CommitRequest planRewrite() {
+  private TransactionRecord planRewrite() {
     WarehouseCatalog catalog = warehouse.createCatalog();
     TableScan scan =
         catalog
@@ -138,25 +139,23 @@ abstract class CommitContract {
             .getFirst()
             .addPartitionValue(RowAddresses.FILE_KEY.name(), new Literal("5", DataType.BIGINT));
     TableTarget target = catalog.planWrite("t", REWRITE, SCHEMA, null, true);
-    return new CommitRequest(
+    return warehouse.createRecord(
         "rewrite",
-        target,
-        List.of(DataFile.createRemoval(5), warehouse.stageFile(target, "rewrite", 9)),
         List.of(
             scan.withSchema(List.of(RowAddresses.FILE_KEY), List.of(), null)
                 .withSplits(FileList.encodeFiles(List.of(file)))),
-        Map.of(),
-        warehouse.getCommits("rewrite"));
+        TestWarehouse.createUpdate(
+            target, DataFile.createRemoval(5), warehouse.stageFile(target, "rewrite", 9)));
   }
 
   @Test
   void rewriteRemovesOnlyTheReportedFiles() {
     warehouse.commitRow(CREATE, "a", 1);
     warehouse.commitRow(APPEND, "b", 2);
-    CommitIntent intent = warehouse.committer.prepareCommit(planRewrite());
+    PendingCommit pending = new PendingCommit(warehouse.store, planRewrite());
 
-    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
-    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    assertThat(pending.trySend()).isTrue();
+    assertThat(pending.trySend()).isTrue();
     assertThat(warehouse.readIds()).containsExactly(2L, 9L);
   }
 
@@ -165,15 +164,12 @@ abstract class CommitContract {
   @ValueSource(strings = {"other", "rewrite"})
   void rewriteNeverLosesAConcurrentChange(String concurrentJobId) {
     warehouse.commitRow(CREATE, "a", 1);
-    CommitRequest request = planRewrite();
-    CommitIntent intent = warehouse.committer.prepareCommit(request);
+    PendingCommit pending = new PendingCommit(warehouse.store, planRewrite());
+    warehouse.getCommits("rewrite").add(pending.getCommit());
     warehouse.commitRow(APPEND, concurrentJobId, 2);
 
-    assertThat(warehouse.committer.publishCommit(intent)).isFalse();
-    assertFailure(
-        ErrorCode.COMMIT_CONFLICT,
-        "Cannot commit to table t",
-        () -> warehouse.committer.prepareCommit(request));
+    assertThat(pending.trySend()).isFalse();
+    assertFailure(ErrorCode.COMMIT_CONFLICT, "Cannot commit to table t", pending::resolve);
     assertThat(warehouse.readIds()).containsExactly(1L, 2L);
   }
 
@@ -219,22 +215,12 @@ abstract class CommitContract {
   }
 
   @Test
-  void onlyOneOfTwoPreparedTablesInTwoLetterCasesIsPublished() {
-    TableTarget target = warehouse.createCatalog().planWrite("T", APPEND, SCHEMA, null, false);
-    TableTarget other = warehouse.planWrite(APPEND);
-    CommitIntent intent = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
-    warehouse.commitFiles(other, "b", warehouse.stageFile(other, "b", 2));
-
-    assertThat(warehouse.committer.publishCommit(intent)).isFalse();
-  }
-
-  @Test
   void secondCreateFails() {
     TableTarget target = warehouse.planWrite(CREATE);
-    CommitIntent intent = warehouse.prepareCommit(target, "b");
+    PendingCommit pending = warehouse.prepareCommit(target, "b");
     warehouse.commitRow(CREATE, "a", 1);
 
-    assertThat(warehouse.committer.publishCommit(intent)).isFalse();
+    assertThat(pending.trySend()).isFalse();
     assertFailure(
         ErrorCode.COMMIT_CONFLICT, "has created it", () -> warehouse.commitFiles(target, "b"));
     assertFailure(ErrorCode.SQL_INVALID, "already exists", () -> warehouse.planWrite(CREATE));
@@ -335,20 +321,22 @@ abstract class CommitContract {
     DataFile runningJobFile = warehouse.stageFile(target, "ab", 7);
     DataFile failedAttemptFile = warehouse.stageFile(target, "a", 8);
     DataFile committedFile = warehouse.stageFile(target, "a", 1);
-    CommitIntent abandonedIntent = warehouse.prepareCommit(target, "a", committedFile);
+    PendingCommit abandonedRequest = warehouse.prepareCommit(target, "a", committedFile);
     TableCommit commit = warehouse.commitFiles(target, "a", committedFile);
     warehouse.commitRow(OVERWRITE, "b", 2);
-    JobCleaner cleaner = new JobCleaner(warehouse.store);
 
-    cleaner.cleanTables("a", List.of(target), List.of(commit));
+    warehouse.cleanJob("a", List.of(target), List.of(commit));
     DataFile lateFile = warehouse.stageFile(target, "a", 9);
-    assertThat(cleaner.cleanTables("a", List.of(target), List.of(commit))).isEqualTo(1);
+    assertThat(warehouse.cleanJob("a", List.of(target), List.of(commit))).isEqualTo(1);
 
     assertThat(
-            Stream.of(failedAttemptFile.uri(), lateFile.uri(), abandonedIntent.commit().recordUri())
+            Stream.of(
+                    failedAttemptFile.uri(),
+                    lateFile.uri(),
+                    abandonedRequest.getCommit().recordUri())
                 .map(warehouse.store::findObject))
         .containsOnlyNulls();
-    assertThat(warehouse.store.listObjects(JobLayout.getMetadataDirectory(target, "a"))).hasSize(4);
+    assertThat(warehouse.listFiles(JobLayout.getMetadataDirectory(target, "a"))).hasSize(4);
     assertThat(warehouse.store.findObject(runningJobFile.uri())).isNotNull();
     assertThat(warehouse.readIds(commit.snapshotId(), null)).containsExactly(1L);
   }
@@ -360,7 +348,7 @@ abstract class CommitContract {
     TableCommit commit = warehouse.commitFiles(target, "a", warehouse.stageFile(target, "a", 1));
     warehouse.store.deleteObjects(List.of(commit.recordUri()));
 
-    new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of(commit));
+    warehouse.cleanJob("a", List.of(target), List.of(commit));
 
     assertThat(warehouse.readIds()).containsExactly(1L);
     assertThat(warehouse.store.findObject(failedAttemptFile.uri())).isNull();

@@ -8,9 +8,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
@@ -58,8 +58,7 @@ class CommitFaultTest {
       assertThat(reliable.readIds())
           .isEqualTo(hasConcurrentAppend ? List.of(1L, 2L, 3L) : List.of(1L, 2L));
       assertThat(reliable.store.listObjects(JobLayout.getDataDirectory(target, "job"))).hasSize(1);
-      assertThat(reliable.store.listObjects(JobLayout.getMetadataDirectory(target, "job")))
-          .hasSize(4);
+      assertThat(reliable.listFiles(JobLayout.getMetadataDirectory(target, "job"))).hasSize(4);
       assertThat(reliable.store.readObject("s3://bucket/t/metadata/version-hint.text"))
           .asString()
           .isEqualTo(hasConcurrentAppend ? "3" : "2");
@@ -204,16 +203,8 @@ class CommitFaultTest {
   }
 
   private static void runJob(TestWarehouse warehouse, TableTarget target, DataFile file) {
-    while (true) {
-      CommitIntent intent = retryUnavailable(() -> warehouse.prepareCommit(target, "job", file));
-      if (retryUnavailable(() -> warehouse.committer.publishCommit(intent))) {
-        retryUnavailable(
-            () ->
-                new JobCleaner(warehouse.store)
-                    .cleanTables("job", List.of(target), List.of(intent.commit())));
-        return;
-      }
-    }
+    TableCommit commit = retryUnavailable(() -> warehouse.commitFiles(target, "job", file));
+    retryUnavailable(() -> warehouse.cleanJob("job", List.of(target), List.of(commit)));
   }
 
   private static <T> T retryUnavailable(Supplier<T> step) {

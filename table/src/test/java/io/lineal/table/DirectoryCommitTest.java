@@ -5,13 +5,11 @@ import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static io.lineal.core.table.TableTarget.WriteMode.OVERWRITE;
 import static io.lineal.table.TestWarehouse.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.table.Catalog;
-import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
@@ -26,9 +24,9 @@ import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
 import io.lineal.table.JobCleaner.LogState;
 import io.lineal.table.files.Globs;
-import io.lineal.table.iceberg.CommitBlockedException;
 import io.lineal.table.maintenance.TableMaintenance;
 import io.lineal.testsupport.KnownIssue;
+import io.lineal.transaction.StepResult;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -37,13 +35,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.iceberg.GenericStatisticsFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -64,8 +60,7 @@ class DirectoryCommitTest extends RestoredStateContract {
     Path hintFile = Files.writeString(directory.resolve("t/metadata/version-hint.text"), hint);
 
     assertThat(warehouse.readIds()).containsExactly(1L, 2L);
-    new JobCleaner(warehouse.store)
-        .cleanTables("b", List.of(warehouse.planWrite(APPEND)), List.of(commit));
+    warehouse.cleanJob("b", List.of(warehouse.planWrite(APPEND)), List.of(commit));
     assertThat(hintFile).hasContent("2");
     assertThat(warehouse.readIds()).containsExactly(1L, 2L);
   }
@@ -77,8 +72,7 @@ class DirectoryCommitTest extends RestoredStateContract {
     Path probe = Files.createFile(directory.resolve(relativePath));
     Path userFile = Files.createFile(directory.resolve("t/.notes"));
 
-    new JobCleaner(warehouse.store)
-        .cleanTables("a", List.of(warehouse.planWrite(APPEND)), List.of(commit));
+    warehouse.cleanJob("a", List.of(warehouse.planWrite(APPEND)), List.of(commit));
 
     assertThat(userFile).exists();
     assertThat(probe).doesNotExist();
@@ -157,8 +151,7 @@ class DirectoryCommitTest extends RestoredStateContract {
     warehouse.store.deleteObjects(
         List.of(commit.recordUri(), target.location() + "/metadata/v1.metadata.json"));
 
-    assertThat(new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of(commit)))
-        .isZero();
+    assertThat(warehouse.cleanJob("a", List.of(target), List.of(commit))).isZero();
     assertThat(warehouse.store.findObject(file.uri())).isNotNull();
   }
 
@@ -182,8 +175,7 @@ class DirectoryCommitTest extends RestoredStateContract {
     Files.delete(getVersionPath(2));
     Directories.deleteRecursively(directory.resolve("t/metadata/lineal-b"));
 
-    assertThat(new JobCleaner(warehouse.store).cleanTables("b", List.of(target), List.of(commit)))
-        .isZero();
+    assertThat(warehouse.cleanJob("b", List.of(target), List.of(commit))).isZero();
     assertThat(warehouse.store.findObject(file.uri())).isNotNull();
   }
 
@@ -195,7 +187,7 @@ class DirectoryCommitTest extends RestoredStateContract {
     Files.move(directory.resolve("t"), directory.resolve("old"));
     warehouse.commitRow(CREATE, "b", 2);
 
-    new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of(commit));
+    warehouse.cleanJob("a", List.of(target), List.of(commit));
 
     assertThat(warehouse.store.findObject(file.uri())).isNotNull();
   }
@@ -213,11 +205,10 @@ class DirectoryCommitTest extends RestoredStateContract {
       warehouse.commitRow(CREATE, "b", 2);
     }
 
-    new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of());
+    warehouse.cleanJob("a", List.of(target), List.of());
 
     assertThat(Uris.convertToPath(file.uri())).exists();
-    assertFailure(
-        ErrorCode.OUTCOME_UNKNOWN, "moved", () -> warehouse.prepareCommit(target, "a", file));
+    assertThat(warehouse.runOwnerStep(target, "a", file)).isInstanceOf(StepResult.Unknown.class);
   }
 
   @ParameterizedTest
@@ -232,13 +223,11 @@ class DirectoryCommitTest extends RestoredStateContract {
     }
     Files.move(directory.resolve("t"), directory.resolve("old"));
 
-    new JobCleaner(warehouse.store)
-        .cleanTables(
-            "b",
-            List.of(target),
-            warehouse.getCommits("b"),
-            null,
-            isCommitted ? LogState.SUCCEEDED : LogState.UNINTERRUPTED);
+    warehouse.cleanJob(
+        "b",
+        List.of(target),
+        warehouse.getCommits("b"),
+        isCommitted ? LogState.SUCCEEDED : LogState.UNINTERRUPTED);
 
     assertThat(Uris.convertToPath(unusedFile.uri())).doesNotExist();
     assertThat(Files.exists(Uris.convertToPath(file.uri()))).isEqualTo(isCommitted);
@@ -249,18 +238,18 @@ class DirectoryCommitTest extends RestoredStateContract {
     Path dataDirectory = directory.resolveSibling("bulk");
     TableTarget target = planWriteWithDataDirectory(dataDirectory.toString());
     TableCommit commit = warehouse.commitFiles(target, "a", warehouse.stageFile(target, "a", 1));
-    new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of(commit));
+    warehouse.cleanJob("a", List.of(target), List.of(commit));
     warehouse.store.deleteObjects(List.of(commit.recordUri()));
     assertThat(warehouse.openMaintenance().verifySnapshot(null).problems()).isEmpty();
     warehouse.commitRow(OVERWRITE, "b", 2);
 
     expireHistory();
 
-    assertThat(dataDirectory).isEmptyDirectory();
+    assertThat(warehouse.listFiles(Uris.convertToUri(dataDirectory))).isEmpty();
   }
 
   @Test
-  void resumedJobAdoptsAnExpiredOverwriteFromAnEarlierVersion() {
+  void resumedJobAdoptsAnExpiredOverwrite() {
     warehouse.commitRow(CREATE, "a", 1);
     TableTarget target = warehouse.planWrite(OVERWRITE);
     TableCommit commit = warehouse.commitFiles(target, "b", warehouse.stageFile(target, "b", 2));
@@ -268,26 +257,8 @@ class DirectoryCommitTest extends RestoredStateContract {
     warehouse.commitRow(OVERWRITE, "d", 4);
     expireHistory();
 
-    assertThat(warehouse.committer.findUnloggedCommit("b", target, List.of()).commit().snapshotId())
-        .isEqualTo(commit.snapshotId());
-    assertThat(prepareResumedCommit(target, "b").commit().snapshotId())
-        .isEqualTo(commit.snapshotId());
-    assertThat(prepareResumedCommit(target, "e").commit().adopted()).isFalse();
-  }
-
-  @Test
-  void newLeaderCreatesAnEmptyTableOnlyWhereAWorkerHasSeenItsProbe() {
-    TableTarget target = warehouse.planWrite(CREATE);
-    CommitRequest request = new CommitRequest("a", target, List.of(), List.of(), Map.of());
-    warehouse.committer.writeMountProbe("a", target, true);
-
-    assertFailure(
-        ErrorCode.TABLE_NOT_FOUND, "mount", () -> warehouse.committer.prepareCommit(request));
-
-    warehouse.store.putObject(JobLayout.getMountProbeUri(target, "a"), List.of());
-    warehouse.committer.writeMountProbe("a", target, true);
-    assertThat(warehouse.committer.publishCommit(warehouse.committer.prepareCommit(request)))
-        .isTrue();
+    assertThat(commitResumedJob(target, "b")).isEqualTo(commit);
+    assertThat(warehouse.readIds()).containsExactly(4L);
   }
 
   @Test
@@ -295,25 +266,15 @@ class DirectoryCommitTest extends RestoredStateContract {
     TableTarget target =
         warehouse.createCatalog().planWrite("T", APPEND, TestWarehouse.SCHEMA, null, false);
     TableTarget other = warehouse.planWrite(APPEND);
-    CommitIntent intent = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
-    CommitIntent otherIntent =
-        warehouse.prepareCommit(other, "b", warehouse.stageFile(other, "b", 2));
-    AtomicBoolean hasRaced = new AtomicBoolean();
-    TestWarehouse racingWarehouse =
-        warehouse.interceptRequests(
-            uri -> {
-              if (uri.equals(intent.key()) && !hasRaced.getAndSet(true)) {
-                assertFailure(
-                    ErrorCode.COMMIT_CONFLICT,
-                    "is creating",
-                    () -> warehouse.committer.publishCommit(otherIntent));
-              }
-            });
+    PendingCommit pending =
+        warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
+    DataFile file = warehouse.stageFile(other, "b", 2);
 
-    assertThat(racingWarehouse.committer.publishCommit(intent)).isTrue();
-
-    assertThat(hasRaced).isTrue();
-    assertThat(warehouse.committer.publishCommit(otherIntent)).isFalse();
+    assertFailure(
+        ErrorCode.COMMIT_CONFLICT, "is creating", () -> warehouse.commitFiles(other, "b", file));
+    assertThat(pending.trySend()).isTrue();
+    assertFailure(
+        ErrorCode.COMMIT_CONFLICT, "has its name", () -> warehouse.commitFiles(other, "b", file));
   }
 
   @ParameterizedTest
@@ -330,10 +291,11 @@ class DirectoryCommitTest extends RestoredStateContract {
     TableTarget first = targets.getFirst();
     TableTarget second = targets.getLast();
     DataFile file = warehouse.stageFile(second, "b", 2);
-    CommitIntent intent = warehouse.prepareCommit(second, "b", file);
-    warehouse.commitFiles(first, "a", warehouse.stageFile(first, "a", 1));
+    PendingCommit pending = warehouse.prepareCommit(first, "a", warehouse.stageFile(first, "a", 1));
 
-    assertThat(warehouse.committer.publishCommit(intent)).isFalse();
+    assertFailure(
+        ErrorCode.COMMIT_CONFLICT, "namespace", () -> warehouse.prepareCommit(second, "b", file));
+    assertThat(pending.trySend()).isTrue();
     assertFailure(
         ErrorCode.COMMIT_CONFLICT, "namespace", () -> warehouse.prepareCommit(second, "b", file));
   }
@@ -408,8 +370,7 @@ class DirectoryCommitTest extends RestoredStateContract {
     warehouse.commitFiles(other, "a", warehouse.stageFile(other, "a", 2));
     Directories.deleteRecursively(directory.resolve("t"));
 
-    new JobCleaner(warehouse.store)
-        .cleanTables("a", List.of(dropped, other), warehouse.getCommits("a"));
+    warehouse.cleanJob("a", List.of(dropped, other), warehouse.getCommits("a"));
 
     assertThat(Uris.convertToPath(unusedFile.uri())).doesNotExist();
   }
@@ -428,8 +389,7 @@ class DirectoryCommitTest extends RestoredStateContract {
       warehouse.commitFiles(target, "a", warehouse.stageFile(target, "a", 1));
     }
 
-    new JobCleaner(warehouse.store)
-        .cleanTables("a", targets, isLogged ? warehouse.getCommits("a") : List.of());
+    warehouse.cleanJob("a", targets, isLogged ? warehouse.getCommits("a") : List.of());
 
     for (String name : List.of("t", "u")) {
       assertThat(
@@ -441,73 +401,7 @@ class DirectoryCommitTest extends RestoredStateContract {
     assertThat(Uris.convertToPath(unusedFile.uri())).doesNotExist();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void newTableWithADataDirectoryIsNotWrittenBelowAnEmptyMountPoint(boolean isResumed)
-      throws IOException {
-    TableTarget target = planWriteWithDataDirectory(directory.resolveSibling("bulk").toString());
-    CommitRequest request =
-        new CommitRequest(
-            "a",
-            target,
-            List.of(warehouse.stageFile(target, "a", 1)),
-            List.of(),
-            Map.of(),
-            List.of(),
-            isResumed);
-    Files.move(directory, directory.resolveSibling("disk"));
-    Files.createDirectory(directory);
-    if (isResumed) {
-      warehouse.committer.writeMountProbe("a", target, true);
-    }
-
-    assertFailure(
-        ErrorCode.TABLE_NOT_FOUND, "mount", () -> warehouse.committer.prepareCommit(request));
-    assertThat(directory).isEmptyDirectory();
-  }
-
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.FAILURE,
-      trigger =
-          "A pending job of an earlier release creates the first table of a directory, with a `data_directory`",
-      effect = "After the upgrade it fails, unless you create the table's directory")
-  @ExpectedToFail(
-      value = "Without a metadata probe, an empty parent directory looks like a mount point",
-      withExceptions = CommitBlockedException.class)
-  void jobOfAnEarlierReleaseCreatesAFirstTableWithADataDirectory() throws IOException {
-    assertJobOfAnEarlierReleaseCommits(directory);
-  }
-
-  @Test
-  void jobOfAnEarlierReleaseCreatesAFirstTableInItsEmptyDirectory() throws IOException {
-    assertJobOfAnEarlierReleaseCommits(directory.resolve("t"));
-  }
-
-  private void assertJobOfAnEarlierReleaseCommits(Path existingDirectory) throws IOException {
-    TableTarget target = planWriteWithDataDirectory(directory.resolveSibling("bulk").toString());
-    DataFile file = warehouse.stageFile(target, "a", 1);
-    // An earlier release wrote only the probe in the data directory.
-    new JobCleaner(warehouse.store).deleteDirectory(target.location());
-    Files.createDirectories(existingDirectory);
-    warehouse.committer.writeMountProbe("a", target, true);
-
-    CommitIntent intent =
-        warehouse.committer.prepareCommit(
-            new CommitRequest("a", target, List.of(file), List.of(), Map.of(), List.of(), true));
-
-    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
-  }
-
-  @Test
-  @KnownIssue(
-      category = KnownIssue.Category.FAILURE,
-      trigger =
-          "The leader changes during a write, and meanwhile a commit of another engine, or one before Lineal's last 17, was overwritten and expired and lost its metadata files",
-      effect = "`OUTCOME_UNKNOWN`, although nothing was committed")
-  @ExpectedToFail(
-      value = "A takeover looks like a restored log whose commit has expired without a trace",
-      withExceptions = LinealException.class)
   void resumedJobCommitsAfterTheUntracedCommitOfAnotherEngine() throws Exception {
     warehouse.commitRow(CREATE, "a", 1);
     TableTarget target = warehouse.planWrite(APPEND);
@@ -517,7 +411,9 @@ class DirectoryCommitTest extends RestoredStateContract {
     expireHistory();
     deleteOldVersions();
 
-    assertThat(prepareResumedCommit(target, "b").commit().adopted()).isFalse();
+    commitResumedJob(target, "b");
+
+    assertThat(warehouse.readIds()).containsExactly(2L, 5L);
   }
 
   @Test
@@ -527,18 +423,16 @@ class DirectoryCommitTest extends RestoredStateContract {
     warehouse.commitFiles(target, "a", lostFile);
     Files.delete(getVersionPath(1));
 
-    CommitIntent intent = prepareResumedCommit(target, "a");
-    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
-    new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of(intent.commit()));
+    warehouse.cleanJob("a", List.of(target), List.of(commitResumedJob(target, "a")));
 
-    assertThat(warehouse.readIds()).containsExactly(2L);
-    assertThat(warehouse.store.findObject(lostFile.uri())).isNull();
+    assertThat(warehouse.readIds()).containsExactly(1L);
+    assertThat(warehouse.listFiles(JobLayout.getDataDirectory(target, "a")))
+        .containsExactly(lostFile.uri());
   }
 
   @Test
   void repeatedPublicationSyncsTheVersionThatItFinds() {
     TableTarget target = warehouse.planWrite(CREATE);
-    CommitIntent intent = warehouse.prepareCommit(target, "a");
     Store unsyncedStore =
         (Store)
             Proxy.newProxyInstance(
@@ -546,7 +440,8 @@ class DirectoryCommitTest extends RestoredStateContract {
                 new Class<?>[] {Store.class},
                 (_, method, arguments) -> {
                   Object result = method.invoke(warehouse.store, arguments);
-                  if (method.getName().equals("putIfAbsent") && arguments[0].equals(intent.key())) {
+                  if (method.getName().equals("putIfAbsent")
+                      && arguments[0].equals(Uris.convertToUri(getVersionPath(1)))) {
                     throw new LinealException(ErrorCode.STORE_UNAVAILABLE, "Injected sync error");
                   }
                   return result;
@@ -556,41 +451,8 @@ class DirectoryCommitTest extends RestoredStateContract {
       assertFailure(
           ErrorCode.STORE_UNAVAILABLE,
           "sync",
-          () -> new TableCommitter(unsyncedStore).publishCommit(intent));
+          () -> new TestWarehouse(unsyncedStore, warehouse.location).commitFiles(target, "a"));
     }
-  }
-
-  @Test
-  void versionBelowAMountPointIsNoCommitBesideAnEarlierStrayVersion() throws IOException {
-    warehouse.commitRow(CREATE, "a", 1);
-    TableTarget target = warehouse.planWrite(APPEND);
-    CommitIntent intent = warehouse.prepareCommit(target, "b", warehouse.stageFile(target, "b", 2));
-    String firstUri = intent.key().replace("/v2.", "/v1.");
-    byte[] first = warehouse.store.readObject(firstUri);
-    Files.move(directory, directory.resolveSibling("disk"));
-    warehouse.store.putIfAbsent(firstUri, first);
-    warehouse.store.putIfAbsent(intent.key(), intent.content());
-
-    assertFailure(
-        ErrorCode.TABLE_NOT_FOUND, "mount", () -> warehouse.committer.publishCommit(intent));
-  }
-
-  @Test
-  void appendIsNotWrittenBelowTheMountPointOfItsDataDirectory() throws IOException {
-    Path bulk = directory.resolveSibling("bulk");
-    warehouse.commitRow(CREATE, "a", 1);
-    TableTarget first = planWriteWithDataDirectory(bulk.toString());
-    warehouse.committer.writeMountProbe("b", first);
-    warehouse.commitFiles(first, "b", warehouse.stageFile(first, "b", 2));
-    Files.move(bulk, directory.resolveSibling("disk"));
-    Files.createDirectory(bulk);
-    TableTarget second = planWriteWithDataDirectory(bulk.toString());
-
-    assertFailure(
-        ErrorCode.TABLE_NOT_FOUND,
-        "Mount it",
-        () -> warehouse.committer.writeMountProbe("c", second));
-    assertThat(bulk).isEmptyDirectory();
   }
 
   private TableTarget planWriteWithDataDirectory(String dataDirectory) {
@@ -605,48 +467,19 @@ class DirectoryCommitTest extends RestoredStateContract {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-  void nothingIsWrittenBelowAnEmptyMountPoint(boolean tableExists, boolean isNewLeader)
-      throws IOException {
-    if (tableExists) {
-      warehouse.commitRow(CREATE, "a", 1);
-    }
-    TableTarget target = warehouse.planWrite(OVERWRITE);
-    CommitIntent intent = warehouse.prepareCommit(target, "b");
-    TableCommitter committer =
-        isNewLeader ? new TableCommitter(warehouse.store) : warehouse.committer;
-    CommitRequest request = new CommitRequest("b", target, List.of(), List.of(), Map.of());
-    Path disk = Files.move(directory, directory.resolveSibling("disk"));
-    Files.createDirectory(directory);
-
-    assertThatThrownBy(
-            () -> {
-              assertThat(committer.publishCommit(intent)).isFalse();
-              committer.prepareCommit(request);
-            })
-        .isInstanceOf(CommitBlockedException.class)
-        .hasMessageContaining("mount");
-    assertThat(directory).isEmptyDirectory();
-
-    Files.delete(directory);
-    Files.move(disk, directory);
-    assertThat(committer.publishCommit(intent)).isTrue();
-  }
-
-  @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void intentIsNotPublishedOnARestoredTable(boolean hasNewCommit) throws IOException {
+  void requestIsNotPublishedOnARestoredTable(boolean hasNewCommit) throws IOException {
     warehouse.commitRow(CREATE, "a", 1);
     warehouse.commitRow(APPEND, "b", 2);
     TableTarget target = warehouse.planWrite(APPEND);
-    CommitIntent intent = warehouse.prepareCommit(target, "c", warehouse.stageFile(target, "c", 3));
+    PendingCommit pending =
+        warehouse.prepareCommit(target, "c", warehouse.stageFile(target, "c", 3));
     Files.delete(getVersionPath(2));
     if (hasNewCommit) {
       warehouse.commitRow(APPEND, "d", 4);
     }
 
-    assertThatThrownBy(() -> new TableCommitter(warehouse.store).publishCommit(intent))
-        .isInstanceOf(CommitBlockedException.class);
+    assertThat(pending.trySend()).isFalse();
     assertThat(getVersionPath(3)).doesNotExist();
   }
 
@@ -654,8 +487,9 @@ class DirectoryCommitTest extends RestoredStateContract {
   void outcomeIsFoundAlthoughTheManifestsOfTheNextVersionHaveExpired() throws IOException {
     warehouse.commitRow(CREATE, "a", 1);
     TableTarget target = warehouse.planWrite(APPEND);
-    CommitIntent intent = warehouse.prepareCommit(target, "b", warehouse.stageFile(target, "b", 2));
-    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    PendingCommit pending =
+        warehouse.prepareCommit(target, "b", warehouse.stageFile(target, "b", 2));
+    assertThat(pending.trySend()).isTrue();
     warehouse.commitRow(APPEND, "c", 3);
     warehouse.commitRow(APPEND, "d", 4);
     expireHistory();
@@ -663,16 +497,17 @@ class DirectoryCommitTest extends RestoredStateContract {
     warehouse.commitRow(APPEND, "e", 5);
     expireHistory();
 
-    assertThat(new TableCommitter(warehouse.store).publishCommit(intent)).isTrue();
+    assertThat(pending.trySend()).isTrue();
   }
 
   @Test
   void failedFirstJobLeavesNothing() throws IOException {
     TableTarget target = warehouse.planWrite(OVERWRITE);
-    warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
+    warehouse.stageFile(target, "a", 1);
+    Files.createDirectories(directory.resolve("t/metadata"));
     Files.writeString(directory.resolve("t/metadata/.lineal-0123456789abcdef.tmp"), "partial");
 
-    new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of());
+    warehouse.cleanJob("a", List.of(target), List.of());
 
     assertThat(directory).isEmptyDirectory();
   }
@@ -713,8 +548,8 @@ class DirectoryCommitTest extends RestoredStateContract {
         ErrorCode.COMMIT_CONFLICT,
         "the job read snapshot",
         () ->
-            warehouse.committer.prepareCommit(
-                new CommitRequest("c", target, List.of(), List.of(scan), Map.of())));
+            warehouse.commitRecord(
+                warehouse.createRecord("c", List.of(scan), TestWarehouse.createUpdate(target))));
   }
 
   @Test
@@ -804,7 +639,7 @@ class DirectoryCommitTest extends RestoredStateContract {
 
   @Test
   void preloadingWritesNoFile() {
-    TableCommitter.preloadClasses();
+    CommitWarmup.preloadClasses();
 
     assertThat(Path.of("/preload")).doesNotExist();
   }

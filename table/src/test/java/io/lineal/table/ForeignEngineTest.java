@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Settings;
-import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
@@ -51,67 +50,68 @@ class ForeignEngineTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 4})
   void pausedLeaderLosesAVersionThatWasDeleted(int lastDeletedVersion) throws IOException {
-    CommitIntent intent = prepareAppend(9);
+    PendingCommit pending = prepareAppend(9);
     appendRows(2, 5);
     deleteVersions(lastDeletedVersion);
 
-    assertThat(warehouse.committer.publishCommit(intent)).isFalse();
-    assertThat(warehouse.committer.publishCommit(intent)).isFalse();
+    assertThat(pending.trySend()).isFalse();
+    assertThat(pending.trySend()).isFalse();
     Files.writeString(directory.resolve("t/metadata/version-hint.text"), "2");
     assertThat(warehouse.readIds()).containsExactly(1L, 2L, 3L, 4L, 5L);
   }
 
   @Test
   void commitIsRecognizedAfterItsVersionAndSnapshotAreDeleted() throws IOException {
-    CommitIntent loser = prepareAppend(8);
-    CommitIntent winner = prepareAppend(9);
-    assertThat(warehouse.committer.publishCommit(winner)).isTrue();
+    PendingCommit loser = prepareAppend(8);
+    PendingCommit winner = prepareAppend(9);
+    assertThat(winner.trySend()).isTrue();
     appendRows(3, 5);
     deleteVersions(4);
-    assertThat(warehouse.committer.publishCommit(loser)).isFalse();
-    assertThat(warehouse.committer.publishCommit(winner)).isTrue();
+    assertThat(loser.trySend()).isFalse();
+    assertThat(winner.trySend()).isTrue();
 
     warehouse.openMaintenance().expireSnapshots(FUTURE, 1);
     deleteVersions(5);
 
-    assertThat(warehouse.committer.publishCommit(winner)).isTrue();
+    assertThat(winner.trySend()).isTrue();
     assertThat(warehouse.readIds()).containsExactly(1L, 3L, 4L, 5L, 9L);
   }
 
   @Test
-  void commitWithoutAnyTraceIsUndecidedUnlessItWasNeverSent() throws IOException {
-    CommitIntent intent = prepareAppend(9);
+  void commitIsRebasedAlthoughAllHistorySinceItsBaseHasExpired() throws IOException {
+    PendingCommit pending = prepareAppend(9);
     appendRows(2, 3);
     warehouse.commitRow(OVERWRITE, "b", 4);
     warehouse.openMaintenance().expireSnapshots(FUTURE, 1);
     deleteVersions(4);
 
-    assertFailure(
-        ErrorCode.OUTCOME_UNKNOWN,
-        "no longer shows",
-        () -> new TableCommitter(warehouse.store).publishCommit(intent));
-    assertThat(warehouse.committer.publishCommit(intent)).isFalse();
-    assertThat(warehouse.readIds()).containsExactly(4L);
+    assertThat(pending.trySend()).isFalse();
+    assertThat(pending.resolve().isCommitted()).isTrue();
+    assertThat(warehouse.readIds()).containsExactly(4L, 9L);
   }
 
   @Test
   void pausedLeaderDoesNotHideATableThatWasCreatedAgain() throws IOException {
-    CommitIntent intent = prepareAppend(9);
+    PendingCommit pending = prepareAppend(9);
     deleteVersions(1);
     warehouse.commitRow(CREATE, "b", 2);
 
-    assertThat(warehouse.committer.publishCommit(intent)).isFalse();
+    assertFailure(ErrorCode.TABLE_NOT_FOUND, "no longer exists", pending::trySend);
     assertThat(warehouse.readIds()).containsExactly(2L);
   }
 
   @Test
   void nextLeaderRemovesAVersionThatHidesATableThatWasCreatedAgain() throws IOException {
-    CommitIntent intent = prepareAppend(9);
-    deleteVersions(1);
+    PendingCommit pending = prepareAppend(9);
+    assertThat(pending.trySend()).isTrue();
+    Path path = directory.resolve("t/metadata/v2.metadata.json");
+    byte[] delayedVersion = Files.readAllBytes(path);
+    deleteVersions(2);
     warehouse.commitRow(CREATE, "b", 2);
-    warehouse.store.putIfAbsent(intent.key(), intent.content());
+    Files.write(path, delayedVersion);
 
-    assertThat(new TableCommitter(warehouse.store).publishCommit(intent)).isFalse();
+    assertFailure(ErrorCode.TABLE_NOT_FOUND, "no longer exists", pending::resolve);
+
     assertThat(warehouse.readIds()).containsExactly(2L);
   }
 
@@ -255,7 +255,7 @@ class ForeignEngineTest {
     warehouse.changeMetadata(builder -> builder.setProperties(Map.of(name, value)));
   }
 
-  private CommitIntent prepareAppend(long id) {
+  private PendingCommit prepareAppend(long id) {
     TableTarget target = warehouse.planWrite(APPEND);
     String jobId = "paused" + id;
     return warehouse.prepareCommit(target, jobId, warehouse.stageFile(target, jobId, id));

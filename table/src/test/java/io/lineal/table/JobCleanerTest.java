@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.DataFile;
+import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
@@ -33,12 +34,13 @@ class JobCleanerTest {
     JobCleaner cleaner = createCleaner(failingBucket);
 
     assertFailure(
-        ErrorCode.STORE_UNAVAILABLE,
-        "Injected",
-        () -> cleaner.cleanTables("j", targets, List.of()));
+        ErrorCode.STORE_UNAVAILABLE, "Injected", () -> cleaner.cleanTables(describeJob("j")));
 
     assertThat(store.listObjects(failingBucket)).hasSize(1);
-    assertThat(store.listObjects(failingBucket.equals("s3://a") ? "s3://b" : "s3://a")).isEmpty();
+    assertThat(
+            new TestWarehouse(store, failingBucket)
+                .listFiles(failingBucket.equals("s3://a") ? "s3://b" : "s3://a"))
+        .isEmpty();
   }
 
   @Test
@@ -46,16 +48,13 @@ class JobCleanerTest {
     JobCleaner cleaner = createCleaner("s3://a");
 
     for (String jobId : List.of("j", "k", "l")) {
-      assertFailure(
-          ErrorCode.STORE_UNAVAILABLE, "", () -> cleaner.cleanTables(jobId, targets, List.of()));
+      assertFailure(ErrorCode.STORE_UNAVAILABLE, "", () -> cleaner.cleanTables(describeJob(jobId)));
     }
     assertThat(nowNanos).isEqualTo(TIMEOUT_NANOS);
 
     nowNanos += TIMEOUT_NANOS;
     assertFailure(
-        ErrorCode.STORE_UNAVAILABLE,
-        "Injected",
-        () -> cleaner.cleanTables("j", targets, List.of()));
+        ErrorCode.STORE_UNAVAILABLE, "Injected", () -> cleaner.cleanTables(describeJob("j")));
   }
 
   @Test
@@ -69,7 +68,7 @@ class JobCleanerTest {
     String stagedUri = file.uri().replace(committedJobId, killedJobId);
     store.putIfAbsent(stagedUri, new byte[1]);
 
-    new JobCleaner(store).cleanTables(killedJobId, List.of(target), List.of());
+    warehouse.cleanJob(killedJobId, List.of(target), List.of());
 
     assertThat(store.findObject(stagedUri)).isNull();
     assertThat(warehouse.readIds()).containsExactly(1L);
@@ -96,5 +95,15 @@ class JobCleanerTest {
                   return method.invoke(store, arguments);
                 });
     return new JobCleaner(failingStore, () -> nowNanos);
+  }
+
+  private JobCleaner.Job describeJob(String jobId) {
+    return new JobCleaner.Job(
+        jobId,
+        targets,
+        List.of(),
+        List.of(JobLayout.getTransactionDirectory(targets.getLast(), jobId, 0)),
+        JobCleaner.LogState.UNINTERRUPTED,
+        true);
   }
 }

@@ -4,21 +4,18 @@ import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
 import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static io.lineal.core.table.TableTarget.WriteMode.OVERWRITE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.lineal.core.error.ErrorCode;
-import io.lineal.core.error.LinealException;
-import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
-import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.fixtures.FaultyProxy;
 import io.lineal.fixtures.FaultyProxy.Fault;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
-import io.lineal.table.iceberg.MetadataCatalog;
-import io.lineal.table.iceberg.RestCatalog;
+import io.lineal.transaction.StepResult;
+import io.lineal.transaction.TransactionOwner;
+import io.lineal.transaction.TransactionRecord;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -42,12 +39,13 @@ class RandomGatewayTest {
           Fault.REPLY_CATALOG_400,
           Fault.REPLY_CATALOG_404,
           Fault.REPLY_PAGE,
+          Fault.DELAY_REQUEST,
+          Fault.DELAY_REQUEST,
           Fault.LOSE_REPLY,
           Fault.LOSE_REPLY,
           Fault.REPLACE_REPLY_WITH_503);
 
   private final Random random = new Random(1);
-  private final List<CommitIntent> delayedIntents = new ArrayList<>();
   private TestWarehouse warehouse;
   private FaultyProxy proxy;
   private int otherJobCount;
@@ -62,7 +60,7 @@ class RandomGatewayTest {
       warehouse.commitRow(CREATE, "first", 0);
       for (long id = 1; id <= JOB_COUNT; id++) {
         Integer reportedCount = runJob(id);
-        deliverDelayedRequests();
+        proxy.forwardDelayedRequests();
 
         assertThat(warehouse.openMaintenance().verifySnapshot(null).problems()).isEmpty();
         assertThat(Collections.frequency(warehouse.readIds(), id))
@@ -75,52 +73,43 @@ class RandomGatewayTest {
   }
 
   /** Returns the number of rows that the job reports, or null for an unknown outcome. */
-  private Integer runJob(long id) {
+  private Integer runJob(long id) throws Exception {
     String jobId = "job" + id;
     TableTarget target = warehouse.planWrite(APPEND);
     DataFile file = warehouse.stageFile(target, jobId, id);
-    TableCommitter committer = warehouse.committer;
-    CommitIntent intent = warehouse.prepareCommit(target, jobId, file);
-    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+    TransactionRecord record =
+        warehouse.createRecord(jobId, List.of(), TestWarehouse.createUpdate(target, file));
+    TransactionOwner owner = createOwner(record, TransactionOwner.History.UNINTERRUPTED);
+    Integer reportedCount = null;
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && reportedCount == null; attempt++) {
       changeTable();
-      try {
-        if (publishWithFaults(committer, intent)) {
-          cleanJob(jobId, target, List.of(intent.commit()), null);
-          return 1;
-        }
-        committer = warehouse.committer;
-        intent = warehouse.prepareCommit(target, jobId, file);
-      } catch (LinealException e) {
-        if (e.getCode() == ErrorCode.TABLE_UNSUPPORTED) {
-          boolean isCommitted = committer.revokeCommit(intent);
-          cleanJob(jobId, target, isCommitted ? List.of(intent.commit()) : List.of(), null);
-          return isCommitted ? 1 : 0;
-        }
-        committer = random.nextInt(4) == 0 ? new TableCommitter(warehouse.store) : committer;
+      proxy.addFaults("POST", POST_FAULTS.get(random.nextInt(POST_FAULTS.size())));
+      proxy.addFaults(
+          "GET", Fault.NONE, random.nextInt(3) == 0 ? Fault.REPLY_CATALOG_404 : Fault.NONE);
+      StepResult result = owner.commitTransaction("", () -> record);
+      proxy.clearFaults();
+      if (result instanceof StepResult.Committed || result instanceof StepResult.Aborted) {
+        reportedCount = result instanceof StepResult.Committed ? 1 : 0;
+      } else if (random.nextInt(4) == 0) {
+        owner = createOwner(record, TransactionOwner.History.INHERITED);
       }
     }
-    cleanJob(jobId, target, List.of(), intent.commit());
-    return null;
+    warehouse.cleanJob(jobId, List.of(target), List.of());
+    return reportedCount;
   }
 
-  private boolean publishWithFaults(TableCommitter committer, CommitIntent intent) {
-    Fault fault = POST_FAULTS.get(random.nextInt(POST_FAULTS.size()));
-    proxy.addFaults("POST", fault);
-    proxy.addFaults("GET", random.nextInt(3) == 0 ? Fault.REPLY_CATALOG_404 : Fault.NONE);
-    if (fault != Fault.LOSE_REPLY && fault != Fault.REPLACE_REPLY_WITH_503) {
-      delayedIntents.add(intent);
-    }
-    try {
-      return committer.publishCommit(intent);
-    } finally {
-      proxy.clearFaults();
-    }
+  private TransactionOwner createOwner(TransactionRecord record, TransactionOwner.History history) {
+    return new TransactionOwner(
+        TestWarehouse.createContext(warehouse.store),
+        record.getUri(),
+        history,
+        failure -> failure.getCode() == ErrorCode.TABLE_UNSUPPORTED);
   }
 
-  private void changeTable() {
+  private void changeTable() throws Exception {
     switch (random.nextInt(8)) {
       case 0 -> warehouse.commitRow(APPEND, "other" + ++otherJobCount, 0);
-      case 1 -> deliverDelayedRequests();
+      case 1 -> proxy.forwardDelayedRequests();
       case 2 -> {
         compactTable();
         compactTable();
@@ -139,24 +128,5 @@ class RandomGatewayTest {
         warehouse.readIds().stream()
             .map(id -> warehouse.stageFile(target, jobId, id))
             .toArray(DataFile[]::new));
-  }
-
-  /** The catalog rejects most of them, and nobody waits for its replies. */
-  private void deliverDelayedRequests() {
-    for (CommitIntent intent : delayedIntents) {
-      var _ =
-          catchThrowable(
-              () ->
-                  new RestCatalog(warehouse.store, intent.key())
-                      .applyProposal(new MetadataCatalog.Proposal(intent.key(), intent.content())));
-    }
-    delayedIntents.clear();
-  }
-
-  private void cleanJob(
-      String jobId, TableTarget target, List<TableCommit> commits, TableCommit undecidedCommit) {
-    new JobCleaner(warehouse.store)
-        .cleanTables(
-            jobId, List.of(target), commits, undecidedCommit, JobCleaner.LogState.UNINTERRUPTED);
   }
 }

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.Settings;
-import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
@@ -22,13 +21,14 @@ import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.RecordCopies;
-import io.lineal.table.iceberg.CommitBlockedException;
-import io.lineal.table.iceberg.CommitBlockedException.Evidence;
-import io.lineal.table.iceberg.CommitRefusedException;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.table.iceberg.StoreFileIO;
 import io.lineal.testsupport.KnownIssue;
+import io.lineal.transaction.CommitBlockedException;
+import io.lineal.transaction.CommitRejectedException;
+import io.lineal.transaction.StepResult;
+import io.lineal.transaction.Transaction;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -44,7 +44,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
-import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,15 +73,12 @@ class RestCommitTest extends RestoredStateContract {
 
   @ParameterizedTest
   @EnumSource(names = {"REPLY_503", "REPLY_409", "LOSE_REPLY", "REPLY_PAGE"})
-  void unknownOutcomeIsResolvedByRepeatingTheIntent(Fault fault) { // F30, F31
-    CommitIntent intent = prepareAppend("a", 1);
+  void unknownOutcomeIsResolvedByRepeatingTheRequest(Fault fault) { // F30, F31
+    PendingCommit pending = prepareAppend("a", 1);
     proxy.addFaults("POST", fault);
 
-    assertFailure(
-        ErrorCode.STORE_UNAVAILABLE,
-        "Catalog request",
-        () -> warehouse.committer.publishCommit(intent));
-    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    assertFailure(ErrorCode.STORE_UNAVAILABLE, "Catalog request", () -> pending.trySend());
+    assertThat(pending.trySend()).isTrue();
     assertThat(warehouse.readIds()).containsExactly(1L);
   }
 
@@ -99,19 +95,19 @@ class RestCommitTest extends RestoredStateContract {
 
   @Test
   void errorReplyAfterAnAppliedCommitIsASuccess() { // F30
-    CommitIntent intent = prepareAppend("a", 1);
+    PendingCommit pending = prepareAppend("a", 1);
     proxy.addFaults("POST", Fault.REPLACE_REPLY_WITH_503);
 
-    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    assertThat(pending.trySend()).isTrue();
     assertThat(warehouse.openMaintenance().listHistory()).hasSize(1);
   }
 
   @Test
   void outcomeIsResolvedAfterItsSnapshotAndSuccessorExpired() {
     warehouse.commitRow(CREATE, "a", 1);
-    CommitIntent lostIntent = prepareAppend("lost", 9);
-    CommitIntent intent = prepareAppend("b", 2);
-    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    PendingCommit lostRequest = prepareAppend("lost", 9);
+    PendingCommit pending = prepareAppend("b", 2);
+    assertThat(pending.trySend()).isTrue();
     warehouse.commitRow(APPEND, "c", 3);
     warehouse.commitRow(APPEND, "d", 4);
     assertThat(
@@ -121,8 +117,8 @@ class RestCommitTest extends RestoredStateContract {
                 .snapshotIds())
         .hasSize(3);
 
-    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
-    assertThat(warehouse.committer.publishCommit(lostIntent)).isFalse();
+    assertThat(pending.trySend()).isTrue();
+    assertThat(lostRequest.trySend()).isFalse();
     assertThat(warehouse.readIds()).containsExactly(1L, 2L, 3L, 4L);
   }
 
@@ -149,7 +145,7 @@ class RestCommitTest extends RestoredStateContract {
     warehouse.commitRow(APPEND, "d", 4);
     warehouse.openMaintenance().expireSnapshots(Instant.now().plusSeconds(60), 1);
 
-    assertThat(warehouse.store.listObjects(location)).isEmpty();
+    assertThat(warehouse.listFiles(location)).isEmpty();
     assertThat(warehouse.readIds()).containsExactly(3L, 4L);
   }
 
@@ -190,36 +186,32 @@ class RestCommitTest extends RestoredStateContract {
 
   @Test
   void refusedCommitIsNotALostRace() {
-    CommitIntent intent = prepareAppend("a", 1);
+    PendingCommit pending = prepareAppend("a", 1);
     proxy.addFaults("POST", Fault.REPLY_CATALOG_400);
 
-    assertFailure(
-        ErrorCode.TABLE_UNSUPPORTED,
-        "injected refusal",
-        () -> warehouse.committer.publishCommit(intent));
+    assertFailure(ErrorCode.TABLE_UNSUPPORTED, "injected refusal", () -> pending.trySend());
   }
 
   @Test
   void missingTableDoesNotDecideAnAppliedCommit() {
     warehouse.commitRow(CREATE, "a", 1);
-    CommitIntent intent = prepareAppend("b", 2);
+    PendingCommit pending = prepareAppend("b", 2);
     proxy.addFaults("POST", Fault.REPLACE_REPLY_WITH_503);
     proxy.addFaults("GET", Fault.REPLY_CATALOG_404);
 
-    assertBlocked(intent, Evidence.NONE);
-    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    assertBlocked(pending);
+    assertThat(pending.trySend()).isTrue();
   }
 
   @ParameterizedTest
   @EnumSource(names = {"REPLY_CATALOG_400", "REPLY_CATALOG_404"})
   void refusalDoesNotDecideWhileAnEarlierCopyMayBeInFlight(Fault fault) {
     warehouse.commitRow(CREATE, "a", 1);
-    CommitIntent intent = prepareAppend("b", 2);
+    PendingCommit pending = prepareAppend("b", 2);
     proxy.addFaults("POST", Fault.REPLY_503, fault);
-    assertFailure(
-        ErrorCode.STORE_UNAVAILABLE, "503", () -> warehouse.committer.publishCommit(intent));
+    assertFailure(ErrorCode.STORE_UNAVAILABLE, "503", () -> pending.trySend());
 
-    assertBlocked(intent, Evidence.NONE);
+    assertBlocked(pending);
   }
 
   @ParameterizedTest
@@ -238,14 +230,14 @@ class RestCommitTest extends RestoredStateContract {
   })
   void rejectionByAGatewayRequiresARevocation(int status, boolean rejectsReads) {
     warehouse.commitRow(CREATE, "a", 1);
-    CommitIntent intent = prepareAppend("b", 2);
+    PendingCommit pending = prepareAppend("b", 2);
 
     server.setGate(request -> rejectsReads || request.method().equals("POST") ? status : 0);
-    assertBlocked(intent, Evidence.NONE);
+    assertBlocked(pending);
     server.setGate(_ -> 0);
-    assertThat(warehouse.committer.revokeCommit(intent)).isFalse();
+    assertThat(pending.revoke()).isFalse();
 
-    assertThat(sendDelayedRequest(intent)).isFalse();
+    assertThat(pending.trySend()).isFalse();
     assertThat(warehouse.readIds()).containsExactly(1L);
   }
 
@@ -263,45 +255,43 @@ class RestCommitTest extends RestoredStateContract {
       warehouse.commitRow(CREATE, "a", 1);
     }
     TableTarget target = warehouse.planWrite(APPEND);
-    CommitIntent intent = prepareAppend("b", 2);
+    PendingCommit pending = prepareAppend("b", 2);
     rejectNextPost(status, type, () -> {});
 
-    assertBlocked(intent, Evidence.NONE);
-    new JobCleaner(warehouse.store)
-        .cleanTables(
-            "b", List.of(target), List.of(), intent.commit(), JobCleaner.LogState.UNINTERRUPTED);
+    assertBlocked(pending);
+    warehouse.cleanJob("b", List.of(target), List.of(), JobCleaner.LogState.UNINTERRUPTED);
 
-    assertThat(sendDelayedRequest(intent)).isTrue();
+    assertThat(pending.trySend()).isTrue();
     assertThat(warehouse.readIds()).contains(2L);
   }
 
   @Test
   void conflictReplyDoesNotDecideACommitThatHasExpired() {
     warehouse.commitRow(CREATE, "a", 1);
-    CommitIntent intent = prepareAppend("b", 2);
+    PendingCommit pending = prepareAppend("b", 2);
     rejectNextPost(
         409,
         "CommitFailedException",
         () -> {
-          assertThat(sendDelayedRequest(intent)).isTrue();
+          assertThat(pending.trySend()).isTrue();
           Stream.of("c", "d", "e")
               .forEach(jobId -> warehouse.commitRow(TableTarget.WriteMode.OVERWRITE, jobId, 2));
           expireHistory();
         });
 
-    assertBlocked(intent, Evidence.NONE);
+    assertThat(pending.trySend()).isTrue();
   }
 
   @Test
   void commitWithAFailedRequirementCannotApplyOnceThatHoldsAgain() {
     long firstSnapshotId = warehouse.commitRow(CREATE, "a", 1).snapshotId();
     long baseSnapshotId = warehouse.commitRow(APPEND, "b", 2).snapshotId();
-    CommitIntent intent = prepareAppend("c", 3);
-    setCurrentSnapshot(intent.key(), firstSnapshotId);
-    assertThat(warehouse.committer.publishCommit(intent)).isFalse();
-    setCurrentSnapshot(intent.key(), baseSnapshotId);
+    PendingCommit pending = prepareAppend("c", 3);
+    setCurrentSnapshot(warehouse.planWrite(APPEND).catalogUrl(), firstSnapshotId);
+    assertThat(pending.trySend()).isFalse();
+    setCurrentSnapshot(warehouse.planWrite(APPEND).catalogUrl(), baseSnapshotId);
 
-    assertThat(sendDelayedRequest(intent)).isFalse();
+    assertThat(pending.trySend()).isFalse();
     assertThat(warehouse.readIds()).containsExactly(1L, 2L);
   }
 
@@ -310,12 +300,7 @@ class RestCommitTest extends RestoredStateContract {
     TableMetadata table = catalog.loadMetadata();
     TableMetadata updated =
         TableMetadata.buildFrom(table).setBranchSnapshot(snapshotId, "main").build();
-    assertThat(catalog.applyProposal(catalog.proposeChange(table, updated))).isTrue();
-  }
-
-  private boolean sendDelayedRequest(CommitIntent intent) {
-    return new RestCatalog(warehouse.store, intent.key())
-        .applyProposal(new MetadataCatalog.Proposal(intent.key(), intent.content()));
+    assertThat(catalog.tryCommit(table, updated)).isTrue();
   }
 
   /** Replies with the error body of Iceberg's specification, after {@code action} has run. */
@@ -339,20 +324,14 @@ class RestCommitTest extends RestoredStateContract {
     warehouse.commitRow(CREATE, "a", 1);
     List<TableTarget> targets = List.of(warehouse.planWrite(APPEND));
     DataFile file = warehouse.stageFile(targets.getFirst(), "unsent", 2);
-    warehouse.writeRecordCopy(prepareAppend("sent", 3));
+    prepareAppend("sent", 3);
     server.setGate(_ -> 401);
 
-    Map.of("unsent", JobCleaner.LogState.RESUMED, "sent", JobCleaner.LogState.UNINTERRUPTED)
-        .forEach(
-            (jobId, logState) ->
-                assertFailure(
-                    ErrorCode.ACCESS_DENIED,
-                    "401",
-                    () ->
-                        new JobCleaner(warehouse.store)
-                            .cleanTables(jobId, targets, List.of(), null, logState)));
-    new JobCleaner(warehouse.store)
-        .cleanTables("unsent", targets, List.of(), null, JobCleaner.LogState.UNINTERRUPTED);
+    assertThat(warehouse.cleanJob("sent", targets, List.of(), JobCleaner.LogState.UNINTERRUPTED))
+        .isZero();
+    assertFailure(
+        ErrorCode.ACCESS_DENIED, "401", () -> warehouse.cleanJob("unsent", targets, List.of()));
+    warehouse.cleanJob("unsent", targets, List.of(), JobCleaner.LogState.UNINTERRUPTED);
 
     assertThat(warehouse.store.findObject(file.uri())).isNull();
   }
@@ -380,21 +359,21 @@ class RestCommitTest extends RestoredStateContract {
   @ValueSource(ints = {401, 403, 419})
   void rejectionCountsOnlyIfTheTableConfirmsIt(int status) {
     warehouse.commitRow(CREATE, "a", 1);
-    CommitIntent intent = prepareAppend("b", 2);
+    PendingCommit pending = prepareAppend("b", 2);
 
     server.setGate(_ -> status);
-    assertBlocked(intent, Evidence.REJECTED);
+    assertBlocked(pending);
     server.setGate(request -> request.method().equals("POST") ? status : 0);
-    assertBlocked(intent, Evidence.UNAPPLIED);
+    assertThatThrownBy(pending::trySend).isInstanceOf(CommitRejectedException.class);
   }
 
   @Test
   void nameOfAViewIsRefused() throws Exception {
-    CommitIntent intent = prepareAppend("a", 1);
+    PendingCommit pending = prepareAppend("a", 1);
     createView();
 
-    assertThatThrownBy(() -> warehouse.committer.publishCommit(intent))
-        .isInstanceOf(CommitRefusedException.class)
+    assertThatThrownBy(() -> pending.trySend())
+        .isInstanceOf(CommitRejectedException.class)
         .hasMessageContaining("View with same name");
   }
 
@@ -402,13 +381,13 @@ class RestCommitTest extends RestoredStateContract {
   void delayedReplacementDoesNotApplyAfterARollback() {
     long firstSnapshotId = warehouse.commitRow(CREATE, "a", 1).snapshotId();
     TableTarget target = warehouse.planWrite(TableTarget.WriteMode.REPLACE, "region");
-    CommitIntent intent =
+    PendingCommit pending =
         warehouse.prepareCommit(target, "b", warehouse.stageFile(target, "b", 2, "eu"));
     warehouse.commitRow(APPEND, "c", 3);
-    assertThat(warehouse.committer.publishCommit(intent)).isFalse();
-    setCurrentSnapshot(intent.key(), firstSnapshotId);
+    assertThat(pending.trySend()).isFalse();
+    setCurrentSnapshot(warehouse.planWrite(APPEND).catalogUrl(), firstSnapshotId);
 
-    assertThat(warehouse.committer.publishCommit(intent)).isFalse();
+    assertThat(pending.trySend()).isFalse();
     assertThat(warehouse.readIds()).containsExactly(1L);
   }
 
@@ -421,8 +400,7 @@ class RestCommitTest extends RestoredStateContract {
     renameTable();
     warehouse.commitRow(CREATE, "b", 2);
 
-    assertThat(new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of(commit)))
-        .isZero();
+    assertThat(warehouse.cleanJob("a", List.of(target), List.of(commit))).isZero();
   }
 
   @ParameterizedTest
@@ -443,24 +421,34 @@ class RestCommitTest extends RestoredStateContract {
     if (reusesName) {
       warehouse.commitRow(CREATE, "b", 2);
     } else {
-      TestWarehouse.assertFailure(
-          ErrorCode.OUTCOME_UNKNOWN, "renamed", () -> warehouse.prepareCommit(target, "a", file));
+      assertFailure(
+          ErrorCode.TABLE_NOT_FOUND,
+          "moved",
+          () ->
+              new Transaction(
+                      TestWarehouse.createContext(warehouse.store),
+                      JobLayout.getTransactionDirectory(target, "a", 0))
+                  .resolve());
     }
 
-    assertThat(new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of()))
-        .isZero();
+    List<String> uris =
+        isEarlierRelease ? List.of() : List.of(JobLayout.getTransactionDirectory(target, "a", 0));
+    new JobCleaner(warehouse.store)
+        .cleanTables(
+            new JobCleaner.Job(
+                "a", List.of(target), List.of(), uris, JobCleaner.LogState.RESUMED, false));
+    assertThat(warehouse.store.findObject(file.uri())).isNotNull();
   }
 
   @Test
   void nextLeaderRebasesACreationThatLostItsRace() {
     TableTarget target = warehouse.planWrite(APPEND);
     DataFile file = warehouse.stageFile(target, "a", 1);
-    CommitIntent intent = warehouse.prepareCommit(target, "a", file);
-    warehouse.writeRecordCopy(intent);
+    PendingCommit pending = warehouse.prepareCommit(target, "a", file);
     warehouse.commitRow(CREATE, "b", 2);
     writeMetadataFile(target);
 
-    assertThat(new TableCommitter(warehouse.store).publishCommit(intent)).isFalse();
+    assertThat(pending.trySend()).isFalse();
     warehouse.commitFiles(target, "a", file);
 
     assertThat(warehouse.readIds()).containsExactly(1L, 2L);
@@ -480,13 +468,13 @@ class RestCommitTest extends RestoredStateContract {
     expireHistory();
     writeMetadataFile(target);
     // An earlier release wrote no copy of its record.
-    JobCleaner cleaner = new JobCleaner(warehouse.store);
-    cleaner.deleteDirectory(
-        RecordCopies.getCopyDirectory(JobLayout.getMetadataDirectory(target, "a")));
+    new JobCleaner(warehouse.store)
+        .deleteDirectory(
+            RecordCopies.getCopyDirectory(JobLayout.getMetadataDirectory(target, "a")));
     renameTable();
     warehouse.commitRow(CREATE, "c", 3);
 
-    assertThat(cleaner.cleanTables("a", List.of(target), List.of())).isZero();
+    assertThat(warehouse.cleanJob("a", List.of(target), List.of())).isZero();
     assertThat(warehouse.store.findObject(file.uri())).isNotNull();
   }
 
@@ -509,8 +497,7 @@ class RestCommitTest extends RestoredStateContract {
     DataFile unusedFile = warehouse.stageFile(target, "c", 9);
     TableCommit commit = warehouse.commitFiles(target, "c", warehouse.stageFile(target, "c", 3));
 
-    new JobCleaner(warehouse.store)
-        .cleanTables("c", List.of(target), List.of(commit), null, JobCleaner.LogState.SUCCEEDED);
+    warehouse.cleanJob("c", List.of(target), List.of(commit), JobCleaner.LogState.SUCCEEDED);
 
     assertThat(warehouse.readIds()).containsExactly(3L);
     return warehouse.store.findObject(unusedFile.uri()) != null;
@@ -525,12 +512,12 @@ class RestCommitTest extends RestoredStateContract {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void loggedIntentKeepsItsRenamedTableWhoseNameHasANewOne(boolean hasMetadataFiles)
+  void loggedRequestKeepsItsRenamedTableWhoseNameHasANewOne(boolean hasMetadataFiles)
       throws Exception {
     TableTarget target = warehouse.planWrite(APPEND);
     DataFile file = warehouse.stageFile(target, "a", 1);
-    CommitIntent intent = warehouse.prepareCommit(target, "a", file);
-    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    PendingCommit pending = warehouse.prepareCommit(target, "a", file);
+    assertThat(pending.trySend()).isTrue();
     if (hasMetadataFiles) {
       writeMetadataFile(target);
     }
@@ -540,12 +527,10 @@ class RestCommitTest extends RestoredStateContract {
       writeMetadataFile(target);
     }
 
-    new TableCommitter(warehouse.store).publishCommit(intent);
+    pending.trySend();
 
-    assertFailure(
-        ErrorCode.OUTCOME_UNKNOWN, "renamed", () -> warehouse.prepareCommit(target, "a", file));
-    assertThat(new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of()))
-        .isZero();
+    pending.revoke();
+    assertThat(warehouse.cleanJob("a", List.of(target), List.of())).isZero();
   }
 
   @Test
@@ -559,43 +544,38 @@ class RestCommitTest extends RestoredStateContract {
       withExceptions = AssertionError.class)
   void creationThatTheCatalogRejectsIsRefused() {
     TableTarget target = warehouse.planWrite(CREATE);
-    CommitIntent intent = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
+    PendingCommit pending =
+        warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
     proxy.addFaults("POST", Fault.REPLY_CATALOG_400);
 
-    assertThatThrownBy(() -> warehouse.committer.publishCommit(intent))
-        .isInstanceOf(CommitRefusedException.class);
+    assertThatThrownBy(() -> pending.trySend()).isInstanceOf(CommitRejectedException.class);
   }
 
   @Test
   void definitionThatTheCatalogRejectsFailsBeforeItsCommitIsSent() {
     TableTarget target = warehouse.planWrite(CREATE);
-    CommitRequest request =
-        new CommitRequest(
-            "a", target, List.of(warehouse.stageFile(target, "a", 1)), List.of(), Map.of());
+    DataFile file = warehouse.stageFile(target, "a", 1);
     proxy.setInterceptor(
         (_, body, _) ->
             new String(body, StandardCharsets.UTF_8).contains("\"long\"")
                 ? FaultyProxy.createErrorReply(400, "{\"error\": {\"message\": \"no BIGINT\"}}")
                 : null);
 
-    assertFailure(
-        ErrorCode.TABLE_UNSUPPORTED, "no BIGINT", () -> warehouse.committer.prepareCommit(request));
-    assertFailure(
-        ErrorCode.TABLE_UNSUPPORTED, "no BIGINT", () -> warehouse.committer.checkCommit(request));
+    assertThat(((StepResult.Aborted) warehouse.runOwnerStep(target, "a", file)).message())
+        .contains("no BIGINT");
+    warehouse.cleanJob("a", List.of(target), List.of(), JobCleaner.LogState.UNINTERRUPTED);
 
-    new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of());
     assertThat(warehouse.store.listObjects(target.location())).isEmpty();
   }
 
   @Test
   void refusedCreationLeavesNoFile() throws Exception {
     TableTarget target = warehouse.planWrite(CREATE);
-    CommitIntent intent = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
     createView();
-    assertThatThrownBy(() -> warehouse.committer.publishCommit(intent))
-        .isInstanceOf(CommitRefusedException.class);
 
-    new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of());
+    assertThat(warehouse.runOwnerStep(target, "a", warehouse.stageFile(target, "a", 1)))
+        .isInstanceOf(StepResult.Aborted.class);
+    warehouse.cleanJob("a", List.of(target), List.of(), JobCleaner.LogState.UNINTERRUPTED);
 
     assertThat(warehouse.store.listObjects(target.location())).isEmpty();
   }
@@ -604,12 +584,12 @@ class RestCommitTest extends RestoredStateContract {
   void creationOfALostJobDoesNotBlockAnotherLetterCase() {
     TableTarget target =
         warehouse.createCatalog().planWrite("T", APPEND, TestWarehouse.SCHEMA, null, false);
-    CommitIntent intent = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
+    PendingCommit pending =
+        warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
     proxy.addFaults("POST", Fault.REPLY_503);
-    assertFailure(
-        ErrorCode.STORE_UNAVAILABLE, "503", () -> warehouse.committer.publishCommit(intent));
+    assertFailure(ErrorCode.STORE_UNAVAILABLE, "503", () -> pending.trySend());
 
-    assertThat(warehouse.committer.publishCommit(prepareAppend("b", 2))).isTrue();
+    assertThat(prepareAppend("b", 2).trySend()).isTrue();
     assertThat(warehouse.readIds()).containsExactly(2L);
   }
 
@@ -617,17 +597,16 @@ class RestCommitTest extends RestoredStateContract {
   void onlyOneOfTwoCreationsInDifferentLetterCasesApplies() throws Exception {
     TableTarget target =
         warehouse.createCatalog().planWrite("T", APPEND, TestWarehouse.SCHEMA, null, false);
-    CommitIntent first = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
-    CommitIntent second = prepareAppend("b", 2);
+    PendingCommit first = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
+    PendingCommit second = prepareAppend("b", 2);
     proxy.addFaults("POST", Fault.DELAY_REQUEST);
-    assertFailure(
-        ErrorCode.STORE_UNAVAILABLE, "504", () -> warehouse.committer.publishCommit(first));
+    assertFailure(ErrorCode.STORE_UNAVAILABLE, "504", () -> first.trySend());
 
     proxy.forwardDelayedRequests();
 
     assertThat(target.catalogUrl()).endsWith("/tables/t");
-    assertThat(warehouse.committer.publishCommit(second)).isFalse();
-    assertThat(warehouse.committer.publishCommit(first)).isTrue();
+    assertThat(second.trySend()).isFalse();
+    assertThat(first.trySend()).isTrue();
     assertThat(warehouse.readIds()).containsExactly(1L);
   }
 
@@ -635,15 +614,14 @@ class RestCommitTest extends RestoredStateContract {
   void delayedCreationDoesNotApplyAfterOneInAnotherLetterCase() {
     TableTarget target =
         warehouse.createCatalog().planWrite("T", APPEND, TestWarehouse.SCHEMA, null, false);
-    CommitIntent intent = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
+    PendingCommit pending =
+        warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
     proxy.addFaults("POST", Fault.REPLY_503);
-    var _ = catchThrowable(() -> warehouse.committer.publishCommit(intent));
-    new JobCleaner(warehouse.store)
-        .cleanTables(
-            "a", List.of(target), List.of(), intent.commit(), JobCleaner.LogState.UNINTERRUPTED);
+    var _ = catchThrowable(() -> pending.trySend());
+    warehouse.cleanJob("a", List.of(target), List.of(), JobCleaner.LogState.UNINTERRUPTED);
     warehouse.commitRow(APPEND, "b", 2);
 
-    assertThat(sendDelayedRequest(intent)).isFalse();
+    assertThat(pending.trySend()).isFalse();
   }
 
   @Test
@@ -685,29 +663,6 @@ class RestCommitTest extends RestoredStateContract {
   }
 
   @Test
-  void metadataFileOfARejectedCreationKeepsNoFile() {
-    TableTarget target = warehouse.planWrite(CREATE);
-    DataFile file = warehouse.stageFile(target, "a", 1);
-    CommitIntent intent = warehouse.prepareCommit(target, "a", file);
-    // A persistent catalog writes this file before it decides.
-    TableMetadata.Builder rejected = TableMetadata.buildFromEmpty(2);
-    UpdateTableRequestParser.fromJson(new String(intent.content(), StandardCharsets.UTF_8))
-        .updates()
-        .forEach(update -> update.applyTo(rejected));
-    TableMetadataParser.write(
-        rejected.build(),
-        new StoreFileIO(warehouse.store)
-            .newOutputFile(target.location() + "/metadata/00000-a.metadata.json"));
-    warehouse.commitRow(CREATE, "b", 2);
-    assertThat(warehouse.committer.publishCommit(intent)).isFalse();
-
-    new JobCleaner(warehouse.store)
-        .cleanTables("a", List.of(target), List.of(), null, JobCleaner.LogState.UNINTERRUPTED);
-
-    assertThat(warehouse.store.findObject(file.uri())).isNull();
-  }
-
-  @Test
   void cleanupKeepsTwoTablesThatShareALocationInAnObjectStore() throws Exception {
     stopServers();
     server = new RestCatalogServer("s3://bucket");
@@ -729,9 +684,8 @@ class RestCommitTest extends RestoredStateContract {
         target -> warehouse.commitFiles(target, "b", warehouse.stageFile(target, "b", 2)));
 
     assertThat(
-            new JobCleaner(warehouse.store)
-                .cleanTables(
-                    "b", targets, warehouse.getCommits("b"), null, JobCleaner.LogState.SUCCEEDED))
+            warehouse.cleanJob(
+                "b", targets, warehouse.getCommits("b"), JobCleaner.LogState.SUCCEEDED))
         .isZero();
     assertThat(targets.getFirst().location()).isEqualTo(targets.getLast().location());
   }
@@ -754,11 +708,8 @@ class RestCommitTest extends RestoredStateContract {
          "destination": {"namespace": ["analytics"], "name": "old"}}""");
   }
 
-  private void assertBlocked(CommitIntent intent, Evidence expectedEvidence) {
-    assertThatThrownBy(() -> warehouse.committer.publishCommit(intent))
-        .isInstanceOfSatisfying(
-            CommitBlockedException.class,
-            e -> assertThat(e.getEvidence()).isEqualTo(expectedEvidence));
+  private static void assertBlocked(PendingCommit pending) {
+    assertThatThrownBy(pending::trySend).isInstanceOf(CommitBlockedException.class);
   }
 
   private void postRequest(String path, String body) throws Exception {
@@ -782,7 +733,7 @@ class RestCommitTest extends RestoredStateContract {
     assertThat(proxy.countPendingFaults()).isZero();
   }
 
-  private CommitIntent prepareAppend(String jobId, long id) {
+  private PendingCommit prepareAppend(String jobId, long id) {
     TableTarget target = warehouse.planWrite(APPEND);
     return warehouse.prepareCommit(target, jobId, warehouse.stageFile(target, jobId, id));
   }

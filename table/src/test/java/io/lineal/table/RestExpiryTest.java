@@ -61,6 +61,6 @@ class RestExpiryTest {
             .apply();
     TableMetadata updated =
         TableMetadata.buildFrom(base).setBranchSnapshot(snapshot, "restore").build();
-    assertThat(catalog.applyProposal(catalog.proposeChange(base, updated))).isTrue();
+    assertThat(catalog.tryCommit(base, updated)).isTrue();
   }
 }

@@ -10,19 +10,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.Expression.Literal;
-import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
+import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
-import io.lineal.table.iceberg.CommitBlockedException;
-import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.transaction.StepResult;
+import io.lineal.transaction.TransactionOwner;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -42,7 +42,7 @@ abstract class RestoredStateContract extends CommitContract {
       expireHistory();
     }
 
-    new JobCleaner(warehouse.store).cleanTables("b", List.of(target), List.of());
+    warehouse.cleanJob("b", List.of(target), List.of());
 
     assertThat(warehouse.readIds()).containsExactly(1L, 2L, 3L);
     assertThat(warehouse.openMaintenance().verifySnapshot(null).problems()).isEmpty();
@@ -58,35 +58,11 @@ abstract class RestoredStateContract extends CommitContract {
 
     TableCommit repeatedFirst = commitAppend(target, 2, List.of());
     TableCommit repeatedSecond = commitAppend(target, 3, List.of(repeatedFirst));
-    new JobCleaner(warehouse.store)
-        .cleanTables("b", List.of(target), List.of(repeatedFirst, repeatedSecond));
+    warehouse.cleanJob("b", List.of(target), List.of(repeatedFirst, repeatedSecond));
 
     assertThat(repeatedFirst.snapshotId()).isEqualTo(first.snapshotId());
     assertThat(repeatedSecond.snapshotId()).isEqualTo(second.snapshotId());
     assertThat(warehouse.readIds()).containsExactly(1L, 2L, 3L);
-  }
-
-  @Test
-  void newCommitOfARandomStageDoesNotFollowAnAdoptedOne() {
-    TableTarget target = warehouse.planWrite(APPEND);
-    commitAppend(target, 1, List.of());
-    TableCommit adopted = commitAppend(target, 1, List.of());
-
-    assertFailure(
-        ErrorCode.CONSUMER_ALREADY_COMMITTED,
-        "restored or copied",
-        () -> commitAppend(target, 2, List.of(adopted)));
-  }
-
-  @Test
-  void newCommitOfAnotherRandomStageFollowsAnAdoptedOne() {
-    TableTarget target = warehouse.planWrite(APPEND);
-    commitAppend(target, 1, List.of());
-    TableCommit adopted = commitAppend(target, 1, List.of());
-
-    commitAppend(target, 2, 3, List.of(adopted));
-
-    assertThat(warehouse.readIds()).containsExactly(1L, 2L);
   }
 
   @Test
@@ -97,8 +73,8 @@ abstract class RestoredStateContract extends CommitContract {
     warehouse.commitRow(APPEND, "c", 3);
     expireHistory();
 
-    assertFailure(
-        ErrorCode.OUTCOME_UNKNOWN, "expired snapshot", () -> commitAppend(target, 2, List.of()));
+    commitAppend(target, 2, List.of());
+
     assertThat(warehouse.readIds()).containsExactly(1L, 2L, 3L);
   }
 
@@ -115,32 +91,33 @@ abstract class RestoredStateContract extends CommitContract {
     warehouse.commitRow(APPEND, "d", 5);
     expireHistory();
 
-    if (isCommitted) {
-      assertFailure(
-          ErrorCode.OUTCOME_UNKNOWN,
-          "expired snapshot",
-          () -> commitAppend(target, 3, loggedCommits));
-    } else {
-      commitAppend(target, 3, loggedCommits);
-    }
+    commitAppend(target, 3, loggedCommits);
+
     assertThat(warehouse.readIds()).containsExactly(1L, 2L, 3L, 4L, 5L);
   }
 
   @Test
-  void searchFindsOnlyACommitThatTheLogLacks() {
-    warehouse.commitRow(CREATE, "a", 1);
+  void stoppedJobReportsACommitThatItsRestoredLogLacks() {
     TableTarget target = warehouse.planWrite(APPEND);
-    warehouse.prepareCommit(target, "b", warehouse.stageFile(target, "b", 2));
-    assertThat(warehouse.committer.findUnloggedCommit("b", target, List.of())).isNull();
-    TableCommit commit = commitAppend(target, 2, List.of());
+    Supplier<StepResult> stop =
+        () ->
+            new TransactionOwner(
+                    TestWarehouse.createContext(warehouse.store),
+                    JobLayout.getTransactionDirectory(target, "b", 0),
+                    TransactionOwner.History.RESUMED,
+                    _ -> true)
+                .stopTransaction("other outputs", false);
+    assertThat(stop.get()).isInstanceOf(StepResult.Aborted.class);
 
-    assertThat(warehouse.committer.findUnloggedCommit("b", target, List.of()).commit().snapshotId())
-        .isEqualTo(commit.snapshotId());
-    assertThat(warehouse.committer.findUnloggedCommit("b", target, List.of(commit))).isNull();
+    TableCommit commit = commitAppend(target, 2, List.of());
+    warehouse.commitRow(OVERWRITE, "c", 3);
+    expireHistory();
+
+    assertThat(stop.get()).isEqualTo(new StepResult.Committed(List.of(commit.markAdopted())));
   }
 
   @Test
-  void expiryDuringTheSearchForAnExpiredCommitIsTransient() {
+  void expiryDuringACommitIsTransient() {
     warehouse.commitRow(CREATE, "a", 1);
     TableTarget target = warehouse.planWrite(APPEND);
     DataFile file = warehouse.stageFile(target, "b", 2);
@@ -164,81 +141,79 @@ abstract class RestoredStateContract extends CommitContract {
   }
 
   @Test
-  void cleanupKeepsAnUndecidedCommitUntilItIsImpossible() {
+  void cleanupKeepsAnUndecidedCommitUntilItIsRevoked() {
     warehouse.commitRow(CREATE, "a", 1);
     TableTarget target = warehouse.planWrite(APPEND);
     DataFile unusedFile = warehouse.stageFile(target, "b", 9);
     DataFile file = warehouse.stageFile(target, "b", 2);
-    TableCommit commit = warehouse.prepareCommit(target, "b", file).commit();
-    JobCleaner cleaner = new JobCleaner(warehouse.store);
+    PendingCommit pending = warehouse.prepareCommit(target, "b", file);
 
-    assertThat(cleaner.cleanTables("b", List.of(target), List.of(), commit, RESUMED)).isEqualTo(1);
+    assertThat(warehouse.cleanJob("b", List.of(target), List.of(), RESUMED)).isEqualTo(1);
     assertThat(warehouse.store.findObject(unusedFile.uri())).isNull();
-    warehouse.commitRow(APPEND, "c", 3);
-    cleaner.cleanTables("b", List.of(target), List.of(), commit, RESUMED);
+    assertThat(pending.revoke()).isFalse();
+    warehouse.cleanJob("b", List.of(target), List.of(), RESUMED);
 
     assertThat(warehouse.store.findObject(file.uri())).isNull();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void intentIsNotPublishedWithoutItsFiles(boolean isNewLeader) {
+  @Test
+  void requestIsNotPublishedWithoutItsFiles() {
     warehouse.commitRow(CREATE, "a", 1);
     TableTarget target = warehouse.planWrite(APPEND);
     DataFile file = warehouse.stageFile(target, "b", 2);
-    CommitIntent intent = warehouse.prepareCommit(target, "b", file);
+    PendingCommit pending = warehouse.prepareCommit(target, "b", file);
     warehouse.store.deleteObjects(List.of(file.uri()));
-    TableCommitter committer =
-        isNewLeader ? new TableCommitter(warehouse.store) : warehouse.committer;
 
-    assertThat(committer.publishCommit(intent)).isFalse();
+    assertFailure(ErrorCode.COMMIT_CONFLICT, "missing", pending::resolve);
     assertThat(warehouse.readIds()).containsExactly(1L);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void revokedIntentCannotApply(boolean replacesSchema) {
+  void revokedRequestCannotApply(boolean replacesSchema) {
     warehouse.commitRow(CREATE, "a", 1);
     TableTarget target =
         replacesSchema
             ? warehouse.planWrite(TableTarget.WriteMode.REPLACE, "region")
             : warehouse.planWrite(APPEND);
-    CommitIntent intent = warehouse.prepareCommit(target, "b");
+    PendingCommit pending = warehouse.prepareCommit(target, "b");
 
-    assertThat(new TableCommitter(warehouse.store).revokeCommit(intent)).isFalse();
+    assertThat(pending.revoke()).isFalse();
 
-    assertThat(warehouse.committer.publishCommit(intent)).isFalse();
+    assertThat(pending.trySend()).isFalse();
     assertThat(warehouse.openMaintenance().listHistory()).hasSize(1);
     warehouse.commitRow(APPEND, "c", 3);
     assertThat(warehouse.readIds()).containsExactly(1L, 3L);
   }
 
   @Test
-  void revocationFindsAnAppliedIntent() {
+  void revocationFindsAnAppliedRequest() {
     TableTarget target = warehouse.planWrite(OVERWRITE);
-    CommitIntent intent = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
-    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    PendingCommit pending =
+        warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
+    assertThat(pending.trySend()).isTrue();
 
-    assertThat(new TableCommitter(warehouse.store).revokeCommit(intent)).isTrue();
+    assertThat(pending.revoke()).isTrue();
   }
 
   @Test
-  void appliedIntentIsFoundAfterExpiryAndOrphanRemoval() throws Exception {
+  void appliedRequestIsFoundAfterExpiryAndOrphanRemoval() throws Exception {
     warehouse.commitRow(CREATE, "a", 1);
     TableTarget target = warehouse.planWrite(APPEND);
-    CommitIntent intent = warehouse.prepareCommit(target, "b", warehouse.stageFile(target, "b", 2));
-    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    PendingCommit pending =
+        warehouse.prepareCommit(target, "b", warehouse.stageFile(target, "b", 2));
+    assertThat(pending.trySend()).isTrue();
     warehouse.commitRow(APPEND, "c", 3);
     warehouse.commitRow(APPEND, "d", 4);
     expireHistory();
-    warehouse.store.deleteObjects(List.of(intent.commit().recordUri()));
+    warehouse.store.deleteObjects(List.of(pending.getCommit().recordUri()));
     deleteOldVersions();
 
-    assertThat(new TableCommitter(warehouse.store).publishCommit(intent)).isTrue();
+    assertThat(pending.trySend()).isTrue();
   }
 
   @Test
-  void appliedDeleteWithoutADataFileIsFoundByItsManifest() throws Exception {
+  void appliedDeleteWithoutADataFileIsFoundAfterExpiry() throws Exception {
     TableTarget create = warehouse.planWrite(CREATE, "region");
     warehouse.commitFiles(
         create,
@@ -249,8 +224,8 @@ abstract class RestoredStateContract extends CommitContract {
         warehouse
             .planWrite(TableTarget.WriteMode.OVERWRITE_PARTITIONS)
             .withClearedPartitions(List.of(List.of(new Literal("eu", DataType.STRING))));
-    CommitIntent intent = warehouse.prepareCommit(target, "b");
-    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    PendingCommit pending = warehouse.prepareCommit(target, "b");
+    assertThat(pending.trySend()).isTrue();
     for (String jobId : List.of("c", "d")) {
       TableTarget append = warehouse.planWrite(APPEND);
       warehouse.commitFiles(append, jobId, warehouse.stageFile(append, jobId, 3, "us"));
@@ -258,25 +233,23 @@ abstract class RestoredStateContract extends CommitContract {
     expireHistory();
     deleteOldVersions();
 
-    assertThat(new TableCommitter(warehouse.store).publishCommit(intent)).isTrue();
+    assertThat(pending.trySend()).isTrue();
   }
 
   @Test
-  void appliedIntentWithoutAnyTraceHasAnUnknownOutcome() throws Exception {
+  void appliedRequestWithoutAnyTraceIsFoundByItsMarker() throws Exception {
     warehouse.commitRow(CREATE, "a", 1);
     TableTarget target = warehouse.planWrite(APPEND);
-    CommitIntent intent = warehouse.prepareCommit(target, "b", warehouse.stageFile(target, "b", 2));
-    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    PendingCommit pending =
+        warehouse.prepareCommit(target, "b", warehouse.stageFile(target, "b", 2));
+    assertThat(pending.trySend()).isTrue();
     for (String jobId : List.of("c", "d", "e")) {
       warehouse.commitRow(OVERWRITE, jobId, 2);
     }
     expireHistory();
     deleteOldVersions();
 
-    assertFailure(
-        ErrorCode.OUTCOME_UNKNOWN,
-        "no longer shows",
-        () -> new TableCommitter(warehouse.store).publishCommit(intent));
+    assertThat(pending.resolve().commits()).containsExactly(pending.getCommit());
   }
 
   @ParameterizedTest
@@ -290,48 +263,9 @@ abstract class RestoredStateContract extends CommitContract {
     expireHistory();
     deleteOldVersions();
 
-    assertFailure(
-        ErrorCode.OUTCOME_UNKNOWN, "expired snapshot", () -> prepareResumedCommit(target, "b"));
-  }
+    commitResumedJob(target, "b");
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void resumedJobOfAnEarlierReleaseDoesNotRepeatAnExpiredCommit(boolean hasLoggedCommit)
-      throws Exception {
-    warehouse.commitRow(CREATE, "a", 1);
-    TableTarget target = warehouse.planWrite(APPEND).withBase(null);
-    List<TableCommit> loggedCommits =
-        hasLoggedCommit ? List.of(commitAsEarlierRelease(target)) : List.of();
-    warehouse.commitFiles(target, "b", warehouse.stageFile(target, "b", 2));
-    warehouse.commitRow(OVERWRITE, "c", 3);
-    expireHistory();
-    deleteOldVersions();
-
-    assertFailure(
-        ErrorCode.OUTCOME_UNKNOWN,
-        "expired snapshot",
-        () -> prepareResumedCommit(target, "b", loggedCommits));
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void resumedJobOfAnEarlierReleaseIgnoresAnExpiryBeforeItsSubmit(boolean hasLoggedCommit)
-      throws Exception {
-    warehouse.commitRow(CREATE, "a", 1);
-    warehouse.commitRow(OVERWRITE, "c", 3);
-    expireHistory();
-    deleteOldVersions();
-    TableTarget target = warehouse.planWrite(APPEND).withBase(null);
-    List<TableCommit> loggedCommits =
-        hasLoggedCommit ? List.of(commitAsEarlierRelease(target)) : List.of();
-
-    assertThat(prepareResumedCommit(target, "b", loggedCommits).commit().adopted()).isFalse();
-  }
-
-  /** Returns the commit without its sequence number, as log version 2 has it. */
-  private TableCommit commitAsEarlierRelease(TableTarget target) {
-    TableCommit commit = warehouse.commitFiles(target, "b", warehouse.stageFile(target, "b", 9));
-    return new TableCommit("t", commit.snapshotId(), 1, commit.recordUri(), false);
+    assertThat(warehouse.readIds()).containsExactly(3L);
   }
 
   @Test
@@ -344,7 +278,9 @@ abstract class RestoredStateContract extends CommitContract {
     expireHistory();
     deleteOldVersions();
 
-    assertThat(prepareResumedCommit(target, "b").commit().adopted()).isFalse();
+    commitResumedJob(target, "b");
+
+    assertThat(warehouse.readIds()).containsOnlyOnce(2L);
   }
 
   @Test
@@ -356,7 +292,9 @@ abstract class RestoredStateContract extends CommitContract {
     expireHistory();
     deleteOldVersions();
 
-    assertThat(prepareResumedCommit(target, "b").commit().adopted()).isFalse();
+    commitResumedJob(target, "b");
+
+    assertThat(warehouse.readIds()).containsOnlyOnce(2L);
   }
 
   /**
@@ -371,22 +309,17 @@ abstract class RestoredStateContract extends CommitContract {
       String jobId = "job" + outcomes.size();
       TableTarget target = warehouse.planWrite(APPEND);
       DataFile file = warehouse.stageFile(target, jobId, 2);
-      CommitIntent intent = warehouse.prepareCommit(target, jobId, file);
       remainingCount.set(outcomes.size());
       TestWarehouse racingWarehouse =
           warehouse.interceptRequests(
               _ -> {
                 if (remainingCount.getAndDecrement() == 0) {
-                  try {
-                    outcomes.add(warehouse.committer.publishCommit(intent));
-                  } catch (CommitBlockedException e) {
-                    outcomes.add(!e.isUnapplied());
-                  }
+                  outcomes.add(
+                      warehouse.runOwnerStep(target, jobId, file) instanceof StepResult.Committed);
                 }
               });
 
-      new JobCleaner(racingWarehouse.store)
-          .cleanTables(jobId, List.of(target), List.of(), null, UNINTERRUPTED);
+      racingWarehouse.cleanJob(jobId, List.of(target), List.of(), UNINTERRUPTED);
 
       assertThat(warehouse.openMaintenance().verifySnapshot(null).problems()).isEmpty();
     }
@@ -397,47 +330,39 @@ abstract class RestoredStateContract extends CommitContract {
   void cleanupKeepsACommitThatALiveCopyHasInFlight() {
     warehouse.commitRow(CREATE, "a", 1);
     TableTarget target = warehouse.planWrite(APPEND);
-    CommitIntent intent = warehouse.prepareCommit(target, "b", warehouse.stageFile(target, "b", 2));
-    warehouse.writeRecordCopy(intent);
+    PendingCommit pending =
+        warehouse.prepareCommit(target, "b", warehouse.stageFile(target, "b", 2));
 
-    new JobCleaner(warehouse.store)
-        .cleanTables("b", List.of(target), List.of(), null, UNINTERRUPTED);
+    warehouse.cleanJob("b", List.of(target), List.of(), UNINTERRUPTED);
 
-    assertThat(
-            MetadataCatalog.openForTarget(warehouse.store, target)
-                .applyProposal(new MetadataCatalog.Proposal(intent.key(), intent.content())))
-        .isTrue();
+    assertThat(pending.trySend()).isTrue();
     assertThat(warehouse.readIds()).containsExactly(1L, 2L);
   }
 
   @Test
   void creationThatLostItsRaceLeavesNoFile() {
     TableTarget target = warehouse.planWrite(CREATE);
-    CommitIntent intent = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
-    warehouse.commitRow(CREATE, "b", 2);
-    assertThat(warehouse.committer.publishCommit(intent)).isFalse();
+    AtomicBoolean hasRaced = new AtomicBoolean();
+    TestWarehouse racingWarehouse =
+        warehouse.interceptRequests(
+            uri -> {
+              if (uri.endsWith("/decision.json") && !hasRaced.getAndSet(true)) {
+                warehouse.commitRow(CREATE, "b", 2);
+              }
+            });
 
-    new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of());
+    assertThat(racingWarehouse.runOwnerStep(target, "a", warehouse.stageFile(target, "a", 1)))
+        .isInstanceOf(StepResult.Aborted.class);
+    warehouse.cleanJob("a", List.of(target), List.of(), UNINTERRUPTED);
 
     assertThat(warehouse.store.listObjects(target.location()))
         .noneMatch(object -> object.uri().contains("/lineal-a/"));
   }
 
-  CommitIntent prepareResumedCommit(TableTarget target, String jobId) {
-    return prepareResumedCommit(target, jobId, List.of());
-  }
-
-  private CommitIntent prepareResumedCommit(
-      TableTarget target, String jobId, List<TableCommit> loggedCommits) {
-    return warehouse.committer.prepareCommit(
-        new CommitRequest(
-            jobId,
-            target,
-            List.of(warehouse.stageFile(target, jobId, 2)),
-            List.of(),
-            Map.of(),
-            loggedCommits,
-            true));
+  /** Commits the row 2 for a job whose log has no commit. */
+  TableCommit commitResumedJob(TableTarget target, String jobId) {
+    warehouse.getCommits(jobId).clear();
+    return warehouse.commitFiles(target, jobId, warehouse.stageFile(target, jobId, 2));
   }
 
   /** Deletes every metadata file but the current one, if the catalog could read them. */
@@ -447,22 +372,9 @@ abstract class RestoredStateContract extends CommitContract {
     warehouse.openMaintenance().expireSnapshots(Instant.now().plusSeconds(3600), 1);
   }
 
-  private TableCommit commitAppend(TableTarget target, long id, List<TableCommit> earlierCommits) {
-    return commitAppend(target, id, 2, earlierCommits);
-  }
-
-  private TableCommit commitAppend(
-      TableTarget target, long id, int randomStageId, List<TableCommit> earlierCommits) {
-    CommitIntent intent =
-        warehouse.committer.prepareCommit(
-            new CommitRequest(
-                "b",
-                target,
-                List.of(warehouse.stageFile(target, "b", id)),
-                List.of(),
-                Map.of(randomStageId, 77L),
-                earlierCommits));
-    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
-    return intent.commit();
+  private TableCommit commitAppend(TableTarget target, long id, List<TableCommit> loggedCommits) {
+    warehouse.getCommits("b").clear();
+    warehouse.getCommits("b").addAll(loggedCommits);
+    return warehouse.commitFiles(target, "b", warehouse.stageFile(target, "b", id));
   }
 }

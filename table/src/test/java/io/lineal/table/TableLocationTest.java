@@ -117,8 +117,7 @@ class TableLocationTest {
     warehouse.commitFiles(warehouse.planWrite(CREATE), "empty");
     warehouse.changeMetadata(builder -> builder.setLocation("s3a://bucket/t"));
     TableCommit commit = warehouse.commitRow(APPEND, "a", 1);
-    new JobCleaner(warehouse.store)
-        .cleanTables("a", List.of(warehouse.planWrite(APPEND)), List.of(commit));
+    warehouse.cleanJob("a", List.of(warehouse.planWrite(APPEND)), List.of(commit));
 
     TableMetadata table = new DirectoryCatalog(warehouse.store, "s3://bucket/t").loadMetadata();
     Manifests manifests = new Manifests(warehouse.store, table);
@@ -132,7 +131,6 @@ class TableLocationTest {
     warehouse.commitRow(OVERWRITE, "b", 2);
     warehouse.openMaintenance().expireSnapshots(Instant.now().plusSeconds(60), 1);
     assertThat(warehouse.readIds()).containsExactly(2L);
-    assertThat(warehouse.store.listObjects("s3://bucket/t"))
-        .noneMatch(object -> object.uri().contains("/lineal-a/"));
+    assertThat(warehouse.listFiles("s3://bucket/t")).noneMatch(uri -> uri.contains("/lineal-a/"));
   }
 }

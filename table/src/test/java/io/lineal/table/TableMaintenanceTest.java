@@ -10,8 +10,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.Settings;
-import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
+import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.MemoryStore;
@@ -78,8 +78,9 @@ class TableMaintenanceTest {
   @Test
   void flippedBitOfAMetadataFileIsDetected() throws Exception {
     TableTarget target = warehouse.planWrite(CREATE);
-    CommitIntent intent = warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
-    assertThat(warehouse.committer.publishCommit(intent)).isTrue();
+    PendingCommit intent =
+        warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
+    assertThat(intent.trySend()).isTrue();
     Path file = findFile(".*/v1.metadata.json");
     byte[] content = Files.readAllBytes(file);
     int jsonLength = Files.readString(file).strip().length();
@@ -90,11 +91,10 @@ class TableMaintenanceTest {
       Files.write(file, damaged);
       if (offset < jsonLength) {
         TestWarehouse.assertFailure(ErrorCode.CORRUPT_INPUT, "v1.metadata", warehouse::readIds);
-        TestWarehouse.assertFailure(
-            ErrorCode.CORRUPT_INPUT, "", () -> warehouse.committer.revokeCommit(intent));
+        TestWarehouse.assertFailure(ErrorCode.CORRUPT_INPUT, "", () -> intent.revoke());
       } else {
         assertThat(warehouse.readIds()).containsExactly(1L);
-        assertThat(warehouse.committer.revokeCommit(intent)).isTrue();
+        assertThat(intent.revoke()).isTrue();
       }
     }
   }
@@ -181,11 +181,11 @@ class TableMaintenanceTest {
 
     assertThat(maintenance.expireSnapshots(Instant.EPOCH, 1).snapshotIds()).isEmpty();
     assertThat(maintenance.expireSnapshots(FUTURE, 1).snapshotIds()).hasSize(2);
-    new JobCleaner(warehouse.store).cleanTables("a", List.of(target), List.of(overwritten));
+    warehouse.cleanJob("a", List.of(target), List.of(overwritten));
     warehouse.commitFiles(target, "running", stagedFile);
 
     assertThat(directory.resolve("t/data/lineal-a")).doesNotExist();
-    assertThat(directory.resolve("t/metadata/lineal-a")).doesNotExist();
+    assertThat(warehouse.listFiles(JobLayout.getMetadataDirectory(target, "a"))).isEmpty();
     assertThat(warehouse.readIds()).containsExactly(2L, 3L, 4L);
     assertThat(maintenance.verifySnapshot(null))
         .returns(List.of(), Verification::problems)
@@ -359,8 +359,7 @@ class TableMaintenanceTest {
 
       assertThat(failure != null).isEqualTo(remainingCount.get() < 0);
       assertThat(reliable.readIds()).containsExactly(3L);
-      assertThat(reliable.store.listObjects("s3://bucket/t"))
-          .extracting(Store.ObjectInfo::uri)
+      assertThat(reliable.listFiles("s3://bucket/t"))
           .allMatch(uri -> uri.matches(".*/(lineal-c/.*|v\\d.metadata.json|version-hint.text)"));
     } while (remainingCount.get() < 0);
     assertThat(faultIndex).isGreaterThan(10);

@@ -7,22 +7,29 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Settings;
-import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableTarget.WriteMode;
+import io.lineal.core.table.TableUpdate;
 import io.lineal.core.table.TableVersion;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.table.commit.ConsistencyRecord;
-import io.lineal.table.commit.RecordCopies;
+import io.lineal.table.commit.IcebergCatalog;
 import io.lineal.table.commit.StagingOperations;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.maintenance.TableMaintenance;
+import io.lineal.transaction.JobIdentity;
+import io.lineal.transaction.Outcome;
+import io.lineal.transaction.StepResult;
+import io.lineal.transaction.Transaction;
+import io.lineal.transaction.TransactionContext;
+import io.lineal.transaction.TransactionOwner;
+import io.lineal.transaction.TransactionRecord;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
@@ -51,13 +58,12 @@ class TestWarehouse {
 
   final Store store;
   final String location;
-  final TableCommitter committer;
+  private final Map<String, List<String>> transactionUrisByJob = new ConcurrentHashMap<>();
   private final Map<String, List<TableCommit>> commitsByJob = new ConcurrentHashMap<>();
 
   TestWarehouse(Store store, String location) {
     this.store = store;
     this.location = location;
-    this.committer = new TableCommitter(store);
   }
 
   /** Returns this warehouse with a store that first shows each request's first argument. */
@@ -94,9 +100,6 @@ class TestWarehouse {
 
   /** Stages a file with one row, whose first column is {@code id}. */
   DataFile stageFile(TableTarget target, String jobId, long id, String... partitionValues) {
-    if (RecordCopies.hasExternalData(target)) {
-      committer.writeMountProbe(jobId, target);
-    }
     String uri =
         JobLayout.getDataDirectory(target, jobId)
             + "/"
@@ -119,30 +122,90 @@ class TestWarehouse {
         List.of(new DataFile.ColumnMetrics(0, content.length, 0, 0, bound, bound)));
   }
 
-  CommitIntent prepareCommit(TableTarget target, String jobId, DataFile... files) {
-    if (files.length == 0) {
-      committer.writeMountProbe(jobId, target);
+  static TransactionContext createContext(Store store) {
+    return new TransactionContext(store, new IcebergCatalog(store), _ -> false, () -> 0);
+  }
+
+  static TableUpdate createUpdate(TableTarget target, DataFile... files) {
+    return new TableUpdate.DataChange(
+        target, TableUpdate.MAIN_BRANCH, List.of(files), Map.of(2, 77L));
+  }
+
+  /** Returns the record of the transaction that follows the job's logged commits. */
+  TransactionRecord createRecord(String jobId, List<TableScan> inputs, TableUpdate... updates) {
+    int index = getCommits(jobId).size();
+    List<String> uris = transactionUrisByJob.computeIfAbsent(jobId, _ -> new ArrayList<>());
+    if (uris.size() == index) {
+      uris.add(JobLayout.getTransactionDirectory(updates[0].target(), jobId, index));
     }
-    return committer.prepareCommit(
-        new CommitRequest(
-            jobId, target, List.of(files), List.of(), Map.of(2, 77L), getCommits(jobId)));
+    return new TransactionRecord(
+        new JobIdentity(jobId, null, "", "", List.copyOf(uris)),
+        index,
+        0,
+        "",
+        List.of(updates),
+        inputs,
+        List.copyOf(getCommits(jobId)));
+  }
+
+  PendingCommit prepareCommit(TableTarget target, String jobId, DataFile... files) {
+    return new PendingCommit(store, createRecord(jobId, List.of(), createUpdate(target, files)));
+  }
+
+  Outcome commitRecord(TransactionRecord record) {
+    return new Transaction(createContext(store), record.getUri()).commit(record);
+  }
+
+  /** Runs one step of a job's first leader, for which no failure is brief. */
+  StepResult runOwnerStep(TableTarget target, String jobId, DataFile... files) {
+    TransactionRecord record = createRecord(jobId, List.of(), createUpdate(target, files));
+    return new TransactionOwner(
+            createContext(store),
+            record.getUri(),
+            TransactionOwner.History.UNINTERRUPTED,
+            _ -> true)
+        .commitTransaction("", () -> record);
   }
 
   TableCommit commitFiles(TableTarget target, String jobId, DataFile... files) {
-    while (true) {
-      CommitIntent intent = prepareCommit(target, jobId, files);
-      if (committer.publishCommit(intent)) {
-        getCommits(jobId).add(intent.commit());
-        return intent.commit();
-      }
-    }
+    TableCommit commit =
+        commitRecord(createRecord(jobId, List.of(), createUpdate(target, files)))
+            .commits()
+            .getFirst();
+    getCommits(jobId).add(commit);
+    return commit;
   }
 
-  /** Leaves the store as it is while the intent's request is in flight. */
-  void writeRecordCopy(CommitIntent intent) {
-    byte[] content = store.readObject(intent.commit().recordUri());
-    ConsistencyRecord record = ConsistencyRecord.decodeRecord(intent.commit().recordUri(), content);
-    RecordCopies.writeCopy(store, record.publication().copyUri(), content);
+  /** Cleans a job whose log has {@code commits}, and may be a restored one. */
+  int cleanJob(String jobId, List<TableTarget> targets, List<TableCommit> commits) {
+    return cleanJob(jobId, targets, commits, JobCleaner.LogState.RESUMED);
+  }
+
+  int cleanJob(
+      String jobId,
+      List<TableTarget> targets,
+      List<TableCommit> commits,
+      JobCleaner.LogState logState) {
+    List<String> uris =
+        transactionUrisByJob.getOrDefault(
+            jobId, List.of(JobLayout.getTransactionDirectory(targets.getFirst(), jobId, 0)));
+    return new JobCleaner(store)
+        .cleanTables(
+            new JobCleaner.Job(
+                jobId,
+                targets,
+                commits,
+                uris,
+                logState,
+                logState == JobCleaner.LogState.UNINTERRUPTED));
+  }
+
+  /** Omits the objects of transactions, which stay. */
+  List<String> listFiles(String directoryUri) {
+    return store.listObjects(directoryUri).stream()
+        .map(Store.ObjectInfo::uri)
+        .filter(uri -> !JobLayout.isTransactionObject(uri))
+        .toList();
   }
 
   /** Returns the commits that the job's log would have. */
@@ -172,7 +235,7 @@ class TestWarehouse {
     DirectoryCatalog catalog = openDirectoryCatalog();
     TableMetadata base = catalog.loadMetadata();
     TableMetadata updated = change.apply(TableMetadata.buildFrom(base)).build();
-    assertThat(catalog.applyProposal(catalog.proposeChange(base, updated))).isTrue();
+    assertThat(catalog.tryCommit(base, updated)).isTrue();
   }
 
   private DirectoryCatalog openDirectoryCatalog() {

@@ -24,6 +24,7 @@ class ArchitectureTest {
           "planner",
           "execution",
           "table",
+          "transaction",
           "shuffle",
           "format",
           "functions",

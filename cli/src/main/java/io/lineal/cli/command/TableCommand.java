@@ -4,13 +4,15 @@ import io.lineal.cli.launch.KilledRuns;
 import io.lineal.cli.option.Converters;
 import io.lineal.cli.option.TableOptions;
 import io.lineal.cli.output.TerminalText;
+import io.lineal.coordinator.standalone.OpenCommits;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.table.TableCommit;
 import io.lineal.storage.Stores;
 import io.lineal.table.commit.ConsistencyRecord;
+import io.lineal.table.commit.MarkerProperties;
 import io.lineal.table.maintenance.SnapshotInfo;
 import io.lineal.table.maintenance.TableMaintenance;
+import io.lineal.table.maintenance.TableTransactions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,8 +43,9 @@ public final class TableCommand {
     List<String> openRunUris = KilledRuns.resolveRuns(options.findWarehouseUri(), scratchRoot);
     try (Stores store = Stores.create()) {
       TableMaintenance table = options.openTable(store);
-      List<TableCommit> openCommits =
-          KilledRuns.awaitOpenCommits(store, openRunUris, table::isTargetOf);
+      List<OpenCommits.OpenCommit> openCommits =
+          KilledRuns.awaitOpenCommits(store, openRunUris, table::isTarget);
+      recoverTransactions(options.openTransactions(store));
       List<SnapshotInfo> snapshots = listSnapshots(table, openRunUris);
       List<List<String>> rows =
           new ArrayList<>(
@@ -57,12 +60,17 @@ public final class TableCommand {
                       "Current")));
       snapshots.stream().map(TableCommand::formatSnapshot).forEach(rows::add);
       options.printReport(snapshots, TerminalText.formatTable(rows));
-      for (TableCommit commit : openCommits) {
-        if (snapshots.stream().noneMatch(listed -> listed.snapshotId() == commit.snapshotId())) {
+      for (OpenCommits.OpenCommit commit : openCommits) {
+        if (snapshots.stream()
+            .noneMatch(
+                listed ->
+                    commit
+                        .transactionId()
+                        .equals(listed.summary().get(MarkerProperties.SUMMARY_PROPERTY)))) {
           throw new LinealException(
               ErrorCode.OUTCOME_UNKNOWN,
-              "One of the standalone runs %s may still commit snapshot %d. Repeat the command when they have ended, or 5 minutes after one was killed on another machine"
-                  .formatted(openRunUris, commit.snapshotId()));
+              "One of the standalone runs %s may still commit transaction %s. Repeat the command when they have ended, or 5 minutes after one was killed on another machine"
+                  .formatted(openRunUris, commit.transactionId()));
         }
       }
     }
@@ -99,7 +107,18 @@ public final class TableCommand {
     }
   }
 
-  /** The recovery of a killed run publishes a commit only if that creates its table. */
+  /** A user who may only read, or who inspects a blocked table, still gets the history. */
+  private static void recoverTransactions(TableTransactions transactions) {
+    try {
+      transactions.recoverTransactions();
+    } catch (LinealException e) {
+      if (e.getCode() != ErrorCode.TABLE_NOT_FOUND) {
+        System.err.println("Cannot finish the table's transactions: " + e.getMessage());
+      }
+    }
+  }
+
+  /** The creation of a table cannot be revoked, so the recovery of a killed run publishes it. */
   private static List<SnapshotInfo> listSnapshots(
       TableMaintenance table, List<String> openRunUris) {
     try {

@@ -4,7 +4,6 @@ import io.lineal.cli.ExitCodes;
 import io.lineal.cli.option.TableOptions;
 import io.lineal.cli.output.TerminalText;
 import io.lineal.storage.Stores;
-import io.lineal.table.commit.EarlierCommits;
 import io.lineal.table.maintenance.Verification;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -56,7 +55,7 @@ public final class VerifyCommand implements Callable<Integer> {
         .summary()
         .forEach(
             (name, value) -> {
-              if (name.startsWith("lineal.") && !name.equals(EarlierCommits.PROPERTY)) {
+              if (name.startsWith("lineal.")) {
                 lines.add("  " + name + ": " + value);
               }
             });

@@ -3,11 +3,11 @@ package io.lineal.cli.launch;
 import io.lineal.coordinator.Coordinator;
 import io.lineal.coordinator.CoordinatorConfig;
 import io.lineal.coordinator.standalone.OpenCommits;
+import io.lineal.coordinator.standalone.OpenCommits.OpenCommit;
 import io.lineal.coordinator.standalone.StandaloneLeadership;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.table.CommitIntent;
-import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableTarget;
 import io.lineal.protocol.Secret;
 import io.lineal.protocol.TransportSecurity;
 import io.lineal.storage.ObjectChangedException;
@@ -50,10 +50,10 @@ public final class KilledRuns {
    * Returns the commits to a table that these runs leave undecided. A live run, or another process
    * that recovers a killed one, gets some seconds to decide its commit.
    */
-  public static List<TableCommit> awaitOpenCommits(
-      Store store, List<String> runUris, Predicate<CommitIntent> isToTable)
+  public static List<OpenCommit> awaitOpenCommits(
+      Store store, List<String> runUris, Predicate<TableTarget> isToTable)
       throws InterruptedException {
-    List<TableCommit> commits = listOpenCommits(store, runUris, isToTable);
+    List<OpenCommit> commits = listOpenCommits(store, runUris, isToTable);
     long startNanos = System.nanoTime();
     while (!commits.isEmpty() && System.nanoTime() - startNanos < DECISION_TIMEOUT.toNanos()) {
       Thread.sleep(POLL_INTERVAL);
@@ -63,9 +63,9 @@ public final class KilledRuns {
     return commits;
   }
 
-  private static List<TableCommit> listOpenCommits(
-      Store store, List<String> runUris, Predicate<CommitIntent> isToTable) {
-    List<CommitIntent> commits = new ArrayList<>();
+  private static List<OpenCommit> listOpenCommits(
+      Store store, List<String> runUris, Predicate<TableTarget> isToTable) {
+    List<OpenCommit> commits = new ArrayList<>();
     for (String runUri : runUris) {
       try {
         commits.addAll(OpenCommits.listCommits(store, runUri));
@@ -76,7 +76,7 @@ public final class KilledRuns {
         }
       }
     }
-    return commits.stream().filter(isToTable).map(CommitIntent::commit).toList();
+    return commits.stream().filter(commit -> isToTable.test(commit.target())).toList();
   }
 
   /** Includes the runs that are alive, or that another process is cleaning. */

@@ -21,8 +21,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -59,8 +61,16 @@ public final class StandaloneEngine implements Engine {
         // replayed, because that would send this run's credentials to their catalogs.
         String scope = Objects.requireNonNullElse(warehouse, "");
         // A standalone coordinator cleans the abandoned runs in its root when it starts.
-        scratch.cleanAbandonedLogs(scope, root -> starter.apply(Uris.convertToUri(root)).close());
+        Set<String> recoveredUris = new HashSet<>();
+        scratch.cleanAbandonedLogs(
+            scope,
+            root -> {
+              try (Coordinator cleaner = starter.apply(Uris.convertToUri(root))) {
+                recoveredUris.addAll(cleaner.getRecoveredTransactionUris());
+              }
+            });
         coordinator = starter.apply(Uris.convertToUri(scratch.getLogRoot(scope)));
+        coordinator.getRecoveredTransactionUris().addAll(recoveredUris);
       }
     } catch (IOException | RuntimeException e) {
       scratch.close();

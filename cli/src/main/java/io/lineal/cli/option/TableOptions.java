@@ -2,9 +2,11 @@ package io.lineal.cli.option;
 
 import io.lineal.cli.output.ReportFormat;
 import io.lineal.cli.output.TerminalText;
+import io.lineal.coordinator.leader.OwnerLiveness;
 import io.lineal.storage.Store;
 import io.lineal.table.TableDefinition;
 import io.lineal.table.maintenance.TableMaintenance;
+import io.lineal.table.maintenance.TableTransactions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +43,14 @@ public final class TableOptions {
   public TableMaintenance openTable(Store store) {
     return new TableMaintenance(
         store, name, Assignments.mergeValues(command, "--table", tables), warehouse);
+  }
+
+  public TableTransactions openTransactions(Store store) {
+    return new TableTransactions(
+        OwnerLiveness.createContext(store),
+        name,
+        Assignments.mergeValues(command, "--table", tables),
+        warehouse);
   }
 
   public @Nullable String findWarehouseUri() {

@@ -42,4 +42,14 @@ public record StateLayout(String rootUri) {
   public String getJarDirectory() {
     return Uris.resolveUri(rootUri, "jars-v1");
   }
+
+  /** Only a standalone run has this object. */
+  public String getHeartbeatUri() {
+    return Uris.resolveUri(rootUri, "heartbeat");
+  }
+
+  /** Has the keyed jobs of standalone runs, until history has their outcomes. */
+  public String getPendingJobDirectory() {
+    return Uris.resolveUri(rootUri, "pending-jobs-v1");
+  }
 }

@@ -42,10 +42,14 @@ public record JobAttachment(
         mounts);
   }
 
+  static JobAttachment describeRequest(String requestDigest) {
+    return new JobAttachment(requestDigest, List.of(), null, List.of());
+  }
+
   /** The text of an archived job is empty. */
   public static JobAttachment decodeText(String text) {
     if (text.isEmpty()) {
-      return new JobAttachment("", List.of(), null, List.of());
+      return describeRequest("");
     }
     try {
       return Serialization.JSON.readValue(text, JobAttachment.class);

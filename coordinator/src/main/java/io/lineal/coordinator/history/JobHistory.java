@@ -63,7 +63,7 @@ public final class JobHistory {
    */
   public void persistJob(JobRecord record) {
     String jobId = record.status().jobId();
-    String key = record.status().submissionKey();
+    String key = record.status().releasesKey() ? null : record.status().submissionKey();
     boolean isStored = isOutcomeStored(record);
     // A backup can have the job without its key. Both are written, so that the key expires first.
     if (!isStored || (key != null && store.findObject(getKeyUri(key)) == null)) {
@@ -110,6 +110,10 @@ public final class JobHistory {
         || jobId.equals(readObject(uri, String.class));
   }
 
+  public @Nullable String findReservedJobId(String submissionKey) {
+    return readObject(getKeyUri(submissionKey), String.class);
+  }
+
   public @Nullable JobRecord findJob(String jobId) {
     JobRecord record = unwrittenRecords.get(jobId);
     return record != null || !JobIds.isJobId(jobId) ? record : findPersistedJob(jobId);
@@ -121,7 +125,7 @@ public final class JobHistory {
 
   /** Returns null if the key is unused, or is reserved for a job that has no record. */
   public @Nullable JobRecord findJobByKey(String submissionKey) {
-    String jobId = readObject(getKeyUri(submissionKey), String.class);
+    String jobId = findReservedJobId(submissionKey);
     JobRecord job = jobId == null ? null : findJob(jobId);
     return job != null && submissionKey.equals(job.status().submissionKey()) ? job : null;
   }

@@ -46,7 +46,7 @@ record EndedJobOutline(
       decodedStatus = createPartialStatus(jobId, UNKNOWN_OUTCOME);
     }
     return new EndedJob(
-        decodedStatus, endTimeMillis, rootUri, attachment, files, List.of(), List.of(), null);
+        decodedStatus, endTimeMillis, rootUri, attachment, files, List.of(), List.of(), List.of());
   }
 
   private JobStatus decodeStatus(String jobId) throws IOException {

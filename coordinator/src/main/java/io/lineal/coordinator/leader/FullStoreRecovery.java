@@ -11,10 +11,8 @@ import io.lineal.scheduler.api.LogRecord;
 import io.lineal.storage.log.ReservedRecord;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /**
  * Frees a store that is too full for the entries that end jobs. The log's {@link ReservedRecord}
@@ -85,18 +83,11 @@ final class FullStoreRecovery {
     return false;
   }
 
-  /** Omits the jobs whose intent is unresolved in the log, because a successor would publish it. */
   private static List<EndedJob> listFailedJobs(List<LogRecord> pendingRecords) {
-    Set<String> committingJobIds =
-        pendingRecords.stream()
-            .filter(LogRecord.IntentResolved.class::isInstance)
-            .map(LogRecord::jobId)
-            .collect(Collectors.toSet());
     return pendingRecords.stream()
         .filter(LogRecord.JobEnded.class::isInstance)
-        .filter(record -> !committingJobIds.contains(record.jobId()))
         .map(record -> ((LogRecord.JobEnded) record).job())
-        .filter(job -> job.status().state() != JobState.SUCCEEDED && job.undecidedCommit() == null)
+        .filter(job -> job.status().state() != JobState.SUCCEEDED)
         .toList();
   }
 }

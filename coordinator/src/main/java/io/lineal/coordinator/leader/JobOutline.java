@@ -123,7 +123,8 @@ record JobOutline(
           case "JobCleaned" -> new LogRecord.JobCleaned(jobId);
           case "JobArchived" -> new LogRecord.JobArchived(jobId);
           case "JobForgotten" -> new LogRecord.JobForgotten(jobId);
-          case "IntentLogged", "IntentResolved", "PlanDiscarded" ->
+          case "CommitStarted" -> new LogRecord.CommitStarted(jobId);
+          case "CommitFinished", "IntentLogged", "IntentResolved", "PlanDiscarded" ->
               describeLostCommit(jobId, "record " + outline.type(), failure);
           case null, default ->
               throw new IOException("Cannot decode a log record of job " + jobId, failure);

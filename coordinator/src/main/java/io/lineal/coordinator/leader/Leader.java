@@ -8,6 +8,7 @@ import io.lineal.coordinator.history.JobHistory;
 import io.lineal.coordinator.history.JobRecord;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableTarget;
 import io.lineal.scheduler.Scheduler;
 import io.lineal.scheduler.api.Command;
@@ -17,10 +18,11 @@ import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.Uris;
 import io.lineal.storage.log.FencedLog;
 import io.lineal.storage.log.ReservedRecord;
-import io.lineal.table.commit.RecordCopies;
+import io.lineal.transaction.JobIdentity;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -35,7 +37,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -79,9 +80,11 @@ public final class Leader implements AutoCloseable {
   private final RejectedEntries rejectedEntries;
   private final WorkerConnections connections;
   private final CatalogTasks catalogTasks;
-  private final StoreTasks storeTasks;
+  private final LeaderContext context;
   private final SplitManifestStore splitManifests;
-  private final Function<Command.PublishCommit, Event> commitResolver;
+  private final MountProbes mountProbes;
+  private final TransactionTasks transactionTasks;
+  private final CleanupTasks cleanupTasks;
   private final CpuMeter cpuMeter = new CpuMeter();
   private final JobAdmission admission = new JobAdmission(this::readLogUsage);
   private final PendingCalls calls = new PendingCalls();
@@ -129,10 +132,11 @@ public final class Leader implements AutoCloseable {
             () -> runQuery((state, _) -> streamRunningJobIds(state).collect(Collectors.toSet())),
             this::checkLeadership);
     this.connections = new WorkerConnections(events::postEvent);
+    this.context = context;
     this.catalogTasks = new CatalogTasks(context.store());
-    this.storeTasks = new StoreTasks(context);
-    this.commitResolver =
-        context.isAbandonedRun() ? storeTasks::revokeCommit : storeTasks::publishCommit;
+    this.mountProbes = new MountProbes(context);
+    this.transactionTasks = new TransactionTasks(context, this::isOwnerAlive, new CommitTimeouts());
+    this.cleanupTasks = new CleanupTasks(context);
   }
 
   /** Starts the term, and announces it to the workers of {@code controlServer}. */
@@ -225,7 +229,7 @@ public final class Leader implements AutoCloseable {
           splits,
           () -> {
             admissionListener.run();
-            storeTasks.addSubmittedJob(submission);
+            cleanupTasks.addSubmittedJob(submission.jobId());
             cpuMeter.startJob(submission.jobId(), startCpuNanos);
             Command.Reply reply =
                 sendRequest(requestId -> new Event.SubmitJob(requestId, submission));
@@ -268,6 +272,13 @@ public final class Leader implements AutoCloseable {
     return jobId.isPresent() ? findJob(jobId.get()) : history.findJobByPersistedKey(submissionKey);
   }
 
+  /** Returns whether this leader, or another cluster or run, may still be working on a job. */
+  public boolean isOwnerAlive(JobIdentity job) {
+    return job.stateUri().equals(context.layout().rootUri())
+        ? runQuery((state, _) -> streamRunningJobIds(state).anyMatch(job.jobId()::equals))
+        : OwnerLiveness.isAlive(context.store(), job.stateUri());
+  }
+
   public List<JobStatus> listRunningJobs() {
     return runQuery(
         (state, nowMillis) ->
@@ -293,7 +304,8 @@ public final class Leader implements AutoCloseable {
    *
    * @param outcomeListener receives each job's final record
    */
-  public boolean discardAllJobs(Duration timeout, Consumer<JobRecord> outcomeListener) {
+  public boolean discardAllJobs(
+      Duration timeout, boolean areEarlierLeadersDead, Consumer<JobRecord> outcomeListener) {
     List<String> jobIds = listRunningJobs().stream().map(JobStatus::jobId).toList();
     jobIds.forEach(this::cancelJob);
     if (!jobIds.stream().allMatch(jobId -> awaitJobEnd(jobId, timeout))) {
@@ -304,7 +316,7 @@ public final class Leader implements AutoCloseable {
         jobs.stream().map(job -> findJob(job.status().jobId())).filter(Objects::nonNull).toList();
     // The preparation of a cancelled commit may still be writing, and no later pass would follow.
     close();
-    jobs.forEach(job -> storeTasks.deleteJobFiles(job, true));
+    jobs.forEach(job -> cleanupTasks.deleteJobFiles(job, true, areEarlierLeadersDead));
     splitManifests.deleteAllManifests();
     outcomes.forEach(outcomeListener);
     return true;
@@ -351,7 +363,7 @@ public final class Leader implements AutoCloseable {
             .flatMap(
                 server ->
                     server.equals(Uris.FILE_PREFIX)
-                        ? listDirectoryUris(StoreTasks.listTargets(job)).stream()
+                        ? listDirectoryUris(job.listTargets()).stream()
                             .map(uri -> uri.substring(0, uri.lastIndexOf('/') + 1))
                             .distinct()
                         : Stream.of(server));
@@ -422,26 +434,21 @@ public final class Leader implements AutoCloseable {
               "probe",
               write.job(),
               Stream.of(Uris.FILE_PREFIX),
-              () -> runWriteStep(write.job(), true, () -> storeTasks.writeMountProbes(write)));
-      case Command.PrepareCommit prepare ->
+              () -> runWriteStep(write.job(), true, () -> mountProbes.writeProbes(write)));
+      case Command.RunTransaction run -> {
+        Supplier<Event> task = transactionTasks.createTask(run);
+        executeCommitTask(
+            run.goal().name().toLowerCase(Locale.ROOT),
+            run.job(),
+            run.job().listTargets().stream().map(TableTarget::getAddress),
+            () -> runWriteStep(run.job(), false, task));
+      }
+      case Command.PublishIntent publish ->
           executeCommitTask(
               "commit",
-              prepare.job(),
-              Stream.concat(Stream.of(prepare), prepare.laterCommits().stream())
-                  .map(commit -> commit.target().getAddress()),
-              () -> runWriteStep(prepare.job(), false, () -> storeTasks.prepareCommit(prepare)));
-      case Command.FindCommit find ->
-          executeCommitTask(
-              "commit",
-              find.job(),
-              Stream.of(find.target().getAddress()),
-              () -> storeTasks.findCommit(find));
-      case Command.PublishCommit publish ->
-          executeCommitTask(
-              "publish",
               publish.job(),
               Stream.of(publish.intent().key()),
-              () -> runWriteStep(publish.job(), false, () -> commitResolver.apply(publish)));
+              () -> transactionTasks.publishIntent(publish));
       case Command.UpdateCatalog update ->
           executeCommitTask(
               "catalog",
@@ -457,7 +464,7 @@ public final class Leader implements AutoCloseable {
 
   /** Runs a step that writes to the job's tables, and records whether it hangs or fails. */
   private Event runWriteStep(JobSubmission job, boolean isFirstStep, Supplier<Event> step) {
-    List<TableTarget> targets = StoreTasks.listTargets(job);
+    List<TableTarget> targets = job.listTargets();
     List<String> tableUris = listDirectoryUris(targets);
     runningSteps.put(Thread.currentThread(), new WriteFailure(tableUris, false, System.nanoTime()));
     Event event;
@@ -466,14 +473,15 @@ public final class Leader implements AutoCloseable {
     } finally {
       runningSteps.remove(Thread.currentThread());
     }
-    if (event instanceof Event.CommitOutcomeUnknown
+    if (event instanceof Event.TransactionInterrupted
         || (event instanceof Event.PrepareFailed failure
             && (failure.code() == ErrorCode.STORE_UNAVAILABLE
                 || failure.code() == ErrorCode.ACCESS_DENIED))) {
       boolean isFirstWrite =
           isFirstStep && targets.stream().noneMatch(TableTarget::existedAtSubmit);
       lastWriteFailure.set(new WriteFailure(tableUris, isFirstWrite, System.nanoTime()));
-    } else if (event instanceof Event.MountProbesWritten || event instanceof Event.CommitResolved) {
+    } else if (event instanceof Event.MountProbesWritten
+        || event instanceof Event.TransactionCommitted) {
       lastWriteFailure.updateAndGet(
           last ->
               last != null
@@ -488,12 +496,12 @@ public final class Leader implements AutoCloseable {
   private static List<String> listDirectoryUris(List<TableTarget> targets) {
     return Stream.concat(
             targets.stream().map(TableTarget::location),
-            targets.stream().filter(RecordCopies::hasExternalData).map(TableTarget::dataLocation))
+            targets.stream().filter(JobLayout::hasExternalData).map(TableTarget::dataLocation))
         .toList();
   }
 
   private void startPass(Command.CleanJob command) {
-    Runnable pass = () -> events.postEvent(storeTasks.finishJob(command));
+    Runnable pass = () -> events.postEvent(cleanupTasks.finishJob(command));
     if (command.urgent()) {
       executeBlockingTask(cleanupExecutor, () -> firstPassLimiter.runPass(pass));
     } else {
@@ -509,7 +517,7 @@ public final class Leader implements AutoCloseable {
           cleanupExecutor,
           () -> {
             firstPassLimiter.runPass(
-                () -> storeTasks.finishJob(new Command.CleanJob(job, true, true)));
+                () -> cleanupTasks.finishJob(new Command.CleanJob(job, true, true)));
             cleaningJobIds.remove(jobId);
           });
     }
@@ -517,6 +525,7 @@ public final class Leader implements AutoCloseable {
 
   private void announceJobEnd(EndedJob job) {
     String jobId = job.status().jobId();
+    transactionTasks.removeJob(jobId);
     cpuMeter.endJob(job.status(), scheduler.getWorkerStatuses());
     history.addJob(createRecord(job));
     splitManifests.handleJobEnd(jobId);

@@ -2,6 +2,7 @@ package io.lineal.coordinator.leader;
 
 import io.lineal.client.ClusterStatus;
 import io.lineal.coordinator.history.JobRecord;
+import io.lineal.transaction.JobIdentity;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,12 @@ public interface Leadership extends AutoCloseable {
   }
 
   /** Excludes other jobs with this key, where the leader's log does not already do so. */
-  default void reserveKey(String submissionKey, String jobId) {}
+  default void reserveKey(String submissionKey, JobIdentity job) {}
+
+  /** Makes a job whose own log is lost known by its id and key. */
+  default void recordRecoveredJob(Leader leader, JobRecord job) {
+    leader.getHistory().persistJob(job);
+  }
 
   /** Returns the live coordinators that serve HTTP. */
   List<ClusterStatus.CoordinatorStatus> listCoordinators();

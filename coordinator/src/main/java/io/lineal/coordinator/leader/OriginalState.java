@@ -15,8 +15,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Keeps the leader of a copied state directory from resuming or cleaning a job that the original
- * still runs. The clock only saves that job from a failure; its commit is protected by the cleanup
- * lock.
+ * still runs. The clock only saves that job from a failure; its commit is protected by its
+ * transaction decision.
  */
 final class OriginalState {
   private record Observation(List<Store.ObjectInfo> heartbeats, long timeNanos) {}

@@ -5,6 +5,7 @@ import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
 import io.lineal.coordinator.JobPlanner;
 import io.lineal.coordinator.history.JobAttachment;
+import io.lineal.coordinator.history.JobIdentities;
 import io.lineal.coordinator.history.JobIds;
 import io.lineal.coordinator.history.JobRecord;
 import io.lineal.coordinator.leader.CpuMeter;
@@ -15,9 +16,12 @@ import io.lineal.core.Digests;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
+import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.task.Cancellation;
 import io.lineal.protocol.MessageChannel;
 import io.lineal.scheduler.api.JobSubmission;
+import io.lineal.table.commit.IcebergCatalog;
+import io.lineal.transaction.TransactionContext;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
@@ -99,7 +103,9 @@ final class JobSubmitter {
             // job.
             Leader leader = leadership.getLeader();
             JobRecord existing = leadership.findJobByKey(leader, key);
-            return existing != null ? markAttached(existing) : planAndSubmit(request, () -> leader);
+            return existing != null && !existing.status().releasesKey()
+                ? markAttached(existing)
+                : planAndSubmit(request, () -> leader);
           } finally {
             submitsInFlight.remove(key);
           }
@@ -119,7 +125,35 @@ final class JobSubmitter {
         request.jars().stream()
             .map(jar -> UserJars.pinJar(context.store(), context.layout(), jar))
             .toList();
-    JobPlan plan = planner.planJob(request, jarUris, slotCountSupplier.getAsInt(), submitTime);
+    TransactionContext transactions =
+        new TransactionContext(
+            context.store(),
+            new IcebergCatalog(context.store()),
+            job -> leaderSupplier.get().isOwnerAlive(job),
+            System::currentTimeMillis);
+    EarlierTransactions.Verdict verdict =
+        new EarlierTransactions(
+                transactions, context.recoveredTransactionUris(), request, digestRequest(request))
+            .planRequest(
+                listener ->
+                    planner.planJob(
+                        request, jarUris, slotCountSupplier.getAsInt(), submitTime, listener));
+    return switch (verdict) {
+      case EarlierTransactions.Attach(JobRecord job) -> {
+        leadership.recordRecoveredJob(leaderSupplier.get(), job);
+        yield markAttached(job);
+      }
+      case EarlierTransactions.Run(JobPlan plan) ->
+          submitPlan(request, plan, submitTime, startCpuNanos, leaderSupplier);
+    };
+  }
+
+  private JobRecord submitPlan(
+      JobRequest request,
+      JobPlan plan,
+      Instant submitTime,
+      long startCpuNanos,
+      Supplier<Leader> leaderSupplier) {
     JobAttachment attachment =
         JobAttachment.describePlan(
             digestRequest(request), plan, context.layout().rootUri(), planner.identifyMounts(plan));
@@ -140,7 +174,9 @@ final class JobSubmitter {
             () -> {
               Cancellation.checkCancelled();
               if (submission.submissionKey() != null) {
-                leadership.reserveKey(submission.submissionKey(), submission.jobId());
+                leadership.reserveKey(
+                    submission.submissionKey(),
+                    JobIdentities.identifyJob(submission, context.layout().rootUri()));
               }
             });
     try {
@@ -154,12 +190,14 @@ final class JobSubmitter {
   }
 
   private static String digestRequest(JobRequest request) {
+    Map<String, String> settings = new TreeMap<>(request.settings());
+    settings.remove(SqlSettings.RESTART.name());
     List<Object> parts =
         List.of(
             request.sql(),
             new TreeMap<>(request.tables()),
             String.valueOf(request.warehouse()),
-            new TreeMap<>(request.settings()),
+            settings,
             new TreeMap<>(request.parameters()),
             request.jars());
     return Digests.computeDigest(MessageChannel.encodeMessage(parts));

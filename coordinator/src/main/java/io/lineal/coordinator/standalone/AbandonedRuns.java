@@ -1,5 +1,6 @@
 package io.lineal.coordinator.standalone;
 
+import io.lineal.coordinator.common.RunLock;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.common.Threads;
 import io.lineal.coordinator.leader.Leader;
@@ -88,11 +89,11 @@ final class AbandonedRuns {
     }
     if (Files.exists(lockPath)) {
       try (RunLock lock = RunLock.tryLock(lockPath)) {
-        if (lock != null && (run.findHeartbeat() == null || discardJobs(run))) {
+        if (lock != null && (run.findHeartbeat() == null || discardJobs(run, true))) {
           run.deleteAll(lock);
         }
       }
-    } else if (isHeartbeatExpired(run) && discardJobs(run)) {
+    } else if (isHeartbeatExpired(run) && discardJobs(run, false)) {
       // The owner may only be paused, so the log stays: it holds the fence.
       run.deleteHeartbeat();
     }
@@ -107,7 +108,7 @@ final class AbandonedRuns {
             > HEARTBEAT_TIMEOUT.toMillis();
   }
 
-  private boolean discardJobs(RunDirectory run) {
+  private boolean discardJobs(RunDirectory run, boolean isKnownDead) {
     attemptedRunUris.add(run.uri());
     LOG.log(Level.INFO, "Cleaning the abandoned run " + run.uri());
     try (Leader leader =
@@ -117,7 +118,7 @@ final class AbandonedRuns {
         return false;
       }
       leader.startLoops();
-      return leader.discardAllJobs(COMMIT_TIMEOUT, keyedRuns::recordOutcome);
+      return leader.discardAllJobs(COMMIT_TIMEOUT, isKnownDead, keyedRuns::recordOutcome);
     }
   }
 }

@@ -2,34 +2,40 @@ package io.lineal.coordinator.standalone;
 
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.leader.LogCodec;
-import io.lineal.core.table.CommitIntent;
-import io.lineal.scheduler.api.LogRecord;
+import io.lineal.core.table.TableTarget;
+import io.lineal.scheduler.state.DurableJob;
+import io.lineal.scheduler.state.JobTable;
 import io.lineal.storage.Store;
 import io.lineal.storage.log.FencedLog;
-import java.util.HashMap;
+import io.lineal.transaction.TransactionRecord;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Reads a run's log without fencing it. */
 public final class OpenCommits {
   private OpenCommits() {}
 
-  /** Returns the commits that the run may have sent, and whose outcome its log lacks. */
-  public static List<CommitIntent> listCommits(Store store, String runUri) {
+  /** A table to which a job may commit, or has committed although its log lacks that. */
+  public record OpenCommit(String transactionId, TableTarget target) {}
+
+  public static List<OpenCommit> listCommits(Store store, String runUri) {
     FencedLog.Update update =
         new FencedLog(store, new StateLayout(runUri).getLogDirectory(), "reader").readUpdate();
-    Map<String, CommitIntent> commitsByJobId = new HashMap<>();
+    JobTable jobs = new JobTable();
     Stream.concat(Stream.ofNullable(update.snapshot()), update.entries().stream())
         .flatMap(payload -> LogCodec.decodeRecords(payload).stream())
-        .forEachOrdered(
-            record -> {
-              if (record instanceof LogRecord.IntentLogged logged) {
-                commitsByJobId.put(record.jobId(), logged.intent());
-              } else if (record instanceof LogRecord.IntentResolved) {
-                commitsByJobId.remove(record.jobId());
-              }
-            });
-    return List.copyOf(commitsByJobId.values());
+        .forEachOrdered(jobs::applyRecord);
+    return jobs.getRunningJobs().stream()
+        .filter(DurableJob::isPublishing)
+        .flatMap(
+            job ->
+                job.listPendingTableStages().stream()
+                    .map(
+                        stage ->
+                            new OpenCommit(
+                                TransactionRecord.formatId(job.getId(), job.getTransactionIndex()),
+                                Objects.requireNonNull(stage.findTarget()))))
+        .toList();
   }
 }

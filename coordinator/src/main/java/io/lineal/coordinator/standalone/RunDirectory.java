@@ -1,5 +1,7 @@
 package io.lineal.coordinator.standalone;
 
+import io.lineal.coordinator.common.RunLock;
+import io.lineal.coordinator.common.StateLayout;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.nio.charset.StandardCharsets;
@@ -72,6 +74,6 @@ record RunDirectory(Store store, String uri) {
   }
 
   private String getHeartbeatUri() {
-    return Uris.resolveUri(uri, "heartbeat");
+    return new StateLayout(uri).getHeartbeatUri();
   }
 }

@@ -2,6 +2,7 @@ package io.lineal.coordinator.standalone;
 
 import io.lineal.client.ClusterStatus;
 import io.lineal.coordinator.common.Futures;
+import io.lineal.coordinator.common.RunLock;
 import io.lineal.coordinator.common.Threads;
 import io.lineal.coordinator.history.JobRecord;
 import io.lineal.coordinator.leader.ControlServer;
@@ -11,6 +12,7 @@ import io.lineal.coordinator.leader.Leadership;
 import io.lineal.coordinator.leader.Standby;
 import io.lineal.storage.MountedStore;
 import io.lineal.storage.Store;
+import io.lineal.transaction.JobIdentity;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -86,8 +88,14 @@ public final class StandaloneLeadership implements Leadership {
   }
 
   @Override
-  public void reserveKey(String submissionKey, String jobId) {
-    keyedRuns.reserveKey(submissionKey, jobId);
+  public void reserveKey(String submissionKey, JobIdentity job) {
+    keyedRuns.reserveKey(submissionKey, job);
+  }
+
+  @Override
+  public void recordRecoveredJob(Leader leader, JobRecord job) {
+    keyedRuns.recordOutcome(job);
+    leader.getHistory().addJob(job);
   }
 
   @Override
@@ -115,7 +123,8 @@ public final class StandaloneLeadership implements Leadership {
 
   private void removeState() {
     try (Leader leader = findLeader()) {
-      if (leader != null && !leader.discardAllJobs(COMMIT_TIMEOUT, keyedRuns::recordOutcome)) {
+      if (leader != null
+          && !leader.discardAllJobs(COMMIT_TIMEOUT, true, keyedRuns::recordOutcome)) {
         return;
       }
     }

@@ -2,6 +2,7 @@ package io.lineal.coordinator.standalone;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.coordinator.common.RunLock;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.leader.LeaderContext;
 import io.lineal.coordinator.leader.RejectedEntries;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.HashSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +43,7 @@ class AbandonedRunsTest {
             SchedulerConfig.DEFAULT,
             new CoordinatorMetrics(),
             new RejectedEntries(),
+            new HashSet<>(),
             false);
     abandonedRuns = new AbandonedRuns(context, ownRun, new KeyedRuns(ownRun));
   }

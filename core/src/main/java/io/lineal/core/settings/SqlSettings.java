@@ -39,8 +39,15 @@ public final class SqlSettings {
           SettingParsers::parseBoolean,
           "Whether a statement that writes a table is refused: true or false.");
 
+  public static final SettingKey<Boolean> RESTART =
+      new SettingKey<>(
+          "restart",
+          "false",
+          SettingParsers::parseBoolean,
+          "Whether to run a script whose previous run ended at one of its COMMIT statements, and so repeat the published statements: true or false.");
+
   static final List<SettingKey<?>> KEYS =
-      List.of(TIME_ZONE, PARTITION_OVERWRITE_MODE, CATALOG_NAME, READ_ONLY);
+      List.of(TIME_ZONE, PARTITION_OVERWRITE_MODE, CATALOG_NAME, READ_ONLY, RESTART);
 
   private SqlSettings() {}
 }

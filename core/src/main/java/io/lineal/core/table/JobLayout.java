@@ -26,6 +26,7 @@ public final class JobLayout {
   public static final int CHECKPOINT_PREFIX_COUNT = 16;
 
   private static final String CHECKPOINTS = "/checkpoints";
+  private static final String TRANSACTION = "/_transaction-";
   private static final String RESULTS = "/results";
   private static final String SPLITS = "/splits";
   private static final Pattern JOB_ID = Pattern.compile("[A-Za-z0-9][\\w-]*");
@@ -53,6 +54,24 @@ public final class JobLayout {
   /** Returns the directory of the job's manifests, manifest lists and consistency records. */
   public static String getMetadataDirectory(TableTarget target, String jobId) {
     return target.location() + "/metadata/" + JOB_DIRECTORY_PREFIX + checkJobId(jobId);
+  }
+
+  /**
+   * Returns the directory of the job's transaction {@code index}. Iceberg's orphan file removal
+   * skips a name with a leading underscore. Data files outside their table stay when that is moved,
+   * so the evidence of their commit stays with them.
+   */
+  public static String getTransactionDirectory(TableTarget firstTarget, String jobId, int index) {
+    String jobDirectory =
+        hasExternalData(firstTarget)
+            ? getDataDirectory(firstTarget, jobId)
+            : getMetadataDirectory(firstTarget, jobId);
+    return jobDirectory + TRANSACTION + index;
+  }
+
+  /** Returns whether an object belongs to a transaction, and is not a temporary file. */
+  public static boolean isTransactionObject(String uri) {
+    return uri.contains(TRANSACTION) && uri.matches(".*" + TRANSACTION + "\\d+/[a-z]+\\.json");
   }
 
   /** Returns the parents of all checkpoint, result and split directories below {@code rootUri}. */
@@ -91,5 +110,10 @@ public final class JobLayout {
       throw new IllegalArgumentException("jobId '" + jobId + "' does not match " + JOB_ID);
     }
     return jobId;
+  }
+
+  /** Returns whether the data files are outside the table's directory. */
+  public static boolean hasExternalData(TableTarget target) {
+    return !(target.dataLocation() + "/").startsWith(target.location() + "/");
   }
 }

@@ -31,4 +31,16 @@ public record TableCommit(
   public boolean isTo(TableTarget target) {
     return tableName.equalsIgnoreCase(target.name());
   }
+
+  /**
+   * Otherwise the commit changes only metadata, and {@code snapshotId} is that of an earlier one.
+   */
+  public boolean addsSnapshot() {
+    return !recordUri.isEmpty();
+  }
+
+  public TableCommit markAdopted() {
+    return new TableCommit(
+        tableName, snapshotId, rowCount, recordUri, createsTable, tableUuid, sequenceNumber, true);
+  }
 }

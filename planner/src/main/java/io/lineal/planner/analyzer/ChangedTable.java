@@ -18,15 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param newRows the rows that the script has added; null before its first write of the table
  */
 record ChangedTable(@Nullable RewrittenTable stored, @Nullable SharedRelation newRows) {
-  /**
-   * The table after a statement.
-   *
-   * @param changedRows the added rows, whose plan also selects the removed ones from {@code
-   *     targetRows}
-   */
-  record Result(ChangedTable table, Relation targetRows, Relation changedRows) {}
-
-  Result applyStatement(
+  ChangedTable applyStatement(
       Statement.ChangeRows statement,
       TableTarget target,
       @Nullable Relation source,
@@ -50,14 +42,9 @@ record ChangedTable(@Nullable RewrittenTable stored, @Nullable SharedRelation ne
                   .removedRows()
                   .removeFrom(addressed.createRead(context.registry()), false, context)));
     }
-    return new Result(
-        new ChangedTable(
-            stored == null
-                ? null
-                : stored.addRemoval(changes.removedRows(), changes.filePredicate()),
-            new SharedRelation(target.name(), RewrittenTable.combineRows(added, context))),
-        targetRows,
-        changes.addedRows());
+    return new ChangedTable(
+        stored == null ? null : stored.addRemoval(changes.removedRows(), changes.filePredicate()),
+        new SharedRelation(target.name(), RewrittenTable.combineRows(added, context)));
   }
 
   Relation readRows(QueryContext context) {

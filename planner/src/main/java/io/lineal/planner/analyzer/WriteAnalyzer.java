@@ -21,6 +21,7 @@ import io.lineal.planner.logical.PartitionValues;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.logical.SharedPlan;
+import io.lineal.planner.parser.RowChange;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Statement;
 import java.util.ArrayList;
@@ -81,7 +82,7 @@ final class WriteAnalyzer {
 
   /** Records the reads of the query that was just analyzed. */
   void addQuery(int commitGroup) {
-    dependencies.addQuery(commitGroup, context.namespace().takeReadKeys());
+    dependencies.addStatement(commitGroup, context.namespace().takeReadKeys(), null);
   }
 
   void addWrite(Statement.Write statement, int commitGroup) {
@@ -126,10 +127,7 @@ final class WriteAnalyzer {
                 target.mode().keepsRows() ? List.of() : rows.columns(),
                 null));
     setContent(
-        commitGroup,
-        TableChange.describeWrite(statement, target),
-        Relation.create(rows.source().getPlan(), rows.names(), rows.columns()),
-        findVisibleContent(content, rows, target));
+        commitGroup, name, !target.mode().keepsRows(), findVisibleContent(content, rows, target));
     boolean usesDefinition = false;
     if (earlier != null && earlier.commitGroup() == commitGroup) {
       usesDefinition =
@@ -177,15 +175,13 @@ final class WriteAnalyzer {
       context.namespace().checkExists(name, context.registry());
     }
     TableTarget target = planRewrite(name, earlier, stored != null);
-    ChangedTable.Result result =
+    ChangedTable changed =
         new ChangedTable(stored, earlier == null ? null : earlier.rows())
             .applyStatement(statement, target, source, statementContext);
-    ChangedTable changed = result.table();
-    dependencies.addTarget(key, result.targetRows());
     setContent(
         commitGroup,
-        TableChange.describeRowChange(statement, target),
-        result.changedRows(),
+        name,
+        statement.condition() == null && statement.clauses().stream().allMatch(RowChange::deletes),
         hideColumns(changed.readRows(context), catalog.getExcludedColumns(target.name())));
     writes.remove(earlier);
     addPendingWrite(
@@ -249,9 +245,12 @@ final class WriteAnalyzer {
   }
 
   private void setContent(
-      int commitGroup, TableChange change, Relation rows, @Nullable Relation content) {
-    context.namespace().setTableContent(change.name(), content);
-    dependencies.addWrite(commitGroup, context.namespace().takeReadKeys(), change, rows, content);
+      int commitGroup, SqlIdentifier name, boolean removesAllRows, @Nullable Relation content) {
+    context.namespace().setTableContent(name, content);
+    dependencies.addStatement(
+        commitGroup,
+        context.namespace().takeReadKeys(),
+        removesAllRows ? Namespace.getKey(name) : null);
   }
 
   /**
@@ -320,19 +319,9 @@ final class WriteAnalyzer {
     return write.rewritten() == null ? rows : write.rewritten().createOutput(rows, context);
   }
 
-  /** Returns the writes in the order of their commits. */
+  /** Returns the writes in the order of each table's last statement in its commit group. */
   List<QueryOutput> createOutputs() {
-    List<QueryOutput> outputs = new ArrayList<>();
-    for (int commitGroup : Lists.removeDuplicates(Lists.map(writes, PendingWrite::commitGroup))) {
-      for (String key : dependencies.orderCommits(commitGroup)) {
-        for (PendingWrite write : writes) {
-          if (write.commitGroup() == commitGroup && write.key().equals(key)) {
-            outputs.add(createOutput(write));
-          }
-        }
-      }
-    }
-    return outputs;
+    return Lists.map(writes, this::createOutput);
   }
 
   private QueryOutput createOutput(PendingWrite write) {

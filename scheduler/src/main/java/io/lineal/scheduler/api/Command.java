@@ -2,11 +2,10 @@ package io.lineal.scheduler.api;
 
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.table.CommitIntent;
-import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableUpdate;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,30 +40,39 @@ public sealed interface Command {
       implements Command {}
 
   /**
-   * Writes the manifests of the output of stage {@code stageId}, and publishes nothing.
+   * Runs the transaction of one commit group. A STOP may be issued while a COMMIT still runs.
    *
-   * @param stageAttemptIds the STAGE_ATTEMPT_ID of each nondeterministic ancestor, by stage id
-   * @param laterCommits the other commits of a group that this one starts. The preparation fails if
-   *     one of them would.
+   * @param transactionUris the directories of all the job's transactions, of which this is {@code
+   *     index}
+   * @param updates empty if the log has not started this commit, or its plan is discarded
+   * @param isResumed whether the job comes from an earlier leader, and so maybe from a restored log
+   * @param isInherited whether an earlier leader has started this commit, and may still run it
    */
-  record PrepareCommit(
+  record RunTransaction(
       JobSubmission job,
       long requestId,
-      int stageId,
-      TableTarget target,
-      List<DataFile> files,
-      Map<Integer, Long> stageAttemptIds,
+      Goal goal,
+      List<String> transactionUris,
+      int index,
+      List<TableUpdate> updates,
       List<TableCommit> earlierCommits,
-      List<PrepareCommit> laterCommits)
-      implements Command {}
+      boolean isResumed,
+      boolean isInherited)
+      implements Command {
+    public enum Goal {
+      COMMIT,
+      /** Aborts the transaction if it is undecided, and otherwise finishes it. */
+      STOP
+    }
 
-  /** Looks in {@code target} for a commit of the job that follows {@code loggedCommits}. */
-  record FindCommit(
-      JobSubmission job, long requestId, TableTarget target, List<TableCommit> loggedCommits)
-      implements Command {}
+    public String getUri() {
+      return transactionUris.get(index);
+    }
+  }
 
-  /** Makes a logged intent, or finds out that it has been made or never can be. */
-  record PublishCommit(JobSubmission job, long requestId, CommitIntent intent) implements Command {}
+  /** Resolves the intent that a release up to 0.3.0 has logged. Answered like a transaction. */
+  record PublishIntent(JobSubmission job, long requestId, TableTarget target, CommitIntent intent)
+      implements Command {}
 
   /** Applies the catalog update of the job's plan, all of whose tables are published. */
   record UpdateCatalog(JobSubmission job, long requestId, List<TableCommit> commits)

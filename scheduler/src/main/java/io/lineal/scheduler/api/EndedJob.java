@@ -1,20 +1,22 @@
 package io.lineal.scheduler.api;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.lineal.client.JobStatus;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
 /**
  * What is kept of a job after its end.
  *
  * @param resultFiles the rows of the job's query, in order; empty unless the job succeeded
  * @param targets every table that the job may have written to
- * @param commits every committed intent
- * @param undecidedCommit the intent that may have applied or still can
+ * @param commits those that the log has
+ * @param transactionUris empty if a release up to 0.3.0 has made or prepared commits of the job
  */
+@JsonIgnoreProperties("undecided_commit")
 public record EndedJob(
     JobStatus status,
     long endTimeMillis,
@@ -23,7 +25,11 @@ public record EndedJob(
     List<DataFile> resultFiles,
     List<TableTarget> targets,
     List<TableCommit> commits,
-    @Nullable TableCommit undecidedCommit) {
+    List<String> transactionUris) {
+  public EndedJob {
+    transactionUris = Objects.requireNonNullElse(transactionUris, List.of());
+  }
+
   /** Returns what cleanup needs: no text, report or key, and only the first result file. */
   public EndedJob removeDetails() {
     return new EndedJob(
@@ -49,6 +55,6 @@ public record EndedJob(
         resultFiles.stream().limit(1).toList(),
         targets,
         commits,
-        undecidedCommit);
+        transactionUris);
   }
 }

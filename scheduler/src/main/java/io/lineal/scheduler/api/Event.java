@@ -2,7 +2,8 @@ package io.lineal.scheduler.api;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.WorkerMessage;
-import io.lineal.core.table.CommitIntent;
+import io.lineal.core.table.TableCommit;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An input of the leader. Stale and repeated events are ignored. */
@@ -16,7 +17,7 @@ public sealed interface Event {
   /** Answered by {@link Command.Reply}. */
   record SubmitJob(long requestId, JobSubmission submission) implements Event {}
 
-  /** Answered by {@link Command.Reply}. The job completes a commit group that it has begun. */
+  /** Answered by {@link Command.Reply}. The job completes a commit group that is decided. */
   record CancelJob(long requestId, String jobId) implements Event {}
 
   /** {@code connectionId} is unique among this leader's connections. */
@@ -31,37 +32,42 @@ public sealed interface Event {
   /** Answers {@link Command.WriteMountProbes}. */
   record MountProbesWritten(String jobId, long requestId) implements Event {}
 
-  /** Answers {@link Command.PrepareCommit}. */
-  record CommitPrepared(String jobId, long requestId, CommitIntent intent) implements Event {}
-
-  /** Answers {@link Command.FindCommit}, with a null {@code intent} if there is no commit. */
-  record CommitSearchFinished(String jobId, long requestId, @Nullable CommitIntent intent)
-      implements Event {}
-
-  /** Answers {@link Command.FindCommit}: the table cannot tell, and repetition has not helped. */
-  record CommitSearchFailed(String jobId, long requestId, String message) implements Event {}
-
-  /**
-   * Answers {@link Command.PrepareCommit}, {@link Command.FindCommit} or {@link
-   * Command.WriteMountProbes}. The scheduler retries a transient {@code code}.
-   */
+  /** Answers {@link Command.WriteMountProbes}. The scheduler retries a transient {@code code}. */
   record PrepareFailed(String jobId, long requestId, ErrorCode code, String message)
       implements Event {}
 
-  /** Answers {@link Command.PublishCommit}: the intent is committed, or never can be. */
-  record CommitResolved(String jobId, long requestId, boolean committed) implements Event {}
-
-  /** Answers {@link Command.PublishCommit}: the catalog would refuse a new intent too. */
-  record CommitRefused(String jobId, long requestId, ErrorCode code, String message)
+  /** Answers {@link Command.RunTransaction}: every table of the group is published. */
+  record TransactionCommitted(String jobId, long requestId, List<TableCommit> commits)
       implements Event {}
 
   /**
-   * Answers {@link Command.PublishCommit}: the outcome is unknown, and repetition has not helped.
+   * Answers {@link Command.RunTransaction}: no table of the group is published, or ever will be.
    */
-  record CommitAbandoned(String jobId, long requestId, String message) implements Event {}
+  record TransactionAborted(String jobId, long requestId, ErrorCode code, String message)
+      implements Event {}
 
-  /** Answers {@link Command.PublishCommit} after any other exception. The scheduler repeats it. */
-  record CommitOutcomeUnknown(String jobId, long requestId, String message) implements Event {}
+  /**
+   * Answers {@link Command.RunTransaction}: the transaction is blocked, abandoned or of unknown
+   * outcome, and repetition has not helped.
+   *
+   * @param commits those that are known
+   */
+  record TransactionUnfinished(
+      String jobId, long requestId, ErrorCode code, String message, List<TableCommit> commits)
+      implements Event {
+    public static TransactionUnfinished createUnknown(String jobId, long requestId, String cause) {
+      return new TransactionUnfinished(
+          jobId,
+          requestId,
+          ErrorCode.OUTCOME_UNKNOWN,
+          "It is unknown whether the job's transaction is committed: %s. Its files are kept while a table can name them. Check the history of its tables before you run the job again."
+              .formatted(cause),
+          List.of());
+    }
+  }
+
+  /** Answers {@link Command.RunTransaction} after a transient failure. The scheduler repeats it. */
+  record TransactionInterrupted(String jobId, long requestId, String message) implements Event {}
 
   /** Answers {@link Command.CleanJob}. The scheduler repeats a pass that has not succeeded. */
   record CleanupFinished(String jobId, boolean succeeded) implements Event {}

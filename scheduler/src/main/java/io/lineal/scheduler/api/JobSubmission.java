@@ -1,7 +1,14 @@
 package io.lineal.scheduler.api;
 
 import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.TableTarget;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,5 +28,30 @@ public record JobSubmission(
     String attachment) {
   public JobSubmission withPlan(JobPlan newPlan) {
     return new JobSubmission(jobId, submissionKey, newPlan, rootUri, submitTimeMillis, attachment);
+  }
+
+  /** Returns the directory of each commit group's transaction, by commit group. */
+  public NavigableMap<Integer, String> listTransactionUris() {
+    NavigableMap<Integer, TableTarget> firstTargets = new TreeMap<>();
+    for (StagePlan stage : plan.stages()) {
+      if (stage.output() instanceof StageOutput.TableWrite(TableTarget target)) {
+        firstTargets.putIfAbsent(stage.commitGroup(), target);
+      }
+    }
+    NavigableMap<Integer, String> uris = new TreeMap<>();
+    firstTargets.forEach(
+        (group, target) ->
+            uris.put(group, JobLayout.getTransactionDirectory(target, jobId, uris.size())));
+    return uris;
+  }
+
+  public List<TableTarget> listTargets() {
+    return plan.stages().stream()
+        .flatMap(
+            stage ->
+                stage.output() instanceof StageOutput.TableWrite(TableTarget target)
+                    ? Stream.of(target)
+                    : Stream.empty())
+        .toList();
   }
 }

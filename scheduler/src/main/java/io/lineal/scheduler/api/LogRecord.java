@@ -7,6 +7,7 @@ import io.lineal.core.message.BatchId;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.table.CommitIntent;
+import io.lineal.core.table.TableCommit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -68,11 +69,18 @@ public sealed interface LogRecord {
       @Nullable Integer reclassifiedStageId)
       implements LogRecord {}
 
+  /** Freezes the outputs of the current commit group, whose transaction may then start. */
+  record CommitStarted(String jobId) implements LogRecord {}
+
+  /** The transaction of the current commit group has ended, with no commits if it was aborted. */
+  record CommitFinished(String jobId, List<TableCommit> commits) implements LogRecord {}
+
+  /** Only releases up to 0.3.0 write this record and {@link IntentResolved}. */
   record IntentLogged(String jobId, int stageId, CommitIntent intent) implements LogRecord {}
 
   record IntentResolved(String jobId, boolean committed) implements LogRecord {}
 
-  /** The job ends with this error, unless its unresolved intent completes it. */
+  /** The job ends with this error, unless its open commit completes it. */
   record StopRequested(String jobId, ErrorCode code, String message) implements LogRecord {}
 
   /** The duration and number of the latest consecutive terms that left no lasting progress. */

@@ -19,10 +19,8 @@ public enum Protection {
   WRITE_AHEAD,
   /** Without it, an ancestor of a published output is rolled back like any other stage (F10). */
   PUBLISHED_CONSUMER_CHECK,
-  /** Without it, a job ends and is cleaned while its intent is unresolved (F30). */
-  INTENT_RESOLUTION,
-  /** Without it, a commit that was prepared before a rollback is published. */
-  STALE_COMMIT_CHECK,
+  /** Without it, a job ends while its transaction can still commit (F30). */
+  COMMIT_RESOLUTION,
   /**
    * Without it, the production checks of coverage and of input attempts before a commit are off.
    */

@@ -6,6 +6,7 @@ import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.settings.RecoverySettings;
 import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.TableCommit;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.LogRecord;
 import io.lineal.scheduler.effects.Channel;
@@ -64,6 +65,10 @@ public final class JobRun {
 
   /** Whether the job's log was replayed, and so may be a backup that lacks later commits. */
   private boolean unloggedCommitsPossible;
+
+  private boolean resumed;
+  private boolean commitInherited;
+  private boolean commitStartPending;
 
   private @Nullable String lastError;
 
@@ -256,19 +261,51 @@ public final class JobRun {
     awaitingAdoption = true;
     awaitingRegistrations = true;
     unloggedCommitsPossible = true;
+    resumed = true;
+    commitInherited = state.isPublishing();
     exclusions.expectEarlierWorkers();
     progressTimeout.startTerm();
   }
 
-  /** Returns whether the job's next table must be searched for its commit before it can stop. */
-  public boolean needsCommitSearch() {
-    return unloggedCommitsPossible
-        && state.findUnresolvedIntent() == null
-        && state.findNextTableStage() != null;
+  public boolean isResumed() {
+    return resumed;
   }
 
-  public void endCommitSearch() {
-    unloggedCommitsPossible = false;
+  /** Returns whether an earlier leader has started the current commit. */
+  public boolean isCommitInherited() {
+    return commitInherited;
+  }
+
+  /** Returns whether the current group may have commits that the log lacks. */
+  public boolean mayHaveUnloggedCommits() {
+    return (state.isPublishing() && !commitStartPending)
+        || (unloggedCommitsPossible && state.findNextTableStage() != null);
+  }
+
+  /** Logs the start of the current group's commit, and reconciles the job once that is durable. */
+  public void startCommit() {
+    commitStartPending = true;
+    emitDecision(new LogRecord.CommitStarted(getId()));
+    channel.runWhenDurable(
+        () -> {
+          commitStartPending = false;
+          markChanged();
+        });
+  }
+
+  /** Until the start is durable, the job can end without a request, as it must in a full store. */
+  public boolean isCommitStartPending() {
+    return commitStartPending;
+  }
+
+  /** Transactions commit in order, so none follows one that has no {@code commits}. */
+  public void finishCommit(List<TableCommit> commits) {
+    commitInherited = false;
+    unloggedCommitsPossible =
+        !commits.isEmpty() && (unloggedCommitsPossible || commits.getFirst().adopted());
+    if (state.isPublishing() || !commits.isEmpty()) {
+      emitDecision(new LogRecord.CommitFinished(getId(), commits));
+    }
   }
 
   public boolean areMountProbesWritten() {

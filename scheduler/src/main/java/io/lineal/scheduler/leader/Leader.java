@@ -192,15 +192,11 @@ public final class Leader {
       }
       case Event.CatalogUpdateFinished finished -> commits.handleCatalogUpdate(finished);
       case Event.MountProbesWritten written -> commits.handleMountProbes(written);
-      case Event.CommitPrepared prepared -> commits.handlePrepared(prepared);
-      case Event.CommitSearchFinished finished -> commits.handleSearchResult(finished);
-      case Event.CommitSearchFailed failed -> commits.handleSearchFailure(failed);
       case Event.PrepareFailed failed -> commits.handlePrepareFailure(failed);
-      case Event.CommitResolved resolved -> commits.handleResolution(resolved);
-      case Event.CommitRefused refused -> commits.handleRefusal(refused);
-      case Event.CommitOutcomeUnknown unknown -> commits.handleUnknownOutcome(unknown);
-      case Event.CommitAbandoned abandoned ->
-          commits.abandonCommit(abandoned.jobId(), abandoned.requestId(), abandoned.message());
+      case Event.TransactionCommitted committed -> commits.handleCommit(committed);
+      case Event.TransactionAborted aborted -> commits.handleAbort(aborted);
+      case Event.TransactionUnfinished unfinished -> commits.handleUnfinished(unfinished);
+      case Event.TransactionInterrupted interrupted -> commits.handleInterruption(interrupted);
       case Event.CleanupFinished finished -> cleanup.handleFinishedPass(finished);
       case Event.HistoryWriteFinished finished -> retention.handleFinishedWrite(finished);
     }

@@ -12,10 +12,9 @@ import java.util.Objects;
 import java.util.Set;
 
 /**
- * Lets one job at a time prepare and publish a commit to a table, in the order of arrival. Jobs of
- * one leader that raced would each log the table's metadata once per lost race, and a large commit
- * would never win. A job locks all tables of its commit group, so that no job of this leader makes
- * it conflict between two commits. Serializability does not depend on this: the catalog decides.
+ * Lets one job at a time commit to a table, in the order of arrival. If the jobs of one leader
+ * raced, a large commit would never win. A job locks all tables of its commit group.
+ * Serializability does not depend on this: the markers and the catalog decide.
  */
 final class CommitQueue {
   private record TableLock(String tableKey, String jobId, Set<JobRun> waiters) {}

@@ -2,6 +2,7 @@ package io.lineal.scheduler.lineage;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.StageAttempt;
+import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageInput;
 import io.lineal.core.settings.RecoverySettings;
 import io.lineal.core.table.TableCommit;
@@ -23,17 +24,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Publishes a job's tables, one commit group after the other: verify, prepare, log the intent,
- * publish, log the outcome.
+ * Publishes a job's tables, one commit group after the other: verify, log the start, run the
+ * transaction, log its commits.
  */
 public final class Commits {
   private static final long RETRY_DELAY_MILLIS = 500;
 
-  /** How long a job that was told to stop waits for the outcome of a group's only intent. */
+  /** How long a job that was told to stop waits for the outcome of a commit to one table. */
   private static final long STOP_TIMEOUT_MILLIS = 60_000;
 
   private final SchedulerConfig config;
@@ -44,7 +44,7 @@ public final class Commits {
   private final JobLifecycle lifecycle;
   private final CommitQueue queue;
 
-  /** When this leader first failed to decide each unresolved intent. */
+  /** When this leader first failed to finish the current transaction of each job. */
   private final Map<String, Long> undecidedSinceMillisByJob = new HashMap<>();
 
   public Commits(
@@ -77,8 +77,11 @@ public final class Commits {
     if (intent != null) {
       job.setCommitRequestId(ids.allocateSequence());
       job.channel.issueCommand(
-          new Command.PublishCommit(
-              job.state.getSubmission(), job.getCommitRequestId(), intent.intent()));
+          new Command.PublishIntent(
+              job.state.getSubmission(),
+              job.getCommitRequestId(),
+              Objects.requireNonNull(job.state.getStage(intent.stageId()).findTarget()),
+              intent.intent()));
       return;
     }
     StageState nextTable = job.state.findNextTableStage();
@@ -88,41 +91,40 @@ public final class Commits {
       queue.unlockTables(job.getId());
     }
     LogRecord.StopRequested stop = job.state.findStopRequest();
-    if (stop != null && nextTable != null && job.needsCommitSearch()) {
-      job.setCommitRequestId(ids.allocateSequence());
-      job.channel.issueCommand(
-          new Command.FindCommit(
-              job.state.getSubmission(),
-              job.getCommitRequestId(),
-              Objects.requireNonNull(nextTable.findTarget()),
-              JobLifecycle.getCommits(job)));
-    } else if (stop != null && !(staged && nextTable == null) && !isStopDeferred(job, stop)) {
+    if (stop != null && job.mayHaveUnloggedCommits()) {
+      runTransaction(job, Command.RunTransaction.Goal.STOP);
+    } else if (stop != null && !(staged && nextTable == null)) {
       lifecycle.stopJob(job, stop.code(), stop.message());
     } else if (!staged && nextTable != null && !job.isMountConfirmed()) {
       job.setCommitRequestId(ids.allocateSequence());
       job.channel.issueCommand(
           new Command.WriteMountProbes(
               job.state.getSubmission(), job.getCommitRequestId(), job.areMountProbesWritten()));
-    } else if (staged && verifyConsistency(job)) {
+    } else if (staged && (job.state.isPublishing() || verifyConsistency(job))) {
       if (nextTable == null) {
         completeJob(job);
-      } else if (queue.tryLockTables(job)) {
-        prepareCommit(job);
+      } else if (job.state.isPublishing() || checkAdoptedLineage(job)) {
+        startCommit(job);
       }
     }
   }
 
-  /** A cancellation waits for the rest of the group, whose rerun could lose rows. */
-  private static boolean isStopDeferred(JobRun job, LogRecord.StopRequested stop) {
-    return stop.code() == ErrorCode.CANCELLED && job.state.isBetweenCommits();
+  private void completeJob(JobRun job) {
+    if (checkAdoptedLineage(job)) {
+      updateCatalogAndComplete(job);
+    }
   }
 
-  /** An adopted commit comes from other attempts than the outputs that this log has computed. */
-  private void completeJob(JobRun job) {
+  /**
+   * An adopted commit comes from other attempts than the outputs that this log has computed. Stops
+   * the job, and returns false, if the two share a nondeterministic stage up to the current group.
+   */
+  private boolean checkAdoptedLineage(JobRun job) {
     BitSet adoptedLineage = new BitSet();
     BitSet computedLineage = new BitSet();
+    int commitGroup = job.state.getCommitGroup();
     for (StageState stage : job.state.getStages()) {
-      if (!stage.isShuffle()) {
+      if (!stage.isShuffle() && stage.getPlan().commitGroup() <= commitGroup) {
         TableCommit commit = stage.findCommit();
         (commit != null && commit.adopted() ? adoptedLineage : computedLineage)
             .or(job.state.getGraph().getAncestors(stage.getId()));
@@ -133,15 +135,14 @@ public final class Commits {
             .filter(id -> computedLineage.get(id) && !job.state.getStage(id).isDeterministic())
             .boxed()
             .toList();
-    if (mixedStageIds.isEmpty()) {
-      updateCatalogAndComplete(job);
-    } else {
-      lifecycle.failJob(
+    if (!mixedStageIds.isEmpty()) {
+      lifecycle.stopJob(
           job,
           ErrorCode.CONSUMER_ALREADY_COMMITTED,
           "The job log was restored or copied after the job had published a table, so its outputs may derive from different attempts of the nondeterministic stages %s. Check its tables before you run it again."
               .formatted(mixedStageIds));
     }
+    return mixedStageIds.isEmpty();
   }
 
   /** Returns whether the group's outputs are complete, and the stages that it shares are safe. */
@@ -201,38 +202,20 @@ public final class Commits {
     return true;
   }
 
-  private void prepareCommit(JobRun job) {
-    job.setCommitRequestId(ids.allocateSequence());
-    List<StageState> stages = job.state.listPendingTableStages();
-    List<Command.PrepareCommit> laterCommits =
-        job.state.isPublishing()
-            ? List.of()
-            : stages.stream()
-                .skip(1)
-                .map(later -> createPreparation(job, later, List.of()))
-                .toList();
-    job.channel.issueCommand(createPreparation(job, stages.getFirst(), laterCommits));
+  private void startCommit(JobRun job) {
+    if (!queue.tryLockTables(job)) {
+      return;
+    }
+    if (!job.state.isPublishing()) {
+      job.startCommit();
+    } else if (!job.isCommitStartPending()) {
+      runTransaction(job, Command.RunTransaction.Goal.COMMIT);
+    }
   }
 
-  private static Command.PrepareCommit createPreparation(
-      JobRun job, StageState stage, List<Command.PrepareCommit> laterCommits) {
-    BitSet lineage = (BitSet) job.state.getGraph().getAncestors(stage.getId()).clone();
-    lineage.set(stage.getId());
-    Map<Integer, Long> stageAttemptIds = new TreeMap<>();
-    for (StageRun run : job.getRuns()) {
-      if (lineage.get(run.stage.getId()) && !run.stage.isDeterministic()) {
-        stageAttemptIds.put(run.stage.getId(), job.state.getStageAttemptId(run.getId()));
-      }
-    }
-    return new Command.PrepareCommit(
-        job.state.getSubmission(),
-        job.getCommitRequestId(),
-        stage.getId(),
-        Objects.requireNonNull(stage.findTarget()),
-        stage.getAttempt().getFiles(),
-        stageAttemptIds,
-        JobLifecycle.getCommits(job),
-        laterCommits);
+  private void runTransaction(JobRun job, Command.RunTransaction.Goal goal) {
+    job.setCommitRequestId(ids.allocateSequence());
+    job.channel.issueCommand(TransactionCommands.createCommand(job, goal));
   }
 
   /** The update is idempotent, so a new leader repeats it without any log record. */
@@ -272,45 +255,6 @@ public final class Commits {
     }
   }
 
-  public void handlePrepared(Event.CommitPrepared event) {
-    JobRun job = takeRequest(event.jobId(), event.requestId());
-    if (job != null && isGroupStaged(job)) {
-      StageState stage = Objects.requireNonNull(job.state.findNextTableStage());
-      // The tables are taken again before any waiter is reconciled.
-      queue.tryLockTables(job);
-      job.emitDecision(new LogRecord.IntentLogged(job.getId(), stage.getId(), event.intent()));
-    }
-  }
-
-  /** Adopts a commit that the log lacks. Tables are published in order, so a miss is the end. */
-  public void handleSearchResult(Event.CommitSearchFinished event) {
-    JobRun job = takeRequest(event.jobId(), event.requestId());
-    if (job == null) {
-      return;
-    }
-    if (event.intent() == null) {
-      job.endCommitSearch();
-    } else {
-      StageState stage = Objects.requireNonNull(job.state.findNextTableStage());
-      job.emitDecision(new LogRecord.IntentLogged(job.getId(), stage.getId(), event.intent()));
-    }
-  }
-
-  public void handleSearchFailure(Event.CommitSearchFailed event) {
-    JobRun job = takeRequest(event.jobId(), event.requestId());
-    if (job == null) {
-      return;
-    }
-    LogRecord.StopRequested stop = Objects.requireNonNull(job.state.findStopRequest());
-    lifecycle.failJob(
-        job,
-        ErrorCode.OUTCOME_UNKNOWN,
-        stop.code() == ErrorCode.OUTCOME_UNKNOWN
-            ? stop.message()
-            : "It is unknown whether the job has a commit that its log lacks: %s. Check its tables before you run it again. It stopped with %s: %s"
-                .formatted(event.message(), stop.code(), stop.message()));
-  }
-
   public void handlePrepareFailure(Event.PrepareFailed event) {
     if (event.code().getCategory() == ErrorCode.Category.TRANSIENT
         && event.code() != ErrorCode.OUTCOME_UNKNOWN) {
@@ -323,89 +267,80 @@ public final class Commits {
     }
   }
 
-  public void handleResolution(Event.CommitResolved event) {
-    JobRun job = takeRequest(event.jobId(), event.requestId());
-    if (job == null) {
-      return;
-    }
-    LogRecord.IntentLogged intent = Objects.requireNonNull(job.state.findUnresolvedIntent());
-    resolveIntent(job, event.committed());
-    if (event.committed()) {
-      TableCommit commit = intent.intent().commit();
-      job.markProgress();
-      job.addTimelineEvent(
-          TimelineKind.COMMIT,
-          intent.stageId(),
-          "Published snapshot "
-              + commit.snapshotId()
-              + " of table "
-              + commit.tableName()
-              + " with "
-              + commit.rowCount()
-              + " rows.");
-    } else {
-      job.setLastError(
-          "other writers kept committing first to table " + intent.intent().commit().tableName());
-      // A delayed duplicate of a request can recreate the unused metadata after its deletion.
-      job.markLateWritesPossible();
-    }
-  }
+  public void handleCommit(Event.TransactionCommitted event) {
 
-  public void handleRefusal(Event.CommitRefused event) {
     JobRun job = takeRequest(event.jobId(), event.requestId());
     if (job != null) {
-      resolveIntent(job, false);
-      lifecycle.stopJob(job, event.code(), event.message());
+      finishCommit(job, event.commits());
+      job.markProgress();
     }
   }
 
-  /** Repeats the publication, until the job's timeout. */
-  public void handleUnknownOutcome(Event.CommitOutcomeUnknown event) {
+  public void handleAbort(Event.TransactionAborted event) {
+    JobRun job = takeRequest(event.jobId(), event.requestId());
+    if (job != null) {
+      finishCommit(job, List.of());
+      if (job.state.findStopRequest() == null) {
+        lifecycle.stopJob(job, event.code(), event.message());
+      }
+    }
+  }
+
+  public void handleUnfinished(Event.TransactionUnfinished event) {
+    JobRun job = takeRequest(event.jobId(), event.requestId());
+    if (job != null) {
+      finishCommit(job, event.commits());
+      LogRecord.StopRequested stop = job.state.findStopRequest();
+      lifecycle.failJob(
+          job,
+          event.code(),
+          stop == null
+              ? event.message()
+              : "%s The job stopped with %s: %s"
+                  .formatted(event.message(), stop.code(), stop.message()));
+    }
+  }
+
+  /** Repeats the transaction. The progress timeout stops the job, and only a stop is given up. */
+  public void handleInterruption(Event.TransactionInterrupted event) {
     JobRun job = jobs.findJob(event.jobId());
     if (job == null || job.getCommitRequestId() != event.requestId()) {
       return;
     }
     long nowMillis = timers.getNowMillis();
-    long timeoutMillis =
-        Math.min(
-            job.state.getProgressTimeoutSeconds() * 1000L,
-            job.state.findStopRequest() == null || job.state.isPublishingSeveralTables()
-                ? Long.MAX_VALUE
-                : STOP_TIMEOUT_MILLIS);
-    if (nowMillis - undecidedSinceMillisByJob.computeIfAbsent(job.getId(), _ -> nowMillis)
-        < timeoutMillis) {
+    long elapsedMillis =
+        nowMillis - undecidedSinceMillisByJob.computeIfAbsent(job.getId(), _ -> nowMillis);
+    if (job.state.findStopRequest() == null || elapsedMillis < getStopTimeoutMillis(job)) {
       retryLater(event.jobId(), event.requestId(), event.message());
     } else {
-      abandonCommit(event.jobId(), event.requestId(), event.message());
+      handleUnfinished(
+          Event.TransactionUnfinished.createUnknown(
+              event.jobId(), event.requestId(), event.message()));
     }
   }
 
-  /** Ends a job without the outcome of its intent, which is never prepared or sent again. */
-  public void abandonCommit(String jobId, long requestId, String message) {
-    JobRun job = takeRequest(jobId, requestId);
-    if (job == null) {
-      return;
-    }
-    undecidedSinceMillisByJob.remove(jobId);
-    TableCommit commit = Objects.requireNonNull(job.state.findUnresolvedIntent()).intent().commit();
-    lifecycle.failJob(
-        job,
-        ErrorCode.OUTCOME_UNKNOWN,
-        "It is unknown whether snapshot %d of table %s is committed: %s. Its files are kept while the table can name them. Check the table before you run the job again."
-            .formatted(commit.snapshotId(), commit.tableName(), message));
+  /** A short setting must not end a job between two commits during a brief outage. */
+  private static long getStopTimeoutMillis(JobRun job) {
+    long timeoutMillis = job.state.getProgressTimeoutSeconds() * 1000L;
+    return job.state.isPublishingSeveralTables()
+        ? Math.max(
+            timeoutMillis, Settings.DEFAULT.getValue(RecoverySettings.PROGRESS_TIMEOUT) * 1000L)
+        : Math.min(timeoutMillis, STOP_TIMEOUT_MILLIS);
   }
 
-  private void resolveIntent(JobRun job, boolean committed) {
+  private void finishCommit(JobRun job, List<TableCommit> commits) {
+    List<StageState> stages = job.state.listPendingTableStages();
     undecidedSinceMillisByJob.remove(job.getId());
-    job.emitDecision(new LogRecord.IntentResolved(job.getId(), committed));
-    releaseTables(job);
-  }
-
-  /** Unlocks the job's tables, except for the unpublished ones of a group that it has begun. */
-  private void releaseTables(JobRun job) {
-    queue.unlockTables(job.getId());
-    if (job.state.isPublishingSeveralTables()) {
-      queue.tryLockTables(job);
+    job.finishCommit(commits);
+    for (StageState stage : stages) {
+      TableCommit commit = stage.findCommit();
+      if (commit != null) {
+        job.addTimelineEvent(
+            TimelineKind.COMMIT,
+            stage.getId(),
+            "Published snapshot %s of table %s with %s rows."
+                .formatted(commit.snapshotId(), commit.tableName(), commit.rowCount()));
+      }
     }
   }
 
@@ -429,7 +364,7 @@ public final class Commits {
     if (job == null || job.getCommitRequestId() != requestId) {
       return null;
     }
-    releaseTables(job);
+    queue.unlockTables(jobId);
     job.setCommitRequestId(0);
     job.markChanged();
     return job;

@@ -104,9 +104,7 @@ public final class JobLifecycle {
         replicas.addStage(jobs.addRun(job, stage));
       }
     }
-    if (state.isPublishingSeveralTables()) {
-      commitQueue.tryLockTables(job);
-    }
+
     job.addTimelineEvent(
         TimelineKind.FAILOVER, null, "The leader of epoch " + ids.getEpoch() + " took over.");
     timers.scheduleAction(ADOPTION_DELAY_MILLIS, job::endAdoptionWait);
@@ -139,11 +137,8 @@ public final class JobLifecycle {
 
   public void cancelJob(Event.CancelJob event) {
     JobRun job = jobs.findJob(event.jobId());
-    String message = "The job was cancelled.";
-    if (job != null && job.state.isBetweenCommits()) {
-      requestStop(job, ErrorCode.CANCELLED, message);
-    } else if (job != null) {
-      stopJob(job, ErrorCode.CANCELLED, message);
+    if (job != null) {
+      stopJob(job, ErrorCode.CANCELLED, "The job was cancelled.");
     }
     String jobId = jobTable.containsJob(event.jobId()) ? event.jobId() : null;
     outbox.getSharedChannel().issueCommand(new Command.Reply(event.requestId(), jobId));
@@ -152,7 +147,7 @@ public final class JobLifecycle {
   /** Fails a job that has only waited or repeated work for its timeout (F12). */
   public void checkProgress(JobRun job, boolean waitsForSlot) {
     job.progressTimeout.recordReview(waitsForSlot || commitQueue.isWaiting(job));
-    if (job.progressTimeout.hasExpired() && job.state.findUnresolvedIntent() == null) {
+    if (job.progressTimeout.hasExpired()) {
       int termCount = job.progressTimeout.getCountedTermCount();
       stopJob(
           job,
@@ -208,11 +203,12 @@ public final class JobLifecycle {
       }
       return;
     }
-    if (job.needsCommitSearch()
-        || (job.state.findUnresolvedIntent() != null
-            && config.isEnabled(Protection.INTENT_RESOLUTION))) {
+    if (job.mayHaveUnloggedCommits() && config.isEnabled(Protection.COMMIT_RESOLUTION)) {
       requestStop(job, code, message);
       return;
+    }
+    if (job.isCommitStartPending()) {
+      job.finishCommit(List.of());
     }
     failJob(job, code, message);
   }
@@ -227,15 +223,14 @@ public final class JobLifecycle {
 
   private static void requestStop(JobRun job, ErrorCode code, String message) {
     if (job.state.findStopRequest() == null) {
-      if (job.needsCommitSearch()) {
-        // A preparation in flight must not lead to an intent.
-        job.setCommitRequestId(0);
-      }
+      // The step in flight may hang, so the stop does not wait for it.
+      job.setCommitRequestId(0);
+      job.markLateWritesPossible();
       job.emitDecision(new LogRecord.StopRequested(job.getId(), code, message));
     }
   }
 
-  /** Ends a job at once. Cleanup keeps the files of an unresolved intent. */
+  /** Ends a job at once. Cleanup keeps the files of an unfinished transaction. */
   void failJob(JobRun job, ErrorCode code, String message) {
     String published =
         getCommits(job).stream()
@@ -269,7 +264,7 @@ public final class JobLifecycle {
     long nowMillis = timers.getNowMillis();
     JobStatusFactory statusFactory = job.createStatusFactory();
     JobSubmission submission = job.state.getSubmission();
-    LogRecord.IntentLogged intent = job.state.findUnresolvedIntent();
+
     EndedJob ended =
         new EndedJob(
             statusFactory.createStatus(state, code, message, nowMillis),
@@ -284,7 +279,9 @@ public final class JobLifecycle {
                 .filter(Objects::nonNull)
                 .toList(),
             getCommits(job),
-            intent == null ? null : intent.intent().commit());
+            job.state.hasIntents()
+                ? List.of()
+                : List.copyOf(job.state.getSubmission().listTransactionUris().values()));
     LogRecord.JobEnded record =
         new LogRecord.JobEnded(job.getId(), ended, job.areLateWritesPossible());
     endingStatuses.put(job.getId(), statusFactory.createRunningStatus(nowMillis));

@@ -69,7 +69,7 @@ public final class JobReconciler {
         }
       } catch (RuntimeException e) {
         // Every leader would derive the same failure, such as from a malformed plan, and stop.
-        if (job.state.findUnresolvedIntent() != null) {
+        if (job.state.isPublishing()) {
           throw e;
         }
         lifecycle.failJob(

@@ -133,9 +133,6 @@ public final class Rollbacks {
           job.workers, new CoordinatorMessage.DropStageAttempt(run.getId()));
     }
     job.markLateWritesPossible();
-    if (config.isEnabled(Protection.STALE_COMMIT_CHECK)) {
-      job.setCommitRequestId(0);
-    }
     scopes.recordRollback(job);
   }
 

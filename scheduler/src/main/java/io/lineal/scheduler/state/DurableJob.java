@@ -3,7 +3,6 @@ package io.lineal.scheduler.state;
 import io.lineal.client.TimelineEvent;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.StageAttempt;
-import io.lineal.core.plan.Settings;
 import io.lineal.core.settings.RecoverySettings;
 import io.lineal.core.settings.SettingKey;
 import io.lineal.core.table.TableCommit;
@@ -26,6 +25,8 @@ public final class DurableJob {
   private final List<TimelineEvent> timeline = new ArrayList<>();
   private boolean planDiscarded;
   private @Nullable String lostCommitError;
+  private boolean commitStarted;
+  private boolean hasIntents;
   private int rollbackCount;
   private int chargedRollbackCount;
   private CheckpointScope checkpointScope = CheckpointScope.NO_STAGE;
@@ -80,7 +81,12 @@ public final class DurableJob {
               .setCheckpoint(changed.segment().tasks(), changed.readable());
       case LogRecord.CheckpointingEnabled enabled -> checkpointScope = enabled.scope();
       case LogRecord.RolledBack rollback -> rollBack(rollback);
-      case LogRecord.IntentLogged intent -> unresolvedIntent = intent;
+      case LogRecord.CommitStarted _ -> commitStarted = true;
+      case LogRecord.CommitFinished finished -> finishCommit(finished.commits());
+      case LogRecord.IntentLogged intent -> {
+        unresolvedIntent = intent;
+        hasIntents = true;
+      }
       case LogRecord.IntentResolved resolved -> resolveIntent(resolved.committed());
       case LogRecord.StopRequested request ->
           stopRequest = Objects.requireNonNullElse(stopRequest, request);
@@ -108,6 +114,16 @@ public final class DurableJob {
     if (!record.chargedStageIds().isEmpty()) {
       chargedRollbackCount++;
     }
+  }
+
+  private void finishCommit(List<TableCommit> commits) {
+    for (StageState stage : listPendingTableStages()) {
+      commits.stream()
+          .filter(commit -> commit.isTo(Objects.requireNonNull(stage.findTarget())))
+          .forEach(stage::setCommit);
+    }
+    commitStarted = false;
+    unresolvedIntent = null;
   }
 
   private void resolveIntent(boolean committed) {
@@ -145,29 +161,24 @@ public final class DurableJob {
     return next == null ? Integer.MAX_VALUE : next.getPlan().commitGroup();
   }
 
-  /**
-   * Returns whether the current commit group has begun to publish, and so is no longer revocable.
-   */
+  /** Returns whether the current group's commit has started, so that its outputs cannot change. */
   public boolean isPublishing() {
-    int commitGroup = getCommitGroup();
-    for (StageState stage : stages) {
-      if (stage.findCommit() != null && stage.getPlan().commitGroup() == commitGroup) {
-        return true;
-      }
-    }
-    return unresolvedIntent != null;
+    return commitStarted || unresolvedIntent != null;
   }
 
-  /** Returns whether ending the job now could leave only a part of a commit group published. */
+  /** Returns whether ending the job now could leave a transaction for other jobs to finish. */
   public boolean isPublishingSeveralTables() {
     return isPublishing() && streamGroupTables().count() > 1;
   }
 
-  /** Returns whether this log has published some, but not all, tables of the current group. */
-  public boolean isBetweenCommits() {
-    List<TableCommit> commits =
-        streamGroupTables().map(StageState::findCommit).filter(Objects::nonNull).toList();
-    return !commits.isEmpty() && commits.stream().noneMatch(TableCommit::adopted);
+  /** Returns the number of the job's transactions before the current one. */
+  public int getTransactionIndex() {
+    return submission.listTransactionUris().headMap(getCommitGroup()).size();
+  }
+
+  /** Returns whether a release up to 0.3.0 has prepared a commit, which has no transaction. */
+  public boolean hasIntents() {
+    return hasIntents;
   }
 
   /** Returns the current group's table stages that have no commit, in the order of publication. */
@@ -182,12 +193,8 @@ public final class DurableJob {
             stage -> stage.findTarget() != null && stage.getPlan().commitGroup() == commitGroup);
   }
 
-  /** A short setting must not end a job between two commits during a brief outage. */
   public int getProgressTimeoutSeconds() {
-    int timeoutSeconds = getSetting(RecoverySettings.PROGRESS_TIMEOUT);
-    return isPublishingSeveralTables()
-        ? Math.max(timeoutSeconds, Settings.DEFAULT.getValue(RecoverySettings.PROGRESS_TIMEOUT))
-        : timeoutSeconds;
+    return getSetting(RecoverySettings.PROGRESS_TIMEOUT);
   }
 
   /** Returns the value of STAGE_ATTEMPT_ID(), which a new leader derives identically (F19). */

@@ -30,7 +30,11 @@ public final class JobTable {
       case LogRecord.JobEnded ended -> {
         runningJobs.remove(jobId);
         endedJobs.put(jobId, ended);
-        indexKey(ended.job().status().submissionKey(), jobId);
+        if (ended.job().status().releasesKey()) {
+          jobIdsByKey.remove(ended.job().status().submissionKey(), jobId);
+        } else {
+          indexKey(ended.job().status().submissionKey(), jobId);
+        }
       }
       case LogRecord.JobCleaned _ -> cleanedJobIds.add(jobId);
       case LogRecord.JobArchived _ -> {
@@ -39,13 +43,13 @@ public final class JobTable {
             jobId,
             new LogRecord.JobEnded(jobId, ended.job().removeDetails(), ended.lateWritesPossible()));
         archivedJobIds.add(jobId);
-        jobIdsByKey.remove(ended.job().status().submissionKey());
+        jobIdsByKey.remove(ended.job().status().submissionKey(), jobId);
       }
       case LogRecord.JobForgotten _ -> {
         archivedJobIds.remove(jobId);
         cleanedJobIds.remove(jobId);
         LogRecord.JobEnded ended = Objects.requireNonNull(endedJobs.remove(jobId), jobId);
-        jobIdsByKey.remove(ended.job().status().submissionKey());
+        jobIdsByKey.remove(ended.job().status().submissionKey(), jobId);
       }
       default -> Objects.requireNonNull(runningJobs.get(jobId), jobId).applyRecord(record);
     }

@@ -1,6 +1,5 @@
 package io.lineal.simulator.check;
 
-import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.SegmentSource;
@@ -64,14 +63,9 @@ public final class InvariantChecker {
       switch (record) {
         case LogRecord.BatchAccepted accepted -> checkAcceptance(job, accepted.report().batch());
         case LogRecord.RolledBack rollback -> checkRollback(job, rollback);
-        case LogRecord.JobEnded ended ->
+        case LogRecord.JobEnded _ ->
             Violation.checkThat(
-                job.intentUnresolved
-                    ? ended.job().status().errorCode() == ErrorCode.OUTCOME_UNKNOWN
-                        && Objects.equals(ended.job().undecidedCommit(), job.lastCommit)
-                    : ended.job().undecidedCommit() == null,
-                "Invariant 6: %s ended with an unresolved intent, and does not say so",
-                record.jobId());
+                !job.commitOpen, "Invariant 6: %s ended with an open commit", record.jobId());
         default -> {}
       }
     }
@@ -95,10 +89,9 @@ public final class InvariantChecker {
         batch);
   }
 
-  /** The rollback set is closed under started consumers, and never races with an intent. */
+  /** The rollback set is closed under started consumers, and never races with a commit. */
   private void checkRollback(LogModel.Job job, LogRecord.RolledBack rollback) {
-    Violation.checkThat(
-        !job.intentUnresolved, "Invariant 5: %s follows an unresolved intent", rollback);
+    Violation.checkThat(!job.commitOpen, "Invariant 5: %s follows the start of a commit", rollback);
     for (StagePlan stage : Objects.requireNonNull(job.plan).stages()) {
       boolean started =
           emitted.findAttempt(emitted.getCurrentAttempt(rollback.jobId(), stage.id())) != null;
@@ -119,12 +112,13 @@ public final class InvariantChecker {
           case Command.Reply reply ->
               reply.jobId() == null || durable.findJob(reply.jobId()) != null;
           case Command.WriteMountProbes write -> durable.findJob(write.job().jobId()) != null;
-          case Command.PrepareCommit prepare -> durable.findJob(prepare.job().jobId()) != null;
-          case Command.FindCommit find -> durable.findJob(find.job().jobId()) != null;
-          case Command.PublishCommit publish -> {
-            LogModel.Job job = durable.findJob(publish.job().jobId());
-            yield job != null && job.intents.contains(publish.intent());
+          case Command.RunTransaction run -> {
+            LogModel.Job job = durable.findJob(run.job().jobId());
+            yield job != null
+                && (run.goal() == Command.RunTransaction.Goal.STOP
+                    || job.startedCommitCount > run.index());
           }
+          case Command.PublishIntent _ -> false;
           case Command.AnnounceJobEnd announce -> hasEnded(announce.job().status().jobId());
           case Command.WriteHistory write -> hasEnded(write.job().status().jobId());
           case Command.CleanJob clean -> hasEnded(clean.job().status().jobId());

@@ -3,8 +3,6 @@ package io.lineal.simulator.check;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.plan.JobPlan;
-import io.lineal.core.table.CommitIntent;
-import io.lineal.core.table.TableCommit;
 import io.lineal.core.task.ExecutionId;
 import io.lineal.scheduler.api.LogRecord;
 import java.util.BitSet;
@@ -38,10 +36,10 @@ final class LogModel {
     final Map<Integer, Integer> rollbackCounts = new HashMap<>();
     final Set<Integer> reclassifiedStageIds = new HashSet<>();
     final Set<Integer> everSealedStageIds = new HashSet<>();
-    final Set<CommitIntent> intents = new HashSet<>();
+
     @Nullable JobPlan plan;
-    @Nullable TableCommit lastCommit;
-    boolean intentUnresolved;
+    int startedCommitCount;
+    boolean commitOpen;
     boolean ended;
   }
 
@@ -83,12 +81,14 @@ final class LogModel {
           job.reclassifiedStageIds.add(rollback.reclassifiedStageId());
         }
       }
-      case LogRecord.IntentLogged logged -> {
-        job.intents.add(logged.intent());
-        job.lastCommit = logged.intent().commit();
-        job.intentUnresolved = true;
+      case LogRecord.CommitStarted _ -> {
+        job.startedCommitCount++;
+        job.commitOpen = true;
       }
-      case LogRecord.IntentResolved _ -> job.intentUnresolved = false;
+      case LogRecord.CommitFinished _ -> {
+        job.startedCommitCount += job.commitOpen ? 0 : 1;
+        job.commitOpen = false;
+      }
       case LogRecord.JobEnded _ -> job.ended = true;
       default -> {}
     }

@@ -45,12 +45,9 @@ public final class CommitFaults {
     gatewayUntilMillis = world.loop.getNowMillis() + durationMillis;
   }
 
-  public void compactTable(String tableName) {
-    world.warehouse.compactTable(tableName);
-  }
-
-  public void expireSnapshots(String tableName) {
-    world.warehouse.expireSnapshots(tableName);
+  /** The model's tables keep no snapshots, so each commit also expires all earlier ones. */
+  public void maintainTable(String tableName) {
+    world.warehouse.commitExternally(tableName);
   }
 
   /** Copies the log, unless it may lack a job, whose files no cleanup would then know. */

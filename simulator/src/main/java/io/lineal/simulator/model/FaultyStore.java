@@ -62,11 +62,7 @@ final class FaultyStore implements Store {
       objects.putObject(uri, List.of(ByteBuffer.wrap(content)));
       return true;
     }
-    boolean created = objects.putIfAbsent(uri, content);
-    if (created && !uri.startsWith(STATE_DIRECTORY)) {
-      world.warehouse.checkPublication(content);
-    }
-    return created;
+    return objects.putIfAbsent(uri, content);
   }
 
   /** Fails a request that has had no effect. */

@@ -17,8 +17,6 @@ final class RecordCounters {
               accepted.report().batch().executionId().epoch() < epoch
                   ? Counter.ADOPTED_BATCH
                   : null;
-          case LogRecord.IntentResolved resolved ->
-              resolved.committed() ? null : Counter.LOST_COMMIT_RACE;
           case LogRecord.TimelineExtended extended ->
               switch (extended.event().kind()) {
                 case "RECOMPUTATION",

@@ -18,22 +18,20 @@ public enum RemovedProtection {
   FINGERPRINT_CHECK(Protection.FINGERPRINT_CHECK),
   WRITE_AHEAD(Protection.WRITE_AHEAD),
   PUBLISHED_CONSUMER_CHECK(Protection.PUBLISHED_CONSUMER_CHECK, Protection.COMMIT_VERIFICATION),
-  INTENT_RESOLUTION(Protection.INTENT_RESOLUTION),
+  COMMIT_RESOLUTION(Protection.COMMIT_RESOLUTION),
   HOLDER_CONFIRMATION(Protection.HOLDER_CONFIRMATION),
   REPEATED_CLEANUP(Protection.REPEATED_CLEANUP),
   /** The store ignores put-if-absent for log entries. */
   FENCING,
-  /** An existing metadata object counts as a lost race, without reading it. */
+  /** A repeated commit does not recognize its own marker. */
   COMMIT_READ_BACK,
   /** The status of a reply decides a commit. */
   COMMIT_EVIDENCE,
-  /** A commit of which the table has no trace counts as unapplied. */
-  UNDECIDED_OUTCOME,
   /** Cleanup deletes the files of an undecided commit. */
   UNDECIDED_FILES,
   /** Cleanup deletes whatever a stale log does not name. */
   CLEANUP_EVIDENCE,
-  /** A job of a stale log does not look for its own snapshots. */
+  /** A job of a stale log does not find its own transactions. */
   COMMIT_ADOPTION,
   /** Coordinators use an empty mount point as their state directory. */
   MOUNT_CHECK;

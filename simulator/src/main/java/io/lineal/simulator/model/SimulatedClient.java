@@ -1,6 +1,7 @@
 package io.lineal.simulator.model;
 
 import io.lineal.client.JobStatus;
+import io.lineal.client.SubmissionKeys;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchProgress;
@@ -8,7 +9,6 @@ import io.lineal.core.message.StageAttempt;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.core.settings.RecoverySettings;
-import io.lineal.core.table.TableCommit;
 import io.lineal.core.task.ExecutionId;
 import io.lineal.scheduler.api.EndedJob;
 import io.lineal.scheduler.api.Event;
@@ -49,7 +49,7 @@ public final class SimulatedClient {
   private @Nullable JobStatus finalStatus;
   private ConsistencyChecker consistency;
   private @Nullable JobStatus statusAtBackup;
-  private long undecidedSnapshotId;
+
   private long taskMillis;
 
   /** The time of repeated computation or without a usable worker, since a leader saw progress. */
@@ -72,7 +72,7 @@ public final class SimulatedClient {
     this.world = world;
     this.workerCount = workerCount;
     this.plan = plan;
-    this.submissionKey = "key-" + world.allocateId();
+    this.submissionKey = SubmissionKeys.formatGeneratedKey(Long.toString(world.allocateId()));
     this.consistency = new ConsistencyChecker(plan.plan());
     this.timeoutStartMillis = world.loop.getNowMillis();
   }
@@ -147,12 +147,8 @@ public final class SimulatedClient {
   }
 
   void checkPublication(int stageId, long snapshotId, List<BatchOutput> files) {
-    // A copy of the log can make a commit of its own from the files that an unknown outcome keeps.
     Violation.checkThat(
-        finalStatus == null
-            || snapshotId == undecidedSnapshotId
-            || (finalStatus.errorCode() == ErrorCode.OUTCOME_UNKNOWN
-                && world.commitFaults.hasStaleLog()),
+        finalStatus == null || isUnfinished(finalStatus),
         "P4: %s published stage %d after its end",
         jobId,
         stageId);
@@ -182,11 +178,6 @@ public final class SimulatedClient {
     }
     finalStatus = status;
     checkReportedSnapshots(job);
-    TableCommit undecided = job.undecidedCommit();
-    if (undecided != null) {
-      undecidedSnapshotId = undecided.snapshotId();
-      world.warehouse.recordUndecidedCommit(undecided);
-    }
     if (status.errorCode() == null) {
       checkSuccess(job);
     } else {
@@ -194,17 +185,13 @@ public final class SimulatedClient {
     }
   }
 
-  /** Only an unknown outcome may omit a commit: its undecided one, or those that a log lacks. */
+  /** Only a job whose transaction is unfinished may omit a commit. */
   void checkReportedSnapshots(EndedJob job) {
     List<Long> reportedIds =
         job.status().outputs().stream().map(JobStatus.Output::snapshotId).toList();
     List<Long> expectedIds = new ArrayList<>(publishedSnapshotIds.values());
-    if (job.status().errorCode() == ErrorCode.OUTCOME_UNKNOWN) {
-      TableCommit undecided = job.undecidedCommit();
-      expectedIds.removeIf(
-          id ->
-              (undecided != null && id == undecided.snapshotId())
-                  || (world.commitFaults.hasStaleLog() && !reportedIds.contains(id)));
+    if (isUnfinished(job.status())) {
+      expectedIds.retainAll(reportedIds);
     }
     Violation.checkThat(
         reportedIds.equals(expectedIds),
@@ -212,6 +199,11 @@ public final class SimulatedClient {
         jobId,
         reportedIds,
         publishedSnapshotIds);
+  }
+
+  private static boolean isUnfinished(JobStatus status) {
+    return status.errorCode() == ErrorCode.OUTCOME_UNKNOWN
+        || status.errorCode() == ErrorCode.TRANSACTION_BLOCKED;
   }
 
   private void checkSuccess(EndedJob job) {
@@ -254,7 +246,7 @@ public final class SimulatedClient {
         switch (code) {
           case CANCELLED -> Counter.CANCELLED_JOB;
           case OUT_OF_MEMORY -> Counter.TASK_RETRY_LIMIT_EXCEEDED;
-          case TABLE_NOT_FOUND, TABLE_UNSUPPORTED, INPUT_CHANGED -> Counter.FAILED_COMMIT;
+          case TABLE_NOT_FOUND, TABLE_UNSUPPORTED, COMMIT_CONFLICT -> Counter.FAILED_COMMIT;
           default -> Counter.valueOf(code.name());
         });
   }

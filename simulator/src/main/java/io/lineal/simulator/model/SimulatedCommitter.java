@@ -1,156 +1,172 @@
 package io.lineal.simulator.model;
 
 import io.lineal.core.error.ErrorCode;
-import io.lineal.core.table.CommitIntent;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableCommit;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;
+import io.lineal.simulator.transaction.ModelCatalog;
+import io.lineal.simulator.transaction.RemovedSafeguard;
+import io.lineal.transaction.CommitBlockedException;
+import io.lineal.transaction.JobIdentity;
+import io.lineal.transaction.StepResult;
+import io.lineal.transaction.TransactionContext;
+import io.lineal.transaction.TransactionOwner;
+import io.lineal.transaction.TransactionRecord;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
-/** Answers one leader's commit commands by the rule that only the table decides an outcome. */
-final class SimulatedCommitter {
-  /** How long a step is repeated while its table is missing, rejects it or cannot decide it. */
+/** Answers one leader's commit commands with the production transaction code. */
+final class SimulatedCommitter implements ModelCatalog.Link {
+  /** How long a step is repeated while its table is missing or rejects it. */
   private static final long BLOCKED_TIMEOUT_MILLIS = 3000;
 
   private static final long MAX_REQUEST_DELAY_MILLIS = 15_000;
 
   private final World world;
-  private final Warehouse warehouse;
   private final CommitFaults faults;
-  private final Map<String, Long> blockedSinceMillisByJob = new HashMap<>();
+  private final Map<String, TransactionOwner> ownersByUri = new HashMap<>();
+  private final Map<String, Long> blockedSinceMillisByUri = new HashMap<>();
 
   SimulatedCommitter(World world) {
     this.world = world;
-    this.warehouse = world.warehouse;
     this.faults = world.commitFaults;
   }
 
-  Event prepareCommit(Command.PrepareCommit command) {
+  Event runTransaction(Command.RunTransaction command) {
+    TransactionOwner owner =
+        ownersByUri.computeIfAbsent(command.getUri(), _ -> createOwner(command));
+    String digest =
+        Integer.toString(
+            command.updates().stream().flatMap(Warehouse::streamFileUris).toList().hashCode());
+    StepResult result =
+        command.goal() == Command.RunTransaction.Goal.STOP
+            ? owner.stopTransaction(digest, false)
+            : owner.commitTransaction(digest, () -> createRecord(command, digest));
     String jobId = command.job().jobId();
-    world.store.injectError(command.target().location());
+    long requestId = command.requestId();
+    return switch (result) {
+      case StepResult.Committed(List<TableCommit> commits) -> {
+        if (commits.getFirst().adopted()) {
+          world.countEvent(Counter.ADOPTED_COMMIT);
+        }
+        yield new Event.TransactionCommitted(jobId, requestId, commits);
+      }
+      case StepResult.Aborted(ErrorCode code, String message) -> {
+        // No job reads a table, so only another copy of the log can cause a conflict.
+        if (code != ErrorCode.COMMIT_CONFLICT || faults.hasStaleLog()) {
+          world.getClient(jobId).recordCause(code);
+        }
+        yield new Event.TransactionAborted(jobId, requestId, code, message);
+      }
+      case StepResult.Blocked(String message, List<TableCommit> commits) -> {
+        world.getClient(jobId).recordCause(ErrorCode.TRANSACTION_BLOCKED);
+        yield new Event.TransactionUnfinished(
+            jobId, requestId, ErrorCode.TRANSACTION_BLOCKED, message, commits);
+      }
+      case StepResult.Unknown(String message) -> {
+        world.getClient(jobId).recordCause(ErrorCode.OUTCOME_UNKNOWN);
+        yield Event.TransactionUnfinished.createUnknown(jobId, requestId, message);
+      }
+      case StepResult.Interrupted(RuntimeException failure) -> throw failure;
+    };
+  }
+
+  Event repeatTransaction(Command.RunTransaction command) {
+    world.countEvent(Counter.UNKNOWN_COMMIT_OUTCOME);
+    return new Event.TransactionInterrupted(command.job().jobId(), command.requestId(), "injected");
+  }
+
+  @Override
+  public void awaitRead() {
+    world.store.injectError("table");
     if (faults.isWarehouseUnmounted()) {
-      return failPreparation(
-          command, hasTimedOut(jobId) ? ErrorCode.TABLE_NOT_FOUND : ErrorCode.STORE_UNAVAILABLE);
+      throw CommitBlockedException.createForMissingTable("table");
     }
-    blockedSinceMillisByJob.remove(jobId);
-    CommitIntent adopted =
-        warehouse.findUnloggedCommit(jobId, command.target(), command.earlierCommits());
-    if (adopted != null) {
-      return new Event.CommitPrepared(jobId, command.requestId(), adopted);
-    }
-    if (!command.stageAttemptIds().isEmpty()
-        && command.earlierCommits().stream().anyMatch(TableCommit::adopted)) {
-      return failPreparation(command, ErrorCode.CONSUMER_ALREADY_COMMITTED);
-    }
-    if (faults.hasStaleLog() && !warehouse.hasFiles(jobId, command.files())) {
-      return failPreparation(command, ErrorCode.INPUT_CHANGED);
-    }
-    return new Event.CommitPrepared(jobId, command.requestId(), warehouse.prepareCommit(command));
   }
 
-  private Event failPreparation(Command.PrepareCommit command, ErrorCode code) {
-    String jobId = command.job().jobId();
-    if (code != ErrorCode.STORE_UNAVAILABLE) {
-      world.getClient(jobId).recordCause(code);
-    }
-    return new Event.PrepareFailed(jobId, command.requestId(), code, "injected");
-  }
-
-  Event findCommit(Command.FindCommit command) {
-    String jobId = command.job().jobId();
-    world.store.injectError(jobId);
-    if (!faults.isWarehouseUnmounted()) {
-      blockedSinceMillisByJob.remove(jobId);
-      return new Event.CommitSearchFinished(
-          jobId,
-          command.requestId(),
-          warehouse.findUnloggedCommit(jobId, command.target(), command.loggedCommits()));
-    }
-    if (!hasTimedOut(jobId)) {
-      return new Event.PrepareFailed(
-          jobId, command.requestId(), ErrorCode.STORE_UNAVAILABLE, "injected");
-    }
-    world.getClient(jobId).recordCause(ErrorCode.OUTCOME_UNKNOWN);
-    return new Event.CommitSearchFailed(jobId, command.requestId(), "injected");
-  }
-
-  Event publishCommit(Command.PublishCommit command) {
-    CommitIntent intent = command.intent();
-    if (intent.commit().adopted()) {
-      world.countEvent(Counter.ADOPTED_COMMIT);
-      return resolveCommit(command, true);
-    }
-    if (faults.isWarehouseUnmounted()) {
-      return blockCommit(command, false);
-    }
-    if (warehouse.isErased(intent)) {
-      world.countEvent(Counter.ERASED_COMMIT);
-      return world.removedProtection == RemovedProtection.UNDECIDED_OUTCOME
-          ? resolveCommit(command, false)
-          : blockCommit(command, false);
-    }
-    if (faults.hasStaleLog() && !warehouse.hasFiles(intent)) {
-      return resolveCommit(command, warehouse.revokeCommit(intent));
+  /**
+   * A gateway or a failing store applies a request at once, later or never, whatever it replies.
+   */
+  @Override
+  public boolean sendCommit(BooleanSupplier request) {
+    if (world.drawChance(world.faultRates.storeError())) {
+      world.warehouse.commitToAllTables();
     }
     int status = faults.getGatewayStatus();
-    return status == 0
-        ? resolveCommit(command, warehouse.publishCommit(intent))
-        : sendThroughGateway(command, status);
-  }
-
-  /** A gateway applies a request at once, later or never, whatever it replies. */
-  private Event sendThroughGateway(Command.PublishCommit command, int status) {
-    world.countEvent(Counter.GATEWAY_REPLY);
-    CommitIntent intent = command.intent();
-    boolean isRejection = status / 100 == 4;
-    Runnable delivery = () -> world.store.createObject(intent.key(), intent.content());
-    if (world.drawChance(0.15)) {
+    if (status == 0 && !world.drawChance(world.faultRates.storeError())) {
+      boolean isApplied = request.getAsBoolean();
+      if (!isApplied) {
+        world.countEvent(Counter.LOST_COMMIT_RACE);
+      }
+      return isApplied;
+    }
+    Runnable delivery =
+        () -> {
+          var _ = request.getAsBoolean();
+        };
+    if (world.drawChance(status == 0 ? 0.5 : 0.15)) {
       delivery.run();
     } else if (world.random.nextBoolean()) {
       faults.delayRequest(world.random.nextLong(MAX_REQUEST_DELAY_MILLIS), delivery);
     }
-    if (world.removedProtection == RemovedProtection.COMMIT_EVIDENCE && status < 500) {
-      return resolveCommit(command, !isRejection);
+    if (status != 0) {
+      world.countEvent(Counter.GATEWAY_REPLY);
+      if (world.removedProtection == RemovedProtection.COMMIT_EVIDENCE && status < 500) {
+        return status < 400;
+      }
     }
-    world.store.injectError(intent.key());
-    if (warehouse.isDecided(intent)) {
-      return resolveCommit(command, warehouse.isPublished(intent.commit()));
-    }
-    // The revocation passes through the same gateway.
-    return isRejection ? blockCommit(command, world.random.nextBoolean()) : repeatCommit(command);
+    throw status / 100 == 4
+        ? new CommitBlockedException(ErrorCode.TABLE_UNSUPPORTED, "injected")
+        : new LinealException(ErrorCode.STORE_UNAVAILABLE, "injected");
   }
 
-  private Event blockCommit(Command.PublishCommit command, boolean canRevoke) {
-    String jobId = command.job().jobId();
-    if (!hasTimedOut(jobId)) {
-      return repeatCommit(command);
-    }
-    if (!canRevoke) {
-      world.getClient(jobId).recordCause(ErrorCode.OUTCOME_UNKNOWN);
-      return new Event.CommitAbandoned(jobId, command.requestId(), "injected");
-    }
-    if (warehouse.revokeCommit(command.intent())) {
-      return resolveCommit(command, true);
-    }
-    world.getClient(jobId).recordCause(ErrorCode.TABLE_UNSUPPORTED);
-    return new Event.CommitRefused(
-        jobId, command.requestId(), ErrorCode.TABLE_UNSUPPORTED, "injected");
+  private TransactionOwner createOwner(Command.RunTransaction command) {
+    TransactionContext context =
+        new TransactionContext(
+            world.store,
+            new ModelCatalog(
+                world.warehouse.tables,
+                this,
+                world.removedProtection == RemovedProtection.COMMIT_READ_BACK
+                    ? RemovedSafeguard.PUBLISHED_MARKER
+                    : RemovedSafeguard.NONE),
+            job -> !world.getClient(job.jobId()).hasEnded(),
+            world.loop::getNowMillis);
+    return new TransactionOwner(
+        context,
+        listUris(command).get(command.index()),
+        TransactionOwner.History.describeLog(command.isResumed(), command.isInherited()),
+        _ -> hasTimedOut(command));
   }
 
-  private Event resolveCommit(Command.PublishCommit command, boolean committed) {
-    blockedSinceMillisByJob.remove(command.job().jobId());
-    return new Event.CommitResolved(command.job().jobId(), command.requestId(), committed);
+  private TransactionRecord createRecord(Command.RunTransaction command, String digest) {
+    return new TransactionRecord(
+        new JobIdentity(command.job().jobId(), null, "", "", listUris(command)),
+        command.index(),
+        world.loop.getNowMillis(),
+        digest,
+        command.updates(),
+        List.of(),
+        command.earlierCommits());
   }
 
-  Event repeatCommit(Command.PublishCommit command) {
-    world.countEvent(Counter.UNKNOWN_COMMIT_OUTCOME);
-    return new Event.CommitOutcomeUnknown(command.job().jobId(), command.requestId(), "injected");
+  private List<String> listUris(Command.RunTransaction command) {
+    return world.removedProtection == RemovedProtection.COMMIT_ADOPTION && faults.hasStaleLog()
+        ? command.transactionUris().stream().map(uri -> uri + "-restored").toList()
+        : command.transactionUris();
   }
 
-  private boolean hasTimedOut(String jobId) {
+  private boolean hasTimedOut(Command.RunTransaction command) {
     long nowMillis = world.loop.getNowMillis();
-    return nowMillis - blockedSinceMillisByJob.computeIfAbsent(jobId, _ -> nowMillis)
-        >= BLOCKED_TIMEOUT_MILLIS;
+    if (nowMillis - blockedSinceMillisByUri.computeIfAbsent(command.getUri(), _ -> nowMillis)
+        < BLOCKED_TIMEOUT_MILLIS) {
+      return false;
+    }
+    // A successor that finds the transaction aborted does not know the cause.
+    world.getClient(command.job().jobId()).recordCause(ErrorCode.COMMIT_CONFLICT);
+    return true;
   }
 }

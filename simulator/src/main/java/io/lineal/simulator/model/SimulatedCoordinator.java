@@ -294,10 +294,12 @@ public final class SimulatedCoordinator {
         }
       }
       case Command.WriteMountProbes write -> writeMountProbes(write);
-      case Command.PrepareCommit prepare -> prepareCommit(prepare);
-      case Command.FindCommit find -> findCommit(find);
-      case Command.PublishCommit publish -> publishCommit(publish);
+      case Command.RunTransaction run ->
+          runInBackground(
+              () -> committer.runTransaction(run), () -> committer.repeatTransaction(run));
       case Command.UpdateCatalog _ -> throw new IllegalStateException("No simulated plan has DDL");
+      case Command.PublishIntent _ ->
+          throw new Violation("No earlier release has logged an intent");
       case Command.WriteHistory write -> {
         String jobId = write.job().status().jobId();
         runInBackground(
@@ -339,28 +341,6 @@ public final class SimulatedCoordinator {
         () ->
             new Event.PrepareFailed(
                 jobId, command.requestId(), ErrorCode.STORE_UNAVAILABLE, "injected"));
-  }
-
-  private void findCommit(Command.FindCommit command) {
-    String jobId = command.job().jobId();
-    runInBackground(
-        () -> committer.findCommit(command),
-        () ->
-            new Event.PrepareFailed(
-                jobId, command.requestId(), ErrorCode.STORE_UNAVAILABLE, "injected"));
-  }
-
-  private void prepareCommit(Command.PrepareCommit command) {
-    String jobId = command.job().jobId();
-    runInBackground(
-        () -> committer.prepareCommit(command),
-        () ->
-            new Event.PrepareFailed(
-                jobId, command.requestId(), ErrorCode.STORE_UNAVAILABLE, "injected"));
-  }
-
-  private void publishCommit(Command.PublishCommit command) {
-    runInBackground(() -> committer.publishCommit(command), () -> committer.repeatCommit(command));
   }
 
   /** Runs a store operation after one delay, and reports its outcome after another. */

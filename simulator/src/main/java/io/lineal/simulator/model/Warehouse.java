@@ -3,58 +3,49 @@ package io.lineal.simulator.model;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.message.BatchId;
-import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
-import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableUpdate;
 import io.lineal.scheduler.api.Command;
 import io.lineal.simulator.check.BatchOutput;
 import io.lineal.simulator.check.Violation;
-import io.lineal.storage.ConditionalWrites;
-import java.nio.charset.StandardCharsets;
+import io.lineal.simulator.transaction.ModelTables;
+import io.lineal.transaction.JobTransactions;
+import io.lineal.transaction.TransactionDirectory;
+import io.lineal.transaction.TransactionRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The data files, checkpoints and table versions in the store. A version is a numbered object, as
- * in an Iceberg directory, and is checked at the instant of its creation.
+ * The data files, checkpoints and tables. A commit is checked at the instant at which it applies.
  */
-final class Warehouse {
-  private record Snapshot(
-      String jobId, int stageId, String location, String key, List<DataFile> files) {}
+final class Warehouse implements ModelTables.Contents {
+  private static final List<String> TABLE_NAMES = List.of("t0", "t1", "t2");
 
-  private static final String TABLE_DIRECTORY = "file:///tables/";
+  final ModelTables tables = new ModelTables(this);
 
   /** The files and checkpoints that exist, by job id. */
   private final Map<String, Map<Object, BatchOutput>> objectsByJob = new HashMap<>();
 
   private final World world;
-  private final Map<Long, Snapshot> preparedSnapshots = new HashMap<>();
-  private final Set<Long> publishedIds = new LinkedHashSet<>();
 
-  /** The latest version whose files were rewritten, by table location. */
-  private final Map<String, Integer> compactedVersions = new HashMap<>();
-
-  /** The keys of the versions of which compaction and expiry have left no trace. */
-  private final Set<String> erasedKeys = new HashSet<>();
-
-  /** The commits with which jobs have ended undecided. */
-  private final Set<Long> undecidedIds = new HashSet<>();
+  /** The files of the transactions that were unfinished when their jobs were cleaned. */
+  private final Set<String> undecidedUris = new HashSet<>();
 
   private final Set<String> publishedUris = new HashSet<>();
   private final Set<String> cleanedJobIds = new HashSet<>();
 
   Warehouse(World world) {
     this.world = world;
+    TABLE_NAMES.stream().skip(1).forEach(tables::commitExternally);
   }
 
   private Map<Object, BatchOutput> getObjects(String jobId) {
@@ -93,129 +84,37 @@ final class Warehouse {
     return outputs;
   }
 
-  CommitIntent prepareCommit(Command.PrepareCommit command) {
-    long snapshotId = world.allocateId();
-    String location = command.target().location();
-    preparedSnapshots.put(
-        snapshotId,
-        new Snapshot(
-            command.job().jobId(),
-            command.stageId(),
-            location,
-            getNextVersionUri(location),
-            command.files()));
-    return new CommitIntent(
-        new TableCommit(command.target().name(), snapshotId, command.files().size(), "", false),
-        getNextVersionUri(location),
-        Long.toString(snapshotId).getBytes(StandardCharsets.UTF_8));
-  }
-
-  private String getNextVersionUri(String location) {
-    return location + "/v" + (getVersion(location) + 1);
-  }
-
-  private int getVersion(String location) {
-    return world.store.getObjects().listObjects(location).size();
-  }
-
-  private Snapshot getSnapshot(long snapshotId) {
-    return Objects.requireNonNull(preparedSnapshots.get(snapshotId));
-  }
-
-  /** Returns the intent that adopts the job's first commit to the table that its log lacks. */
-  @Nullable CommitIntent findUnloggedCommit(
-      String jobId, TableTarget target, List<TableCommit> loggedCommits) {
-    if (!world.commitFaults.hasStaleLog()
-        || world.removedProtection == RemovedProtection.COMMIT_ADOPTION) {
-      return null;
-    }
-    for (long id : publishedIds) {
-      Snapshot snapshot = getSnapshot(id);
-      if (snapshot.jobId().equals(jobId)
-          && snapshot.location().equals(target.location())
-          && loggedCommits.stream().noneMatch(commit -> commit.snapshotId() == id)) {
-        return new CommitIntent(
-            new TableCommit(target.name(), id, snapshot.files().size(), "", false, null, 0, true),
-            snapshot.key(),
-            new byte[0]);
-      }
-    }
-    return null;
-  }
-
   boolean hasFiles(String jobId, List<DataFile> files) {
     return files.stream().allMatch(file -> getObjects(jobId).containsKey(file.uri()));
   }
 
-  boolean hasFiles(CommitIntent intent) {
-    Snapshot snapshot = getSnapshot(intent.commit().snapshotId());
-    return hasFiles(snapshot.jobId(), snapshot.files());
+  @Override
+  public boolean hasFiles(TransactionRecord record, TableUpdate update) {
+    return streamFileUris(update).allMatch(getObjects(record.job().jobId())::containsKey);
   }
 
-  /** Returns whether some commit has taken the intent's version. */
-  boolean isDecided(CommitIntent intent) {
-    return !isOpen(intent.commit().snapshotId());
+  @Override
+  public void publishUpdate(TransactionRecord record, TableUpdate update, TableCommit commit) {
+    String jobId = record.job().jobId();
+    streamFileUris(update).forEach(publishedUris::add);
+    List<BatchOutput> outputs = readFiles(jobId, ((TableUpdate.DataChange) update).files());
+    world
+        .getClient(jobId)
+        .checkPublication(
+            outputs.getFirst().getBatch().stage().stageId(), commit.snapshotId(), outputs);
   }
 
-  private boolean isOpen(long snapshotId) {
-    return world.store.getObjects().findObject(getSnapshot(snapshotId).key()) == null;
-  }
-
-  boolean isPublished(TableCommit commit) {
-    return publishedIds.contains(commit.snapshotId());
-  }
-
-  boolean isErased(CommitIntent intent) {
-    return erasedKeys.contains(intent.key());
-  }
-
-  /** Takes the intent's version if it is free, and returns whether the intent has it. */
-  boolean revokeCommit(CommitIntent intent) {
-    world.store.getObjects().putIfAbsent(intent.key(), new byte[0]);
-    return isPublished(intent.commit());
-  }
-
-  void compactTable(String tableName) {
-    commitExternally(tableName);
-    compactedVersions.put(TABLE_DIRECTORY + tableName, getVersion(TABLE_DIRECTORY + tableName));
-  }
-
-  /** The files of a commit identify it until they have been rewritten too. */
-  void expireSnapshots(String tableName) {
-    commitExternally(tableName);
-    String location = TABLE_DIRECTORY + tableName;
-    for (int version = 1; version < compactedVersions.getOrDefault(location, 0); version++) {
-      erasedKeys.add(location + "/v" + version);
-    }
-  }
-
-  void recordUndecidedCommit(TableCommit commit) {
-    undecidedIds.add(commit.snapshotId());
-  }
-
-  boolean publishCommit(CommitIntent intent) {
-    return world.removedProtection == RemovedProtection.COMMIT_READ_BACK
-        ? world.store.putIfAbsent(intent.key(), intent.content())
-        : ConditionalWrites.claimKey(world.store, intent.key(), intent.content());
+  static Stream<String> streamFileUris(TableUpdate update) {
+    return ((TableUpdate.DataChange) update).files().stream().map(DataFile::uri);
   }
 
   /** Takes the next version of a table, as another engine would. */
   void commitExternally(String tableName) {
-    world
-        .store
-        .getObjects()
-        .putIfAbsent(getNextVersionUri(TABLE_DIRECTORY + tableName), new byte[0]);
+    tables.commitExternally(tableName);
   }
 
-  void checkPublication(byte[] content) {
-    long snapshotId = Long.parseLong(new String(content, StandardCharsets.UTF_8));
-    Snapshot snapshot = getSnapshot(snapshotId);
-    publishedIds.add(snapshotId);
-    snapshot.files().forEach(file -> publishedUris.add(file.uri()));
-    world
-        .getClient(snapshot.jobId())
-        .checkPublication(
-            snapshot.stageId(), snapshotId, readFiles(snapshot.jobId(), snapshot.files()));
+  void commitToAllTables() {
+    TABLE_NAMES.forEach(tables::commitExternally);
   }
 
   /** Deletes what the command's commits do not name, as the production cleaner does. */
@@ -225,35 +124,38 @@ final class Warehouse {
     if (world.commitFaults.isWarehouseUnmounted()) {
       throw new LinealException(ErrorCode.STORE_UNAVAILABLE, jobId);
     }
-    List<Long> keptIds = new ArrayList<>();
-    command.job().commits().forEach(commit -> keptIds.add(commit.snapshotId()));
-    TableCommit undecided = command.job().undecidedCommit();
-    if (undecided != null
-        && world.removedProtection != RemovedProtection.UNDECIDED_FILES
-        && (isOpen(undecided.snapshotId()) || isPublished(undecided))) {
-      keptIds.add(undecided.snapshotId());
-    }
-    if (world.commitFaults.hasStaleLog()
-        && world.removedProtection != RemovedProtection.CLEANUP_EVIDENCE) {
-      keptIds.addAll(publishedIds);
+    List<String> transactionUris = command.job().transactionUris();
+    JobTransactions transactions =
+        new JobTransactions(world.store, transactionUris, command.job().commits(), false);
+    if (world.removedProtection != RemovedProtection.CLEANUP_EVIDENCE) {
+      transactions.closeTransactions();
     }
     Set<String> keptUris = new HashSet<>();
-    keptIds.forEach(id -> getSnapshot(id).files().forEach(file -> keptUris.add(file.uri())));
+    for (String transactionUri : transactionUris) {
+      TransactionRecord record = new TransactionDirectory(world.store, transactionUri).findRecord();
+      for (TableUpdate update : record == null ? List.<TableUpdate>of() : record.updates()) {
+        if (transactions.listCommits(update.target()).stream()
+            .anyMatch(commit -> commit.recordUri().equals(transactionUri))) {
+          streamFileUris(update).forEach(keptUris::add);
+        } else if (transactions.listUndecidedUpdates(update.target()).contains(update)
+            && world.removedProtection != RemovedProtection.UNDECIDED_FILES) {
+          streamFileUris(update).forEach(keptUris::add);
+          streamFileUris(update).forEach(undecidedUris::add);
+        }
+      }
+    }
     String resultDirectory = JobLayout.getResultDirectory(command.job().rootUri(), jobId) + "/";
     for (Object key : List.copyOf(getObjects(jobId).keySet())) {
       if (!(key instanceof String uri
           && (keptUris.contains(uri)
               || (!command.deleteResult() && uri.startsWith(resultDirectory))))) {
         Violation.checkThat(!isPublished(key), "P3: cleanup deleted published file %s", key);
-        Violation.checkThat(
-            world.commitFaults.hasStaleLog() || !isUndecided(key),
-            "Invariant 6: cleanup deleted %s, whose commit can still apply",
-            key);
         getObjects(jobId).remove(key);
         world.countEvent(Counter.DELETED_FILE);
       }
     }
     cleanedJobIds.add(jobId);
+    transactions.deleteAbortedTransactions(false);
   }
 
   private boolean isPublished(Object key) {
@@ -261,10 +163,7 @@ final class Warehouse {
   }
 
   private boolean isUndecided(Object key) {
-    return undecidedIds.stream()
-        .filter(this::isOpen)
-        .flatMap(id -> getSnapshot(id).files().stream())
-        .anyMatch(file -> file.uri().equals(key));
+    return key instanceof String uri && undecidedUris.contains(uri);
   }
 
   /** Returns a file or checkpoint that no published or undecided snapshot names, or null. */

@@ -3,7 +3,9 @@ package io.lineal.simulator.plan;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.StageInput;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /** Draws chains, diamonds and forests of all three classes, with one to three outputs. */
@@ -37,6 +39,7 @@ public final class RandomPlans {
     }
     int outputCount = random.nextInt(3) == 0 ? random.nextInt(2, 4) : 1;
     int commitGroup = 0;
+    Set<String> writes = new HashSet<>();
     for (int outputIndex = 1; outputIndex <= outputCount; outputIndex++) {
       BitSet producerIds = drawProducers(random, shuffleCount);
       boolean last = outputIndex == outputCount;
@@ -47,7 +50,12 @@ public final class RandomPlans {
       if (last && random.nextInt(6) == 0) {
         stage.writeResult(commitGroup);
       } else {
-        stage.writeTable("t" + random.nextInt(3), commitGroup);
+        // The planner combines the writes of a commit group to one table.
+        String name = "t" + random.nextInt(3);
+        while (!writes.add(name + " " + commitGroup)) {
+          name += "x";
+        }
+        stage.writeTable(name, commitGroup);
       }
       commitGroup += random.nextInt(2);
     }

@@ -1,8 +1,8 @@
 package io.lineal.simulator.timed;
 
 import io.lineal.client.JobStatus;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.CoordinatorMessage;
-import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
 import io.lineal.scheduler.Scheduler;
@@ -179,21 +179,22 @@ public final class TimedCluster {
       case Command.SendMessage send -> sendMessage(send);
       case Command.WriteMountProbes write ->
           postEvent(new Event.MountProbesWritten(JOB_ID, write.requestId()));
-      case Command.PrepareCommit prepare -> {
+      case Command.RunTransaction run -> {
         commitListener.run();
-        TableCommit commit = new TableCommit(prepare.target().name(), 1, 0, "", false);
+        List<TableCommit> commits =
+            run.updates().stream()
+                .map(update -> new TableCommit(update.target().name(), 1, 0, "", false))
+                .toList();
         postEvent(
-            new Event.CommitPrepared(
-                JOB_ID, prepare.requestId(), new CommitIntent(commit, "", new byte[0])));
+            run.goal() == Command.RunTransaction.Goal.COMMIT
+                ? new Event.TransactionCommitted(JOB_ID, run.requestId(), commits)
+                : new Event.TransactionAborted(JOB_ID, run.requestId(), ErrorCode.CANCELLED, ""));
       }
-      case Command.FindCommit find ->
-          postEvent(new Event.CommitSearchFinished(JOB_ID, find.requestId(), null));
-      case Command.PublishCommit publish ->
-          postEvent(new Event.CommitResolved(JOB_ID, publish.requestId(), true));
       case Command.AnnounceJobEnd _ -> ended = true;
       case Command.CloseConnection _,
           Command.UpdateCatalog _,
           Command.Reply _,
+          Command.PublishIntent _,
           Command.CleanJob _,
           Command.WriteHistory _ -> {}
     }

@@ -35,13 +35,13 @@ final class ConflictChecker {
     if (planned != null && (base == null || !Objects.equals(base.uuid(), planned.uuid()))) {
       throw createConflictException(target, "the table that it was planned for no longer exists");
     }
-    if (isReadByJob(base, request)) {
+    if (!request.isForced() && isReadByJob(base, request)) {
       checkUnchanged(base, request);
     }
     if (base == null) {
       return;
     }
-    if (planned != null) {
+    if (planned != null && !request.isForced()) {
       checkReadRefs(base, target, planned);
     }
     if (target.mode() == WriteMode.CREATE) {
@@ -71,9 +71,7 @@ final class ConflictChecker {
 
   static LinealException createConflictException(TableTarget target, String cause) {
     return new LinealException(
-        ErrorCode.COMMIT_CONFLICT,
-        "Cannot commit to table %s: %s. This write changed nothing; run the job again"
-            .formatted(target.name(), cause));
+        ErrorCode.COMMIT_CONFLICT, "Cannot commit to table %s: %s".formatted(target.name(), cause));
   }
 
   /** A scan of one of the table's metadata files has the table's location, but is no alias. */

@@ -48,9 +48,10 @@ final class FileRewrite {
         table
             .newOverwrite()
             .validateFromSnapshot(Objects.requireNonNull(target.baseSnapshotId()))
-            .conflictDetectionFilter(Expressions.alwaysTrue())
-            .validateNoConflictingData()
-            .validateNoConflictingDeletes();
+            .conflictDetectionFilter(Expressions.alwaysTrue());
+    if (!request.isForced()) {
+      overwrite.validateNoConflictingData().validateNoConflictingDeletes();
+    }
     files.forEach(overwrite::deleteFile);
     return overwrite;
   }

@@ -1,6 +1,5 @@
 package io.lineal.table.commit;
 
-import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
@@ -17,7 +16,6 @@ import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.MetadataCatalog;
-import io.lineal.table.iceberg.RestCatalog;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -57,8 +55,30 @@ public final class SnapshotWriter {
     this.metadataDirectory = JobLayout.getMetadataDirectory(target, request.jobId());
   }
 
-  /** Returns the intent to commit after {@code base}, the current metadata of {@code catalog}. */
-  public CommitIntent writeSnapshot(MetadataCatalog catalog, @Nullable TableMetadata base) {
+  /** A commit, and the table version that has it. */
+  record Change(TableCommit commit, TableMetadata table) {}
+
+  /** Like {@link #writeSnapshot}, for a change of the definition alone. */
+  Change changeDefinition(MetadataCatalog catalog, @Nullable TableMetadata base) {
+    checkPreconditions(catalog, base);
+    TableMetadata table = TableChanges.applyDefinition(base, target);
+    long snapshotId = table.currentSnapshot() == null ? 0 : table.currentSnapshot().snapshotId();
+    return new Change(
+        new TableCommit(
+            target.name(),
+            snapshotId,
+            0,
+            "",
+            base == null,
+            table.uuid(),
+            table.lastSequenceNumber(),
+            false),
+        table);
+  }
+
+  /** Returns the version after {@code base}, the current metadata of {@code catalog}. */
+  Change writeSnapshot(
+      MetadataCatalog catalog, @Nullable TableMetadata base, String transactionId) {
     checkPreconditions(catalog, base);
     long snapshotId = chooseSnapshotId(catalog, base);
     TableMetadata table = TableChanges.applyDefinition(base, target);
@@ -78,12 +98,14 @@ public final class SnapshotWriter {
     String recordUri = ConsistencyRecord.formatUri(metadataDirectory, snapshotId);
     byte[] recordContent = record.encodeRecord(recordUri);
     StoreErrors.runRequest(recordUri, () -> putRecord(catalog, recordUri, recordContent));
+    String copyUri = Objects.requireNonNull(record.publication()).copyUri();
+    StoreErrors.runRequest(
+        copyUri, () -> store.putObject(copyUri, List.of(ByteBuffer.wrap(recordContent))));
     Map<String, String> summary =
         new LinkedHashMap<>(record.createSummary(recordUri, recordContent));
-    summary.put(EarlierCommits.PROPERTY, EarlierCommits.formatEntries(table));
-    TableMetadata updated = TableChanges.addSnapshot(table, snapshot, summary);
-    MetadataCatalog.Proposal proposal = catalog.proposeChange(base, updated);
-    return new CommitIntent(
+    summary.put(MarkerProperties.SUMMARY_PROPERTY, transactionId);
+    TableMetadata updated = TableChanges.addSnapshot(table, snapshot, request.branch(), summary);
+    return new Change(
         new TableCommit(
             target.name(),
             snapshotId,
@@ -93,18 +115,7 @@ public final class SnapshotWriter {
             updated.uuid(),
             snapshot.sequenceNumber(),
             false),
-        proposal.key(),
-        proposal.content());
-  }
-
-  /** Fails if {@link #writeSnapshot} would. Writes only manifests, which cleanup deletes. */
-  public void checkSnapshot(MetadataCatalog catalog, @Nullable TableMetadata base) {
-    checkPreconditions(catalog, base);
-    TableMetadata table = TableChanges.applyDefinition(base, target);
-    var _ = applyUpdate(table, chooseSnapshotId(catalog, base));
-    if (base == null && catalog instanceof RestCatalog restCatalog) {
-      restCatalog.checkDefinitionAccepted(table);
-    }
+        updated);
   }
 
   private void checkPreconditions(MetadataCatalog catalog, @Nullable TableMetadata base) {
@@ -159,6 +170,7 @@ public final class SnapshotWriter {
 
   private Snapshot applyUpdate(TableMetadata table, long snapshotId) {
     SnapshotUpdate<?> update = createUpdate(table, snapshotId);
+    update.toBranch(request.branch());
     int manifestCount =
         new Manifests(store, table).listLiveManifests(table.currentSnapshot()).size();
     // Iceberg polls its thread pool every 10 ms, which would dominate a small commit.

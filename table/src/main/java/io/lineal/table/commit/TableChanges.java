@@ -107,12 +107,12 @@ public final class TableChanges {
   }
 
   static TableMetadata addSnapshot(
-      TableMetadata table, Snapshot snapshot, Map<String, String> summary) {
+      TableMetadata table, Snapshot snapshot, String branch, Map<String, String> summary) {
     ObjectNode json = JsonUtil.parse(SnapshotParser.toJson(snapshot), ObjectNode.class::cast);
     json.put("timestamp-ms", Math.max(snapshot.timestampMillis(), table.lastUpdatedMillis()));
     new TreeMap<>(summary).forEach(json.withObjectProperty("summary")::put);
     return startChange(table)
-        .setBranchSnapshot(SnapshotParser.fromJson(json.toString()), SnapshotRef.MAIN_BRANCH)
+        .setBranchSnapshot(SnapshotParser.fromJson(json.toString()), branch)
         .build();
   }
 

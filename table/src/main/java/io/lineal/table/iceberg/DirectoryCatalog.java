@@ -2,12 +2,14 @@ package io.lineal.table.iceberg;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.JobLayout;
 import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.NumberedObjects;
+import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.table.iceberg.CommitBlockedException.Evidence;
+import io.lineal.transaction.CommitBlockedException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -20,7 +22,6 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The catalog of a table directory: version N commits by creating {@code metadata/vN.metadata.json}
  * with put-if-absent. Lineal never deletes these objects, because a paused writer could then create
- * one again (F33); {@link CommitAncestry} covers deletions by other engines.
+ * one again (F33); {@link #tryCommit} covers deletions by other engines.
  */
 public final class DirectoryCatalog implements MetadataCatalog {
   private static final System.Logger LOGGER = System.getLogger(DirectoryCatalog.class.getName());
@@ -42,11 +43,6 @@ public final class DirectoryCatalog implements MetadataCatalog {
   public DirectoryCatalog(Store store, String location) {
     this.store = store;
     this.location = location;
-  }
-
-  /** Returns the catalog that proposed {@code key}. */
-  public static DirectoryCatalog openForKey(Store store, String key) {
-    return new DirectoryCatalog(store, key.substring(0, key.lastIndexOf("/metadata/")));
   }
 
   @Override
@@ -81,107 +77,89 @@ public final class DirectoryCatalog implements MetadataCatalog {
     return location;
   }
 
-  @Override
-  public Proposal proposeChange(@Nullable TableMetadata base, TableMetadata updated) {
-    return new Proposal(
-        getCommitUri(base), MetadataChecksum.appendChecksum(TableMetadataParser.toJson(updated)));
-  }
-
   /** Returns the object whose creation commits the version after {@code base}. */
   public String getCommitUri(@Nullable TableMetadata base) {
     return formatVersionUri(base == null ? 1 : parseVersion(base.metadataFileLocation()) + 1);
   }
 
   @Override
-  public boolean applyProposal(Proposal proposal) {
-    CommitOutcome outcome = findOutcome(proposal);
-    Evidence evidence = Evidence.UNSENT;
-    if (outcome == CommitOutcome.PENDING) {
-      evidence = Evidence.NONE;
-      outcome = createVersion(proposal);
-    } else if (outcome == CommitOutcome.APPLIED
-        && Arrays.equals(store.readObject(proposal.key()), proposal.content())) {
-      // The call that created the file may have failed to sync it.
-      ConditionalWrites.claimKey(store, proposal.key(), proposal.content());
-    }
-    if (outcome == CommitOutcome.UNDECIDED
-        && proposal.key().equals(findCurrentUri())
-        && Arrays.equals(store.readObject(proposal.key()), proposal.content())) {
-      // The table was dropped and created again, and this version would hide the new one.
-      store.deleteObjects(List.of(proposal.key()));
-      return false;
-    }
-    if (outcome == CommitOutcome.IMPOSSIBLE) {
-      return false;
-    }
-    if (outcome != CommitOutcome.APPLIED) {
-      throw CommitBlockedException.createForUndecidedCommit(location, evidence);
-    }
-    tryUpdateVersionHint();
-    return true;
-  }
-
-  @Override
-  public CommitOutcome findOutcome(Proposal proposal) {
-    // Read before the listing, which shows whether a paused writer has created the object again.
-    byte[] content = store.readObject(proposal.key());
-    NavigableMap<Long, String> versions = listVersions().urisByVersion();
-    long version = parseVersion(proposal.key());
-    TableMetadata proposed =
-        TableMetadataParser.fromJson(new String(proposal.content(), StandardCharsets.UTF_8));
-    if (versions.higherKey(version) != null) {
-      return findOutcomeInLaterVersions(proposed, version, versions);
-    }
-    boolean hasKey = Arrays.equals(content, proposal.content());
-    if (content != null && !hasKey) {
-      // A damaged copy of the proposal is not another writer's version.
-      hasKey =
-          TableMetadataParser.toJson(readMetadata(proposal.key()))
-              .equals(TableMetadataParser.toJson(proposed));
-    }
-    Map.Entry<Long, String> earlier = versions.lowerEntry(version);
-    if (earlier == null) {
-      // Without its mount, a table is an empty directory in which any version can be created.
-      if (content == null
-          ? version > 1
-          : (hasKey || version > 1) && !hasManifestList(readMetadata(proposal.key()))) {
-        throw CommitBlockedException.createForMissingTable(location);
-      }
-    } else {
-      TableMetadata base = readMetadata(earlier.getValue());
-      if (!Objects.equals(base.uuid(), proposed.uuid())) {
-        return CommitOutcome.UNDECIDED;
-      }
-      if (content == null && earlier.getKey() < version - 1) {
-        throw CommitBlockedException.createForMissingTable(formatVersionUri(version - 1));
-      }
-      if (content == null && !isSuccessor(proposed, base)) {
-        return CommitOutcome.UNDECIDED;
+  public boolean tryCommit(
+      @Nullable TableMetadata base, TableMetadata updated, Predicate<TableMetadata> hasChange) {
+    String uri = getCommitUri(base);
+    byte[] content = MetadataChecksum.appendChecksum(TableMetadataParser.toJson(updated));
+    if ((base == null || isUnchanged(base)) && ConditionalWrites.claimKey(store, uri, content)) {
+      // The object proves nothing if another engine had deleted it as an old version (F33).
+      NavigableMap<Long, String> versions = listVersions().urisByVersion();
+      long version = parseVersion(uri);
+      if (versions.higherKey(version) == null) {
+        if (base != null && !isUnchanged(base)) {
+          // The table was dropped or restored, and this version would hide its replacement.
+          store.deleteObjects(List.of(uri));
+          throw CommitBlockedException.createForMissingTable(base.metadataFileLocation());
+        }
+        tryUpdateVersionHint();
+        return true;
       }
     }
-    // A mount point can hold stray versions. The last read rules out a remount since the first.
-    if (hasKey
-        && location.startsWith(Uris.FILE_PREFIX)
-        && !(hasManifestList(proposed)
-            && Arrays.equals(store.readObject(proposal.key()), content))) {
-      // A later expiry may have deleted the manifest list.
-      if (listVersions().urisByVersion().higherKey(version) != null) {
-        return findOutcome(proposal);
-      }
+    TableMetadata current = loadMetadata();
+    if (current == null || (base != null && !Objects.equals(base.uuid(), current.uuid()))) {
       throw CommitBlockedException.createForMissingTable(location);
     }
-    return content == null
-        ? CommitOutcome.PENDING
-        : hasKey ? CommitOutcome.APPLIED : CommitOutcome.IMPOSSIBLE;
+    boolean isApplied = hasChange.test(current);
+    if (isApplied) {
+      confirmVersion(current);
+    }
+    return isApplied;
   }
 
-  /** Takes the proposal's version with a copy of its base. */
   @Override
-  public void revokeProposal(Proposal proposal) {
-    long version = parseVersion(proposal.key());
-    byte[] baseContent = version == 1 ? null : store.readObject(formatVersionUri(version - 1));
-    if (baseContent != null) {
-      ConditionalWrites.claimKey(store, proposal.key(), baseContent);
+  public boolean tryCommit(TableMetadata base, TableMetadata updated) {
+    return tryCommit(base, updated, current -> SnapshotChanges.hasChanges(current, base, updated));
+  }
+
+  @Override
+  public void sendIntent(CommitIntent intent) {
+    if (getCommitUri(loadMetadata()).equals(intent.key())) {
+      ConditionalWrites.claimKey(store, intent.key(), intent.content());
+    }
+  }
+
+  /** Completes the commit of the current version, whose writer may have failed to sync it. */
+  public void confirmVersion(TableMetadata current) {
+    if (hidesOtherTable(current)) {
+      store.deleteObjects(List.of(current.metadataFileLocation()));
+      throw CommitBlockedException.createForMissingTable(location);
+    }
+    byte[] content = store.readObject(current.metadataFileLocation());
+    if (content != null && location.startsWith(Uris.FILE_PREFIX)) {
+      store.putIfAbsent(current.metadataFileLocation(), content);
+    }
+    tryUpdateVersionHint();
+  }
+
+  /** Returns whether the table was created again before a delayed request wrote {@code version}. */
+  private boolean hidesOtherTable(TableMetadata version) {
+    Matcher name = VERSION_NAME.matcher(Uris.getFileName(version.metadataFileLocation()));
+    try {
+      String previousUuid =
+          name.matches()
+              ? readMetadata(formatVersionUri(Long.parseLong(name.group(1)) - 1)).uuid()
+              : null;
+      return previousUuid != null && !previousUuid.equals(version.uuid());
+    } catch (ObjectChangedException _) {
+      return false;
+    }
+  }
+
+  /** Another engine deletes the base of a version only after it has committed a later one. */
+  private boolean isUnchanged(TableMetadata base) {
+    String uri = base.metadataFileLocation();
+    try {
+      TableMetadata stored = readMetadata(uri);
+      return Objects.equals(stored.uuid(), base.uuid())
+          && stored.lastUpdatedMillis() == base.lastUpdatedMillis();
+    } catch (ObjectChangedException _) {
+      return listVersions().urisByVersion().higherKey(parseVersion(uri) + 1) != null;
     }
   }
 
@@ -244,62 +222,6 @@ public final class DirectoryCatalog implements MetadataCatalog {
                 .map(Uris::getFileName)
                 .filter(isOwnDirectoryName.negate()))
         .anyMatch(name -> !name.startsWith("."));
-  }
-
-  private CommitOutcome createVersion(Proposal proposal) {
-    ConditionalWrites.claimKey(store, proposal.key(), proposal.content());
-    try {
-      return findOutcome(proposal);
-    } catch (CommitBlockedException e) {
-      throw new CommitBlockedException(e, Evidence.NONE);
-    }
-  }
-
-  /** The object of the proposed version cannot tell: another engine may have deleted it (F33). */
-  private CommitOutcome findOutcomeInLaterVersions(
-      TableMetadata proposed, long version, NavigableMap<Long, String> versions) {
-    TableMetadata next = readMetadata(versions.higherEntry(version).getValue());
-    if (!Objects.equals(next.uuid(), proposed.uuid())) {
-      return version == 1 ? CommitOutcome.IMPOSSIBLE : CommitOutcome.UNDECIDED;
-    }
-    // A descendant adds only snapshots with higher sequence numbers.
-    if (next.lastSequenceNumber() < proposed.lastSequenceNumber()
-        || next.snapshots().stream()
-            .anyMatch(
-                snapshot ->
-                    snapshot.sequenceNumber() <= proposed.lastSequenceNumber()
-                        && proposed.snapshot(snapshot.snapshotId()) == null)) {
-      return CommitOutcome.IMPOSSIBLE;
-    }
-    Snapshot snapshot = proposed.currentSnapshot();
-    CommitOutcome outcome =
-        snapshot == null
-            ? CommitOutcome.APPLIED
-            : CommitAncestry.findOutcomeInSnapshots(snapshot, next);
-    // Expiry may have deleted the manifests of every version but the current one.
-    return outcome == CommitOutcome.UNDECIDED
-        ? CommitAncestry.findOutcome(store, snapshot, readMetadata(versions.lastEntry().getValue()))
-        : outcome;
-  }
-
-  /** Returns false if a restored table has got another version in place of the proposal's base. */
-  private static boolean isSuccessor(TableMetadata proposed, TableMetadata base) {
-    Snapshot current = base.currentSnapshot();
-    return base.lastSequenceNumber() <= proposed.lastSequenceNumber()
-        && (current == null
-            || proposed.snapshot(current.snapshotId()) != null
-            || !proposed.schemasById().containsKey(base.currentSchemaId()))
-        && proposed.snapshots().stream()
-            .allMatch(
-                snapshot ->
-                    snapshot.sequenceNumber() > base.lastSequenceNumber()
-                        || base.snapshot(snapshot.snapshotId()) != null);
-  }
-
-  private boolean hasManifestList(TableMetadata table) {
-    return table.currentSnapshot() == null
-        || store.findObject(Uris.normalizeUri(table.currentSnapshot().manifestListLocation()))
-            != null;
   }
 
   private @Nullable String findCurrentUri() {

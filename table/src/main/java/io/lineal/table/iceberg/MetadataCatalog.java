@@ -1,15 +1,14 @@
 package io.lineal.table.iceberg;
 
+import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
+import java.util.function.Predicate;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /** The authority on the current metadata of one Iceberg table. */
 public interface MetadataCatalog {
-  /** One atomic change, as the exact bytes for one key. */
-  record Proposal(String key, byte[] content) {}
-
   static MetadataCatalog openForTarget(Store store, TableTarget target) {
     return target.catalogUrl() == null
         ? new DirectoryCatalog(store, target.location())
@@ -25,29 +24,19 @@ public interface MetadataCatalog {
   /** Returns the table's directory, after checking that this catalog can commit to the table. */
   String resolveWriteLocation(@Nullable TableMetadata base);
 
-  /** Describes the change from {@code base}, which is null for a new table. */
-  Proposal proposeChange(@Nullable TableMetadata base, TableMetadata updated);
-
   /**
-   * Applies a proposal, idempotently. Returns true if it is applied, and false if it never can be.
-   * After an exception the outcome is unknown, unless that says otherwise. An exception covers only
-   * this call, and not earlier ones with the same proposal.
+   * Replaces {@code base}, which is null for a new table, by {@code updated}. Of all such calls
+   * with one base, at most one applies. Returns false if the table lacks the change and the request
+   * can no longer apply. After any exception but CommitRejectedException, the outcome is unknown.
    *
-   * @throws CommitRefusedException if the catalog refuses the proposal
-   * @throws CommitBlockedException if the table is missing or cannot decide, or access is denied
+   * @param hasChange recognizes the change in {@code updated} and in later versions
    */
-  boolean applyProposal(Proposal proposal);
+  boolean tryCommit(
+      @Nullable TableMetadata base, TableMetadata updated, Predicate<TableMetadata> hasChange);
 
-  /**
-   * Decides a proposal from the table's metadata, and changes nothing.
-   *
-   * @throws CommitBlockedException if the table or the proposal's base version is missing
-   */
-  CommitOutcome findOutcome(Proposal proposal);
+  /** Commits a change that is harmless to repeat, such as an expiry. It may apply despite false. */
+  boolean tryCommit(TableMetadata base, TableMetadata updated);
 
-  /**
-   * Tries to make a pending proposal impossible by a change that keeps all rows. It cannot if the
-   * proposal creates the table. {@link #findOutcome} then tells which of the two has applied.
-   */
-  void revokeProposal(Proposal proposal);
+  /** Sends a commit that an earlier release has encoded. Only the table shows its result. */
+  void sendIntent(CommitIntent intent);
 }

@@ -4,36 +4,34 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.CommitIntent;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.TableDefinition;
-import io.lineal.table.iceberg.CommitBlockedException.Evidence;
 import io.lineal.table.iceberg.RestClient.Response;
+import io.lineal.transaction.CommitBlockedException;
+import io.lineal.transaction.CommitRejectedException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.iceberg.MetadataUpdate;
+import java.util.Objects;
+import java.util.function.Predicate;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.SnapshotParser;
-import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.UpdateRequirements;
-import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.requests.CommitTransactionRequest;
+import org.apache.iceberg.rest.requests.CommitTransactionRequestParser;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
-import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
 import org.apache.iceberg.rest.responses.LoadTableResponseParser;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One table of an Iceberg REST catalog. A proposal is a request whose requirements pin its base
- * version, so it can take effect at most once, however often and however late it arrives.
- */
+/** One table of an Iceberg REST catalog. */
 public final class RestCatalog implements MetadataCatalog {
-  private static final int LAST_ADDED = -1;
 
   private final Store store;
   private final String tableUrl;
@@ -73,7 +71,8 @@ public final class RestCatalog implements MetadataCatalog {
       response =
           RestClient.postRequest(
               tableUrl,
-              encodeRequest(UpdateRequirements.forUpdateTable(base, List.of()), List.of()));
+              new RestCommit(UpdateRequirements.forUpdateTable(base, List.of()), List.of())
+                  .encodeRequest());
     }
     return Uris.normalizeUri(parseMetadata(response).location());
   }
@@ -106,132 +105,128 @@ public final class RestCatalog implements MetadataCatalog {
   }
 
   @Override
-  public Proposal proposeChange(@Nullable TableMetadata base, TableMetadata updated) {
-    long maxTimeMillis = Math.max(maxLoadTimeMillis, base == null ? 0 : base.lastUpdatedMillis());
-    List<MetadataUpdate> changes =
-        updated.changes().stream()
-            .map(update -> adaptSnapshot(update, maxTimeMillis, base != null))
-            .toList();
-    if (base != null) {
-      return new Proposal(tableUrl, encodeRequest(createRequirements(base, updated), changes));
-    }
-    checkDefinitionAccepted(updated);
-    // The builder's own changes omit whatever equals the Java library's defaults.
-    List<MetadataUpdate> updates =
-        new ArrayList<>(
-            List.of(
-                new MetadataUpdate.AssignUUID(updated.uuid()),
-                new MetadataUpdate.UpgradeFormatVersion(updated.formatVersion()),
-                new MetadataUpdate.AddSchema(updated.schema()),
-                new MetadataUpdate.SetCurrentSchema(LAST_ADDED),
-                new MetadataUpdate.AddPartitionSpec(updated.spec()),
-                new MetadataUpdate.SetDefaultPartitionSpec(LAST_ADDED),
-                new MetadataUpdate.AddSortOrder(updated.sortOrder()),
-                new MetadataUpdate.SetDefaultSortOrder(LAST_ADDED),
-                new MetadataUpdate.SetLocation(updated.location()),
-                new MetadataUpdate.SetProperties(updated.properties())));
-    changes.stream()
-        .dropWhile(update -> !(update instanceof MetadataUpdate.AddSnapshot))
-        .forEach(updates::add);
-    return new Proposal(
-        tableUrl, encodeRequest(UpdateRequirements.forCreateTable(updates), updates));
+  public boolean tryCommit(
+      @Nullable TableMetadata base, TableMetadata updated, Predicate<TableMetadata> hasChange) {
+    RestCommit commit = RestCommit.createExclusive(base, updated, maxLoadTimeMillis);
+    Response response = sendCommit(commit);
+    TableMetadata replied = findMetadata(response);
+    return (replied != null && hasChange.test(replied))
+        || resolveCommit(base, commit, response, hasChange);
   }
 
   @Override
-  public boolean applyProposal(Proposal proposal) {
-    Response response;
-    try {
-      response = RestClient.postRequest(tableUrl, proposal.content());
-    } catch (RestClient.UnusableTokenException e) {
-      throw new CommitBlockedException(e, Evidence.UNSENT);
+  public boolean tryCommit(TableMetadata base, TableMetadata updated) {
+    RestCommit commit = RestCommit.createUpdate(base, updated, maxLoadTimeMillis);
+    Response response = sendCommit(commit);
+    return findMetadata(response) != null
+        || resolveCommit(
+            base, commit, response, current -> SnapshotChanges.hasChanges(current, base, updated));
+  }
+
+  @Override
+  public void sendIntent(CommitIntent intent) {
+    var _ = RestClient.postRequest(tableUrl, intent.content());
+  }
+
+  /** One table's part of a request to the transaction endpoint. */
+  public record Change(RestCatalog catalog, TableMetadata base, TableMetadata updated) {}
+
+  /** Implements {@code TableCatalog.sendTogether}. */
+  public static boolean sendTogether(List<Change> changes) {
+    List<String> prefixUrls =
+        changes.stream().map(change -> change.catalog().getPrefixUrl()).distinct().toList();
+    if (prefixUrls.size() > 1) {
+      return false;
     }
-    UpdateTableRequest request = decodeRequest(proposal);
-    if (isConfirmation(response, request)) {
+    List<UpdateTableRequest> requests = new ArrayList<>();
+    for (Change change : changes) {
+      RestCommit commit =
+          RestCommit.createExclusive(
+              change.base(), change.updated(), change.catalog().maxLoadTimeMillis);
+      requests.add(
+          UpdateTableRequest.create(
+              change.catalog().parseIdentifier(), commit.requirements(), commit.updates()));
+    }
+    String body = CommitTransactionRequestParser.toJson(new CommitTransactionRequest(requests));
+    Response response =
+        RestClient.postRequest(
+            prefixUrls.getFirst() + "/transactions/commit", body.getBytes(StandardCharsets.UTF_8));
+    return response.isSuccess() || response.isCatalogError(409);
+  }
+
+  private String getPrefixUrl() {
+    String namespaceUrl = getNamespaceUrl();
+    return namespaceUrl.substring(0, namespaceUrl.lastIndexOf("/namespaces/"));
+  }
+
+  private TableIdentifier parseIdentifier() {
+    String namespace = TableDefinition.decodePercentEscapes(Uris.getFileName(getNamespaceUrl()));
+    return TableIdentifier.of(
+        Namespace.of(namespace.split("\\x1F", -1)),
+        TableDefinition.decodePercentEscapes(Uris.getFileName(tableUrl)));
+  }
+
+  private Response sendCommit(RestCommit commit) {
+    try {
+      return RestClient.postRequest(tableUrl, commit.encodeRequest());
+    } catch (RestClient.UnusableTokenException e) {
+      throw new CommitRejectedException(e);
+    }
+  }
+
+  /**
+   * Decides a commit from the table. No reply proves a failure, because a gateway can reject a
+   * request that it has also forwarded (F30, F31). It does authorize a request before that.
+   */
+  private boolean resolveCommit(
+      @Nullable TableMetadata base,
+      RestCommit commit,
+      Response response,
+      Predicate<TableMetadata> hasChange) {
+    TableMetadata current;
+    try {
+      current = loadMetadata();
+    } catch (LinealException e) {
+      throw CommitBlockedException.translateReadFailure(
+          response.isRejection() && response.status() != 409 ? response.createException() : e);
+    }
+    if (current != null && hasChange.test(current)) {
       return true;
     }
-    // No reply proves a failure: another copy of the request may have succeeded (F30, F31).
-    // A gateway can reject a request that it has also forwarded, but it authorizes before that.
-    Evidence evidence = response.isDenial() ? Evidence.REJECTED : Evidence.NONE;
-    TableMetadata table;
-    CommitOutcome outcome;
-    try {
-      table = loadMetadata();
-      outcome = findOutcome(request, table);
-      if (outcome == CommitOutcome.PENDING && table != null && !meetsRequirements(request, table)) {
-        // A failed requirement may come from a stale cache, or hold again after a rollback.
-        outcome = revokeRequest(request, table) ? CommitOutcome.IMPOSSIBLE : findOutcome(proposal);
-      }
-    } catch (CommitBlockedException e) {
-      throw new CommitBlockedException(e, evidence);
-    } catch (LinealException e) {
-      throw response.isRejection() && response.status() != 409
-          ? new CommitBlockedException(response.createException(), evidence)
-          : e;
+    if (base != null && (current == null || !Objects.equals(base.uuid(), current.uuid()))) {
+      throw CommitBlockedException.createForMissingTable(tableUrl);
     }
-    if (outcome == CommitOutcome.APPLIED || outcome == CommitOutcome.IMPOSSIBLE) {
-      return outcome == CommitOutcome.APPLIED;
-    }
-    if (outcome == CommitOutcome.UNDECIDED) {
-      throw CommitBlockedException.createForUndecidedCommit(tableUrl, evidence);
+    if (current != null && (base == null || isSuperseded(commit, current))) {
+      return false;
     }
     if (!response.isRejection()) {
       throw new LinealException(
           ErrorCode.STORE_UNAVAILABLE, "The table lacks the commit. " + response.describeReply());
     }
-    if (table == null && response.status() == 404) {
-      // Whatever hides the table from this request can also hide one that it has created.
-      throw new CommitBlockedException(response.createException(), evidence);
-    }
-    throw table == null && response.isNameConflict() && isView()
-        ? new CommitRefusedException(response.createException())
-        : new CommitBlockedException(
-            response.createException(),
-            evidence == Evidence.REJECTED ? Evidence.UNAPPLIED : evidence);
+    LinealException reply = response.createException();
+    throw response.isDenial() || (current == null && response.isNameConflict() && isView())
+        ? new CommitRejectedException(reply)
+        : new CommitBlockedException(reply.getCode(), String.valueOf(reply.getMessage()));
   }
 
-  @Override
-  public CommitOutcome findOutcome(Proposal proposal) {
-    return findOutcome(decodeRequest(proposal), loadMetadata());
-  }
-
-  @Override
-  public void revokeProposal(Proposal proposal) {
-    UpdateTableRequest request = decodeRequest(proposal);
-    TableMetadata table = loadMetadata();
-    if (table != null && findOutcome(request, table) == CommitOutcome.PENDING) {
-      var _ = revokeRequest(request, table);
-    }
-  }
-
-  /**
-   * Uses up the sequence number of a pending request with a snapshot that the same request removes.
-   * Returns whether the reply shows the table after that change.
-   */
-  private boolean revokeRequest(UpdateTableRequest request, TableMetadata table) {
-    Snapshot snapshot = findAddedSnapshot(request);
+  /** A failed requirement may come from a stale cache, or hold again after a rollback. */
+  private boolean isSuperseded(RestCommit commit, TableMetadata current) {
+    Snapshot snapshot = commit.findAddedSnapshot();
     if (snapshot == null) {
+      return !commit.meetsRequirements(current);
+    }
+    if (current.lastSequenceNumber() >= snapshot.sequenceNumber()) {
+      return true;
+    }
+    if (commit.meetsRequirements(current)
+        || current.nextSequenceNumber() < snapshot.sequenceNumber()) {
       return false;
     }
-    long placeholderId = snapshot.snapshotId() + 1;
-    ObjectNode json = convertToJson(snapshot).put("snapshot-id", placeholderId);
-    json.putObject("summary").put("operation", snapshot.operation());
-    Snapshot current = table.currentSnapshot();
-    TableMetadata updated =
-        findMetadata(
-            RestClient.postRequest(
-                tableUrl,
-                encodeRequest(
-                    List.of(
-                        new UpdateRequirement.AssertTableUUID(table.uuid()),
-                        new UpdateRequirement.AssertRefSnapshotID(
-                            SnapshotRef.MAIN_BRANCH,
-                            current == null ? null : current.snapshotId())),
-                    List.of(
-                        new MetadataUpdate.AddSnapshot(SnapshotParser.fromJson(json.toString())),
-                        new MetadataUpdate.RemoveSnapshots(placeholderId)))));
-    return updated != null
-        && updated.lastSequenceNumber() == snapshot.sequenceNumber()
-        && updated.snapshot(snapshot.snapshotId()) == null;
+    TableMetadata fenced =
+        findMetadata(sendCommit(RestCommit.createExclusive(current, current, maxLoadTimeMillis)));
+    return fenced != null
+        && fenced.lastSequenceNumber() == snapshot.sequenceNumber()
+        && fenced.properties().equals(current.properties());
   }
 
   /** Tables and views share the names of a namespace. */
@@ -254,67 +249,6 @@ public final class RestCatalog implements MetadataCatalog {
     }
   }
 
-  private static boolean isConfirmation(Response response, UpdateTableRequest request) {
-    TableMetadata table = findMetadata(response);
-    if (table == null) {
-      return false;
-    }
-    Snapshot snapshot = findAddedSnapshot(request);
-    return snapshot != null
-        ? table.snapshot(snapshot.snapshotId()) != null
-        : request.updates().stream()
-            .noneMatch(
-                update ->
-                    update instanceof MetadataUpdate.RemoveSnapshots removal
-                        && removal.snapshotIds().stream()
-                            .anyMatch(id -> table.snapshot(id) != null));
-  }
-
-  private CommitOutcome findOutcome(UpdateTableRequest request, @Nullable TableMetadata table) {
-    if (table == null) {
-      if (createsTable(request)) {
-        return CommitOutcome.PENDING;
-      }
-      throw CommitBlockedException.createForMissingTable(tableUrl);
-    }
-    Snapshot snapshot = findAddedSnapshot(request);
-    if (snapshot == null) {
-      return meetsRequirements(request, table) ? CommitOutcome.PENDING : CommitOutcome.IMPOSSIBLE;
-    }
-    if (!hasUuid(request, table.uuid()) && table.snapshot(snapshot.snapshotId()) == null) {
-      return createsTable(request) ? CommitOutcome.IMPOSSIBLE : CommitOutcome.UNDECIDED;
-    }
-    CommitOutcome outcome = CommitAncestry.findOutcome(store, snapshot, table);
-    // A restore or a stale cache shows a version before the request's base.
-    return outcome == CommitOutcome.PENDING
-            && table.lastSequenceNumber() < snapshot.sequenceNumber() - 1
-            && !meetsRequirements(request, table)
-        ? CommitOutcome.UNDECIDED
-        : outcome;
-  }
-
-  private static MetadataUpdate adaptSnapshot(
-      MetadataUpdate update, long maxTimeMillis, boolean tableExists) {
-    if (!(update instanceof MetadataUpdate.AddSnapshot addition)) {
-      return update;
-    }
-    Snapshot snapshot = addition.snapshot();
-    // A catalog refuses a snapshot that is over a minute ahead of its own clock.
-    ObjectNode json =
-        convertToJson(snapshot)
-            .put("timestamp-ms", Math.min(snapshot.timestampMillis(), maxTimeMillis));
-    if (tableExists && snapshot.parentId() == null) {
-      // A catalog checks the sequence number only of a snapshot with a parent, so a delayed request
-      // could apply after a rollback. Readers take an unknown parent for an expired one.
-      json.put("parent-snapshot-id", snapshot.snapshotId() ^ Long.MAX_VALUE);
-    }
-    return new MetadataUpdate.AddSnapshot(SnapshotParser.fromJson(json.toString()));
-  }
-
-  private static ObjectNode convertToJson(Snapshot snapshot) {
-    return JsonUtil.parse(SnapshotParser.toJson(snapshot), ObjectNode.class::cast);
-  }
-
   private void checkNamespaceExists() {
     Response response = RestClient.fetchResource(getNamespaceUrl());
     if (!response.isSuccess()) {
@@ -322,72 +256,9 @@ public final class RestCatalog implements MetadataCatalog {
     }
   }
 
-  /** Iceberg's own requirements would let an expiry race with a rollback to an expired snapshot. */
-  private static List<UpdateRequirement> createRequirements(
-      TableMetadata base, TableMetadata updated) {
-    List<UpdateRequirement> requirements =
-        new ArrayList<>(UpdateRequirements.forUpdateTable(base, updated.changes()));
-    if (updated.snapshots().size() < base.snapshots().size()) {
-      base.refs()
-          .forEach(
-              (name, ref) ->
-                  requirements.add(
-                      new UpdateRequirement.AssertRefSnapshotID(name, ref.snapshotId())));
-    }
-    return requirements;
-  }
-
-  private static boolean createsTable(UpdateTableRequest request) {
-    return request.requirements().stream()
-        .anyMatch(UpdateRequirement.AssertTableDoesNotExist.class::isInstance);
-  }
-
-  /** Returns whether the request changes or creates the table with {@code uuid}. */
-  private static boolean hasUuid(UpdateTableRequest request, String uuid) {
-    return request.requirements().stream()
-            .anyMatch(
-                requirement ->
-                    requirement instanceof UpdateRequirement.AssertTableUUID assertion
-                        && assertion.uuid().equalsIgnoreCase(uuid))
-        || request.updates().stream()
-            .anyMatch(
-                update ->
-                    update instanceof MetadataUpdate.AssignUUID assignment
-                        && assignment.uuid().equalsIgnoreCase(uuid));
-  }
-
-  private static boolean meetsRequirements(UpdateTableRequest request, TableMetadata table) {
-    try {
-      request.requirements().forEach(requirement -> requirement.validate(table));
-      return true;
-    } catch (CommitFailedException e) {
-      return false;
-    }
-  }
-
-  private static UpdateTableRequest decodeRequest(Proposal proposal) {
-    return UpdateTableRequestParser.fromJson(
-        new String(proposal.content(), StandardCharsets.UTF_8));
-  }
-
-  private static @Nullable Snapshot findAddedSnapshot(UpdateTableRequest request) {
-    for (MetadataUpdate update : request.updates()) {
-      if (update instanceof MetadataUpdate.AddSnapshot addition) {
-        return addition.snapshot();
-      }
-    }
-    return null;
-  }
-
   private static TableMetadata parseMetadata(Response response) {
     String body = response.getSuccessBody();
     return IcebergErrors.translateErrors(
         response.url(), () -> LoadTableResponseParser.fromJson(body).tableMetadata());
-  }
-
-  private static byte[] encodeRequest(
-      List<UpdateRequirement> requirements, List<MetadataUpdate> updates) {
-    return UpdateTableRequestParser.toJson(new UpdateTableRequest(requirements, updates))
-        .getBytes(StandardCharsets.UTF_8);
   }
 }

@@ -2,7 +2,7 @@ package io.lineal.table.maintenance;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.table.CommitIntent;
+import io.lineal.core.table.TableTarget;
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.table.TableResolver;
@@ -72,15 +72,13 @@ public final class TableMaintenance {
         .toList();
   }
 
-  /** Returns whether an intent changes this table. Its job may use another name or address. */
-  public boolean isTargetOf(CommitIntent intent) {
+  /** Returns whether {@code target} is this table. Its job may use another name or address. */
+  public boolean isTarget(TableTarget target) {
     TableMetadata table = catalog.loadMetadata();
-    String uuid = intent.commit().tableUuid();
-    if (table != null && uuid != null) {
-      return uuid.equals(table.uuid());
+    if (table != null && target.base() != null) {
+      return Objects.equals(target.base().uuid(), table.uuid());
     }
-    return intent.commit().tableName().equalsIgnoreCase(name)
-        || (intent.key() + "/").startsWith(catalog.getAddress() + "/");
+    return target.name().equalsIgnoreCase(name) || target.getAddress().equals(catalog.getAddress());
   }
 
   /** Verifies a snapshot; null selects the one that queries of the table read. */
@@ -149,8 +147,7 @@ public final class TableMaintenance {
       if (!expired.isEmpty()) {
         ExpiryIntents.writeIntent(store, base, expired);
       }
-      if (updated.changes().isEmpty()
-          || catalog.applyProposal(catalog.proposeChange(base, updated))) {
+      if (updated.changes().isEmpty() || catalog.tryCommit(base, updated)) {
         return expired.stream().map(Snapshot::snapshotId).toList();
       }
     }

@@ -2,12 +2,15 @@ package io.lineal.testing.faults;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.JobLayout;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.table.commit.PendingCreations;
 import io.lineal.testing.faults.commit.LoadGate;
 import io.lineal.testing.faults.history.HistoryEvent.*;
 import io.lineal.testing.faults.history.HistoryFile;
 import io.lineal.testing.faults.workload.ReferenceEngine;
+import io.lineal.transaction.TransactionDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -108,12 +111,14 @@ final class TableObserver {
     files.removeIf(
         file ->
             Warehouse.VERSION_FILE.matcher(file).matches()
-                || file.endsWith("/metadata/version-hint.text"));
+                || file.endsWith("/metadata/version-hint.text")
+                || isOfDecidedTransaction(file));
     for (String tableUri : store.listDirectory(warehouse.directoryUri()).directoryUris()) {
       Table table = warehouse.loadTable(store, Uris.getFileName(tableUri));
       if (table == null) {
         continue;
       }
+      files.removeIf(file -> file.startsWith(tableUri + "/") && PendingCreations.isMarkerUri(file));
       Set<ManifestFile> manifests = new HashSet<>();
       for (Snapshot snapshot : table.snapshots()) {
         files.removeIf(file -> file.endsWith("/consistency-" + snapshot.snapshotId() + ".json"));
@@ -180,5 +185,11 @@ final class TableObserver {
         Files.delete(file);
       }
     }
+  }
+
+  /** The record, decision and outcome of a transaction are permanent once it is decided. */
+  private boolean isOfDecidedTransaction(String uri) {
+    return JobLayout.isTransactionObject(uri)
+        && new TransactionDirectory(store, uri.substring(0, uri.lastIndexOf('/'))).isDecided();
   }
 }

@@ -136,6 +136,6 @@ class DropTableTest extends CatalogFixture {
         TableMetadata.buildFrom(base)
             .setRef(tag, SnapshotRef.tagBuilder(snapshotId).build())
             .build();
-    assertThat(catalog.applyProposal(catalog.proposeChange(base, tagged))).isTrue();
+    assertThat(catalog.tryCommit(base, tagged)).isTrue();
   }
 }

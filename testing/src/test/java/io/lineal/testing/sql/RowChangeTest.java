@@ -241,9 +241,8 @@ class RowChangeTest {
             .withPartitionPath("p=2")
             .build();
     Snapshot snapshot = table.newAppend().appendFile(duplicate).apply();
-    catalog.applyProposal(
-        catalog.proposeChange(
-            base, TableMetadata.buildFrom(base).setBranchSnapshot(snapshot, "main").build()));
+    catalog.tryCommit(
+        base, TableMetadata.buildFrom(base).setBranchSnapshot(snapshot, "main").build());
 
     assertThatThrownBy(() -> warehouse.runJob(sql)).hasMessageContaining("more than once");
     warehouse.runJob("INSERT OVERWRITE twice SELECT * FROM twice");

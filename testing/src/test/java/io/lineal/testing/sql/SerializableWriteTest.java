@@ -3,20 +3,23 @@ package io.lineal.testing.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.coordinator.leader.OwnerLiveness;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.Catalog;
-import io.lineal.core.table.CommitIntent;
+import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableUpdate;
 import io.lineal.storage.Uris;
-import io.lineal.table.CommitRequest;
-import io.lineal.table.TableCommitter;
 import io.lineal.table.WarehouseCatalog;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.testing.tables.LinealWarehouse;
+import io.lineal.transaction.JobIdentity;
+import io.lineal.transaction.Transaction;
+import io.lineal.transaction.TransactionRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
@@ -33,7 +37,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -207,59 +210,6 @@ class SerializableWriteTest {
     assertThatThrownBy(() -> commitTarget(target)).hasMessageContaining("not an Iceberg table");
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiterString = "==>",
-      textBlock =
-          """
-          INSERT INTO a TABLE b; DELETE FROM b; INSERT INTO a TABLE c; DELETE FROM c ==> a b c
-          INSERT INTO a TABLE link; INSERT OVERWRITE b SELECT 1; INSERT INTO a SELECT 1 ==> a b
-          CREATE TEMP VIEW v AS TABLE b; INSERT INTO a TABLE v; UPDATE b SET id = 0; INSERT INTO a TABLE v ==> a b
-          INSERT INTO s TABLE b; DELETE FROM b; INSERT INTO a TABLE s; DELETE FROM s ==> a b s
-          INSERT INTO s SELECT 1; INSERT INTO a TABLE s; DELETE FROM s ==> a s
-          INSERT INTO a SELECT 1; INSERT OVERWRITE b SELECT 1; INSERT INTO a SELECT 2 ==> b a
-          DELETE FROM b WHERE id = 1; INSERT INTO a TABLE b ==> b a
-          INSERT OVERWRITE s TABLE a; INSERT OVERWRITE a TABLE b; INSERT OVERWRITE b TABLE s ==> s a b
-          INSERT INTO s TABLE a; INSERT OVERWRITE a TABLE s; DELETE FROM s ==> a s
-          INSERT INTO a TABLE b; DELETE FROM b WHERE id = 1; INSERT INTO s SELECT 1; DELETE FROM a WHERE id = 2 ==> a b s
-          INSERT INTO s TABLE b; MERGE INTO b USING c ON b.id = c.id WHEN NOT MATCHED THEN INSERT *; INSERT INTO s TABLE b ==> b s
-          INSERT INTO s SELECT count(*) FROM b; MERGE INTO b USING (SELECT * FROM c WHERE id > (SELECT max(id) FROM s)) n ON b.id = n.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *; INSERT INTO s SELECT max(id) FROM b ==> b s
-          INSERT INTO a SELECT * FROM c WHERE id > (SELECT max(id) FROM s); INSERT INTO s SELECT max(id) FROM c; UPDATE a SET id = 0 ==> a s
-          INSERT INTO s SELECT sum(id) FROM b; DELETE FROM b WHERE id <= (SELECT max(id) FROM s) AND id IN (TABLE c); INSERT INTO s SELECT sum(id) FROM b ==> s b
-          INSERT INTO s SELECT * FROM c WHERE id IN (TABLE b); MERGE INTO b USING s ON b.id = s.id WHEN MATCHED THEN UPDATE SET id = s.id + 1; DELETE FROM s ==> b s
-          INSERT INTO s SELECT * FROM c WHERE id NOT IN (TABLE b); INSERT INTO b SELECT min(id) FROM s; DELETE FROM s WHERE id IN (TABLE b) ==> b s
-          INSERT INTO a TABLE b; DELETE FROM b; COMMIT; INSERT INTO b TABLE a; INSERT OVERWRITE a SELECT 1 ==> a b b a
-          """)
-  void destinationOfMovedRowsIsPublishedBeforeTheirSource(String sql, String expectedOrder) {
-    table = "b";
-
-    assertThat(planTargets(sql))
-        .extracting(TableTarget::name)
-        .containsExactly(expectedOrder.split(" ", -1));
-  }
-
-  @Test
-  void tableIsPublishedBeforeItsWatermark() {
-    table = "b";
-
-    assertThat(
-            planTargets(
-                "INSERT INTO a SELECT * FROM c WHERE id > (SELECT max(id) FROM b); INSERT OVERWRITE b SELECT max(id) FROM a; INSERT OVERWRITE a SELECT DISTINCT * FROM a"))
-        .extracting(TableTarget::name)
-        .containsExactly("a", "b");
-  }
-
-  @Test
-  void tableLoadedThroughStagingIsPublishedBeforeItsWatermark() {
-    table = "b";
-
-    assertThat(
-            planTargets(
-                "INSERT OVERWRITE s SELECT * FROM c WHERE id > (SELECT max(id) FROM b); INSERT INTO a TABLE s; INSERT INTO b SELECT max(id) FROM a; DELETE FROM a WHERE id < 2"))
-        .extracting(TableTarget::name)
-        .containsSubsequence("a", "b");
-  }
-
   @Test
   void tableIsPublishedBeforeALogThatCountsItsRows() {
     table = "b";
@@ -269,33 +219,6 @@ class SerializableWriteTest {
                 "INSERT INTO s SELECT count(*) FROM b; DELETE FROM b WHERE id < 1; INSERT INTO b SELECT * FROM c WHERE id > (SELECT max(id) FROM s); INSERT INTO s SELECT max(id) FROM b"))
         .extracting(TableTarget::name)
         .containsExactly("b", "s");
-  }
-
-  @Test
-  void refusesToMoveRowsInBothDirections() {
-    assertThatThrownBy(
-            () ->
-                planTargets(
-                    "INSERT INTO a TABLE b; DELETE FROM b WHERE id = 1; INSERT INTO b TABLE a; DELETE FROM a WHERE id = 2"))
-        .hasMessageContaining("rows in a cycle");
-  }
-
-  /** A refusal is safe too. */
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "INSERT INTO b SELECT 1; INSERT INTO a TABLE b; UPDATE b SET id = NULL WHERE id IN (SELECT id FROM a); DELETE FROM a WHERE id = 1",
-        "DELETE FROM a WHERE id IN (SELECT id FROM b); DELETE FROM b; INSERT INTO c TABLE a; DELETE FROM a WHERE id IN (SELECT id FROM c); DELETE FROM c WHERE id = 1"
-      })
-  void publishesNoRemovalBeforeTheTableThatNeedsItsRows(String sql) {
-    for (String name : List.of("a", "b", "c")) {
-      runJob("CREATE TABLE IF NOT EXISTS " + name + " AS SELECT 0 id");
-    }
-    try {
-      assertThat(planTargets(sql)).extracting(TableTarget::name).containsSubsequence("a", "b");
-    } catch (LinealException e) {
-      assertThat(e).hasMessageContaining("rows in a cycle");
-    }
   }
 
   private void createTable() {
@@ -325,7 +248,7 @@ class SerializableWriteTest {
     TableMetadata base = catalog.loadMetadata();
     TableMetadata.Builder builder = TableMetadata.buildFrom(base);
     change.accept(base, builder);
-    assertThat(catalog.applyProposal(catalog.proposeChange(base, builder.build()))).isTrue();
+    assertThat(catalog.tryCommit(base, builder.build())).isTrue();
   }
 
   private List<TableTarget> planTargets(String sql) {
@@ -345,13 +268,24 @@ class SerializableWriteTest {
   }
 
   private void commitTarget(TableTarget target) {
-    TableCommitter committer = new TableCommitter(PlanRunner.STORE);
-    committer.writeMountProbe("job", target);
-    CommitIntent intent =
-        committer.prepareCommit(
-            new CommitRequest("job", target, List.of(), List.of(), Map.of(), commits));
-    assertThat(committer.publishCommit(intent)).isTrue();
-    commits.add(intent.commit());
+    List<String> uris =
+        Stream.of(0, 1, 2)
+            .map(index -> JobLayout.getTransactionDirectory(target, "job", index))
+            .toList();
+    TransactionRecord record =
+        new TransactionRecord(
+            new JobIdentity("job", null, "", "", uris),
+            commits.size(),
+            0,
+            "",
+            List.of(
+                new TableUpdate.DataChange(target, TableUpdate.MAIN_BRANCH, List.of(), Map.of())),
+            List.of(),
+            commits);
+    commits.addAll(
+        new Transaction(OwnerLiveness.createContext(PlanRunner.STORE), record.getUri())
+            .commit(record)
+            .commits());
   }
 
   private void assertConflict(TableTarget target) {

@@ -57,8 +57,7 @@ class TableDefinitionWriteTest {
       String table, Function<TableMetadata, TableMetadata.Builder> change) {
     TableMetadata base = warehouse.loadMetadata(table);
     var catalog = warehouse.openCatalog(table);
-    assertThat(catalog.applyProposal(catalog.proposeChange(base, change.apply(base).build())))
-        .isTrue();
+    assertThat(catalog.tryCommit(base, change.apply(base).build())).isTrue();
     return warehouse.loadMetadata(table);
   }
 
@@ -365,7 +364,7 @@ class TableDefinitionWriteTest {
     TableMetadata replacement =
         base.buildReplacement(
             base.schema(), base.spec(), base.sortOrder(), base.location(), Map.of());
-    assertThat(catalog.applyProposal(catalog.proposeChange(base, replacement))).isTrue();
+    assertThat(catalog.tryCommit(base, replacement)).isTrue();
 
     warehouse.runJob("INSERT INTO replaced SELECT 300");
     warehouse.runJob("INSERT INTO replaced SELECT 400");

@@ -37,7 +37,7 @@ class TableVersionTest {
             .setRef("V1", SnapshotRef.tagBuilder(base.currentSnapshot().snapshotId()).build())
             .setRef("audit", SnapshotRef.branchBuilder(first.snapshotId()).build())
             .build();
-    assertThat(catalog.applyProposal(catalog.proposeChange(base, updated))).isTrue();
+    assertThat(catalog.tryCommit(base, updated)).isTrue();
   }
 
   @AfterAll

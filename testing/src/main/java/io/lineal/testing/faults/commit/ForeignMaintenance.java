@@ -92,7 +92,7 @@ public final class ForeignMaintenance {
           TableMetadata.buildFrom(base)
               .setBranchSnapshot(snapshot, SnapshotRef.MAIN_BRANCH)
               .build();
-      if (catalog.applyProposal(catalog.proposeChange(base, updated))) {
+      if (catalog.tryCommit(base, updated)) {
         return;
       }
       store.deleteObjects(

@@ -1,0 +1,71 @@
+package io.lineal.cli.command;
+
+import io.lineal.cli.option.TableOptions;
+import io.lineal.cli.output.TerminalText;
+import io.lineal.storage.Stores;
+import io.lineal.table.maintenance.TableTransactions;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "transaction",
+    description = "Inspects and resolves the unfinished transactions of a table.")
+public final class TransactionCommand {
+  private static final String ID_DESCRIPTION = "The transaction, as `transaction list` prints it.";
+
+  @Command(
+      name = "list",
+      description = "Lists a table's unfinished transactions, and changes none.")
+  void listTransactions(@Mixin TableOptions options) throws IOException {
+    runAction(options, TableTransactions::listTransactions);
+  }
+
+  @Command(
+      name = "force",
+      description =
+          "Publishes the remaining tables of a blocked transaction, although other writers have changed them.")
+  void forceTransaction(
+      @Mixin TableOptions options,
+      @Option(names = "--id", required = true, paramLabel = "ID", description = ID_DESCRIPTION)
+          String id)
+      throws IOException {
+    runAction(options, table -> List.of(table.forceTransaction(id)));
+  }
+
+  @Command(
+      name = "abandon",
+      description = "Ends a blocked transaction without its unpublished tables.")
+  void abandonTransaction(
+      @Mixin TableOptions options,
+      @Option(names = "--id", required = true, paramLabel = "ID", description = ID_DESCRIPTION)
+          String id)
+      throws IOException {
+    runAction(options, table -> List.of(table.abandonTransaction(id)));
+  }
+
+  private static void runAction(
+      TableOptions options, Function<TableTransactions, List<TableTransactions.Description>> action)
+      throws IOException {
+    try (Stores store = Stores.create()) {
+      List<TableTransactions.Description> transactions =
+          action.apply(options.openTransactions(store));
+      List<List<String>> rows = new ArrayList<>();
+      rows.add(List.of("Transaction", "State", "Started", "Tables", "Published"));
+      for (TableTransactions.Description transaction : transactions) {
+        rows.add(
+            List.of(
+                transaction.id(),
+                transaction.state(),
+                transaction.startTime(),
+                String.join(", ", transaction.tables()),
+                String.join(", ", transaction.publishedTables())));
+      }
+      options.printReport(transactions, TerminalText.formatTable(rows));
+    }
+  }
+}

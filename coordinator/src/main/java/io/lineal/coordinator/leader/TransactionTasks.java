@@ -1,0 +1,175 @@
+package io.lineal.coordinator.leader;
+
+import com.google.common.base.Suppliers;
+import io.lineal.coordinator.history.JobIdentities;
+import io.lineal.core.Digests;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.PlanScans;
+import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableScan;
+import io.lineal.core.table.TableUpdate;
+import io.lineal.protocol.MessageChannel;
+import io.lineal.scheduler.api.Command;
+import io.lineal.scheduler.api.Event;
+import io.lineal.scheduler.api.JobSubmission;
+import io.lineal.storage.Store;
+import io.lineal.table.commit.IcebergCatalog;
+import io.lineal.table.commit.InputLists;
+import io.lineal.table.commit.LegacyIntents;
+import io.lineal.transaction.JobIdentity;
+import io.lineal.transaction.StepResult;
+import io.lineal.transaction.TransactionContext;
+import io.lineal.transaction.TransactionErrors;
+import io.lineal.transaction.TransactionOwner;
+import io.lineal.transaction.TransactionRecord;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Makes one attempt at a commit command, and returns the event that answers it. */
+final class TransactionTasks {
+  private record OpenTransaction(
+      String uri, TransactionOwner owner, Supplier<TransactionRecord> record) {}
+
+  private final LeaderContext context;
+  private final Predicate<JobIdentity> isOwnerAlive;
+  private final CommitTimeouts timeouts;
+  private final Map<String, OpenTransaction> transactionsByJobId = new ConcurrentHashMap<>();
+
+  TransactionTasks(
+      LeaderContext context, Predicate<JobIdentity> isOwnerAlive, CommitTimeouts timeouts) {
+    this.context = context;
+    this.isOwnerAlive = isOwnerAlive;
+    this.timeouts = timeouts;
+  }
+
+  /**
+   * Returns the blocking task of {@code command}. Called on the event thread, so that a task that
+   * starts late still shares its owner with the stop that has overtaken it.
+   */
+  Supplier<Event> createTask(Command.RunTransaction command) {
+    OpenTransaction open =
+        transactionsByJobId.compute(
+            command.job().jobId(),
+            (_, last) ->
+                last != null && last.uri().equals(command.getUri())
+                    ? last
+                    : openTransaction(command));
+    return () -> describeResult(command, runStep(command, open));
+  }
+
+  void removeJob(String jobId) {
+    transactionsByJobId.remove(jobId);
+    timeouts.removeJob(jobId);
+  }
+
+  Event publishIntent(Command.PublishIntent command) {
+    String jobId = command.job().jobId();
+    try {
+      return LegacyIntents.publishIntent(
+              getJobStore(command.job()), command.target(), command.intent())
+          ? new Event.TransactionCommitted(
+              jobId, command.requestId(), List.of(command.intent().commit()))
+          : new Event.TransactionAborted(
+              jobId,
+              command.requestId(),
+              ErrorCode.COMMIT_CONFLICT,
+              "Another writer has committed to table %s before the commit that an earlier release prepared, which changed nothing."
+                  .formatted(command.target().name()));
+    } catch (RuntimeException e) {
+      JobLogger.logFailure(jobId, "commit", e);
+      String message = String.valueOf(e.getMessage());
+      return !TransactionErrors.isOutage(e)
+              && timeouts.recordFailure(jobId, ((LinealException) e).getCode())
+          ? Event.TransactionUnfinished.createUnknown(jobId, command.requestId(), message)
+          : new Event.TransactionInterrupted(jobId, command.requestId(), message);
+    }
+  }
+
+  /** All requests to a job's tables go through this store. */
+  @SuppressWarnings("UnusedVariable")
+  private Store getJobStore(JobSubmission job) {
+    return context.store();
+  }
+
+  private OpenTransaction openTransaction(Command.RunTransaction command) {
+    String jobId = command.job().jobId();
+    Store store = getJobStore(command.job());
+    timeouts.removeJob(jobId);
+    TransactionOwner owner =
+        new TransactionOwner(
+            new TransactionContext(
+                store, new IcebergCatalog(store), isOwnerAlive, System::currentTimeMillis),
+            command.getUri(),
+            TransactionOwner.History.describeLog(command.isResumed(), command.isInherited()),
+            failure -> timeouts.recordFailure(jobId, failure.getCode()));
+    return new OpenTransaction(
+        command.getUri(), owner, Suppliers.memoize(() -> createRecord(command)));
+  }
+
+  private StepResult runStep(Command.RunTransaction command, OpenTransaction open) {
+    // The user of a killed run may have seen a table without its commit, and run the job again.
+    return command.goal() == Command.RunTransaction.Goal.STOP || context.isAbandonedRun()
+        ? open.owner().stopTransaction(digestOutputs(command), context.isAbandonedRun())
+        : open.owner().commitTransaction(digestOutputs(command), open.record());
+  }
+
+  private TransactionRecord createRecord(Command.RunTransaction command) {
+    JobSubmission job = command.job();
+    List<TableScan> scans = PlanScans.listScans(job.plan());
+    for (TableUpdate update : command.updates()) {
+      InputLists.exportLists(getJobStore(job), job.rootUri(), job.jobId(), update.target(), scans);
+    }
+    return new TransactionRecord(
+        JobIdentities.identifyJob(job, context.layout().rootUri()),
+        command.index(),
+        System.currentTimeMillis(),
+        digestOutputs(command),
+        command.updates(),
+        scans,
+        command.earlierCommits());
+  }
+
+  private static String digestOutputs(Command.RunTransaction command) {
+    return Digests.computeDigest(
+        MessageChannel.encodeMessage(
+            command.updates().stream()
+                .map(
+                    update ->
+                        update instanceof TableUpdate.DataChange change
+                            ? change.files()
+                            : List.of())
+                .toList()));
+  }
+
+  private Event describeResult(Command.RunTransaction command, StepResult result) {
+    String jobId = command.job().jobId();
+    long requestId = command.requestId();
+    return switch (result) {
+      case StepResult.Committed(List<TableCommit> commits) -> {
+        if (context.isAbandonedRun() && commits.size() > 1) {
+          context.recoveredTransactionUris().add(command.getUri());
+        }
+        yield new Event.TransactionCommitted(jobId, requestId, commits);
+      }
+      case StepResult.Aborted(ErrorCode code, String message) ->
+          context.isAbandonedRun()
+              ? new Event.TransactionAborted(
+                  jobId, requestId, ErrorCode.CANCELLED, "The job was cancelled.")
+              : new Event.TransactionAborted(jobId, requestId, code, message);
+      case StepResult.Blocked(String message, List<TableCommit> commits) ->
+          new Event.TransactionUnfinished(
+              jobId, requestId, ErrorCode.TRANSACTION_BLOCKED, message, commits);
+      case StepResult.Unknown(String message) ->
+          Event.TransactionUnfinished.createUnknown(jobId, requestId, message);
+      case StepResult.Interrupted(RuntimeException failure) -> {
+        JobLogger.logFailure(jobId, "commit", failure);
+        yield new Event.TransactionInterrupted(
+            jobId, requestId, String.valueOf(failure.getMessage()));
+      }
+    };
+  }
+}

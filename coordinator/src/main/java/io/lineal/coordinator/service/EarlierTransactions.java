@@ -1,0 +1,229 @@
+package io.lineal.coordinator.service;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.lineal.client.JobRequest;
+import io.lineal.coordinator.history.JobIdentities;
+import io.lineal.coordinator.history.JobRecord;
+import io.lineal.coordinator.history.RecoveredJobs;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.Settings;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.settings.SqlSettings;
+import io.lineal.core.table.TableTarget;
+import io.lineal.core.task.Cancellation;
+import io.lineal.table.commit.PendingCreations;
+import io.lineal.transaction.JobIdentity;
+import io.lineal.transaction.Marker;
+import io.lineal.transaction.Outcome;
+import io.lineal.transaction.Recovery;
+import io.lineal.transaction.Transaction;
+import io.lineal.transaction.TransactionContext;
+import io.lineal.transaction.TransactionDirectory;
+import io.lineal.transaction.TransactionRecord;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finishes the transactions that a request finds in its tables, and decides whether it still runs.
+ * Its SQL cannot tell a rerun from the next scheduled run, so its submission key decides:
+ *
+ * <ul>
+ *   <li>With the key of the earlier job, it reports that job.
+ *   <li>With another key, it runs.
+ *   <li>Without a key, a request that writes is refused if it has finished a dead owner's
+ *       transaction. A success would silently skip the next scheduled run.
+ * </ul>
+ */
+final class EarlierTransactions {
+  sealed interface Verdict {}
+
+  record Run(JobPlan plan) implements Verdict {}
+
+  record Attach(JobRecord job) implements Verdict {}
+
+  /** Tables that are always prepared by some live job are read as they are. */
+  private static final int MAX_PLANNING_COUNT = 5;
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  private final TransactionContext context;
+  private final Set<String> recoveredUris;
+  private final JobRequest request;
+  private final String requestDigest;
+  private final @Nullable String keyDigest;
+
+  /** The transactions that had ended before the current planning began. */
+  private final Set<String> endedUris = new HashSet<>();
+
+  /** {@code recoveredUris} are the transactions that this process has finished for killed runs. */
+  EarlierTransactions(
+      TransactionContext context,
+      Set<String> recoveredUris,
+      JobRequest request,
+      String requestDigest) {
+    this.context = context;
+    this.recoveredUris = recoveredUris;
+    this.request = request;
+    this.requestDigest = requestDigest;
+    this.keyDigest = JobIdentities.digestKey(request.submissionKey());
+  }
+
+  /** {@code planner} passes the markers of the tables that it has pinned to its argument. */
+  Verdict planRequest(Function<Consumer<List<Marker>>, JobPlan> planner) {
+    Marker recovered = null;
+    for (int planningCount = 1; ; planningCount++) {
+      List<Marker> markers = new CopyOnWriteArrayList<>();
+      JobPlan plan = null;
+      LinealException failure = null;
+      try {
+        plan = planner.apply(markers::addAll);
+        markers.addAll(listCreationMarkers(plan));
+      } catch (LinealException e) {
+        // For example, the earlier run of the script has created one of its tables.
+        failure = e;
+      }
+      boolean isStale = false;
+      for (Marker marker : markers) {
+        boolean hasSameKey = keyDigest != null && keyDigest.equals(marker.keyDigest());
+        if (marker.wholeJob() && !hasSameKey) {
+          continue;
+        }
+        Recovery recovery = endedUris.contains(marker.uri()) ? null : awaitEnd(marker);
+        if (recoveredUris.remove(marker.uri()) || recovery == Recovery.RECOVERED) {
+          recovered = marker;
+        }
+        JobRecord earlierJob = hasSameKey ? findJob(marker) : null;
+        if (earlierJob != null) {
+          return new Attach(earlierJob);
+        }
+        isStale |=
+            recovery == Recovery.RECOVERED
+                || (planningCount < MAX_PLANNING_COUNT
+                    && (recovery == Recovery.ENDED
+                        || (recovery == Recovery.ALREADY_ENDED
+                            && marker.state() == Marker.State.PREPARED)));
+      }
+      if (isStale) {
+        markers.forEach(marker -> endedUris.add(marker.uri()));
+        continue;
+      }
+      if (keyDigest == null && (plan == null || !streamTargets(plan).toList().isEmpty())) {
+        checkNoRerun(markers, recovered);
+      }
+      if (failure != null) {
+        throw failure;
+      }
+      return new Run(Objects.requireNonNull(plan));
+    }
+  }
+
+  private List<Marker> listCreationMarkers(JobPlan plan) {
+    return streamTargets(plan)
+        .filter(target -> !target.existedAtSubmit())
+        .map(TableTarget::location)
+        .distinct()
+        .flatMap(location -> PendingCreations.listMarkers(context.store(), location).stream())
+        .toList();
+  }
+
+  private static Stream<TableTarget> streamTargets(JobPlan plan) {
+    return plan.stages().stream()
+        .flatMap(
+            stage ->
+                stage.output() instanceof StageOutput.TableWrite(TableTarget target)
+                    ? Stream.of(target)
+                    : Stream.empty());
+  }
+
+  private Recovery awaitEnd(Marker marker) {
+    Transaction transaction = new Transaction(context, marker.uri());
+    Recovery recovery = transaction.recover(marker, false);
+    if (recovery != Recovery.OWNER_ACTIVE) {
+      return recovery;
+    }
+    while (recovery == Recovery.OWNER_ACTIVE) {
+      Cancellation.checkCancelled();
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+      recovery = transaction.recover(marker, false);
+    }
+    return recovery == Recovery.ALREADY_ENDED ? Recovery.ENDED : recovery;
+  }
+
+  /** Returns the job of a marker with the request's key, or null if it has published nothing. */
+  private @Nullable JobRecord findJob(Marker marker) {
+    String key = Objects.requireNonNull(request.submissionKey());
+    TransactionDirectory directory = new TransactionDirectory(context.store(), marker.uri());
+    if (marker.state() == Marker.State.REVOKED && !directory.hasRecord()) {
+      return null;
+    }
+    JobIdentity job = directory.getRecord().job();
+    if (countCommittedGroups(job) < job.transactionUris().size()
+        && context.isOwnerAlive().test(job)) {
+      Outcome outcome = directory.findOutcome();
+      if (outcome != null && !outcome.isCommitted() && countCommittedGroups(job) == 0) {
+        return null;
+      }
+      throw new LinealException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "Submission key '%s' belongs to job %s of %s, which may still run. Repeat the command when it has ended"
+              .formatted(key, job.jobId(), job.stateUri()));
+    }
+    JobRecord record = RecoveredJobs.resolveJob(context, job, key);
+    return record.status().releasesKey() ? null : record;
+  }
+
+  private void checkNoRerun(List<Marker> markers, @Nullable Marker recovered) {
+    if (!Settings.parse(request.settings()).getValue(SqlSettings.RESTART)) {
+      markers.stream()
+          .filter(marker -> !marker.wholeJob() && marker.commit() != null)
+          .map(Marker::uri)
+          .distinct()
+          .forEach(this::checkNotInterrupted);
+    }
+    if (recovered != null) {
+      TransactionRecord record =
+          new TransactionDirectory(context.store(), recovered.uri()).getRecord();
+      throw new LinealException(
+          ErrorCode.TRANSACTION_RECOVERED,
+          "Job %s was interrupted while it published the tables %s, and all of them are published now. This request has run nothing, because it may be a rerun of that job. If it is not, submit it again"
+              .formatted(record.job().jobId(), record.listTableNames()));
+    }
+  }
+
+  /** The groups after an explicit COMMIT are not staged, so nobody can finish them. */
+  private void checkNotInterrupted(String transactionUri) {
+    TransactionRecord record =
+        new TransactionDirectory(context.store(), transactionUri).findRecord();
+    if (record == null
+        || record.job().transactionUris().size() == 1
+        || !record.job().requestDigest().equals(requestDigest)) {
+      return;
+    }
+    JobIdentity job = record.job();
+    int committedCount = countCommittedGroups(job);
+    if (committedCount > 0 && committedCount < job.transactionUris().size()) {
+      throw new LinealException(
+          ErrorCode.TRANSACTION_RECOVERED,
+          "Job %s has the same script, and has published only %s of its %s commit groups. This request has run nothing, because it would repeat them. Once that job has ended, submit the remaining statements, or repeat the whole script with the setting restart=true"
+              .formatted(job.jobId(), committedCount, job.transactionUris().size()));
+    }
+  }
+
+  private int countCommittedGroups(JobIdentity job) {
+    return (int)
+        job.transactionUris().stream()
+            .map(uri -> new TransactionDirectory(context.store(), uri).findOutcome())
+            .takeWhile(outcome -> outcome != null && outcome.isCommitted())
+            .count();
+  }
+}

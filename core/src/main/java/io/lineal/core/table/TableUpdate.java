@@ -1,0 +1,26 @@
+package io.lineal.core.table;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a transaction changes in one table, with one commit. The target tells whether that commit
+ * also creates, redefines or drops the table.
+ */
+public sealed interface TableUpdate {
+  String MAIN_BRANCH = "main";
+
+  TableTarget target();
+
+  /**
+   * Adds a snapshot to {@code branch}.
+   *
+   * @param stageAttemptIds the STAGE_ATTEMPT_ID of each nondeterministic ancestor, by stage id
+   */
+  record DataChange(
+      TableTarget target, String branch, List<DataFile> files, Map<Integer, Long> stageAttemptIds)
+      implements TableUpdate {}
+
+  /** Changes the table's definition, and adds no snapshot. */
+  record MetadataChange(TableTarget target) implements TableUpdate {}
+}

@@ -1,0 +1,55 @@
+package io.lineal.scheduler.lineage;
+
+import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableUpdate;
+import io.lineal.scheduler.api.Command;
+import io.lineal.scheduler.jobs.JobRun;
+import io.lineal.scheduler.jobs.StageRun;
+import io.lineal.scheduler.state.StageState;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Describes a job's current commit group as a transaction. */
+final class TransactionCommands {
+  private TransactionCommands() {}
+
+  static Command.RunTransaction createCommand(JobRun job, Command.RunTransaction.Goal goal) {
+    List<TableUpdate> updates =
+        job.state.isPublishing() && !job.state.isPlanDiscarded()
+            ? job.state.listPendingTableStages().stream()
+                .map(stage -> createUpdate(job, stage))
+                .toList()
+            : List.of();
+    return new Command.RunTransaction(
+        job.state.getSubmission(),
+        job.getCommitRequestId(),
+        goal,
+        List.copyOf(job.state.getSubmission().listTransactionUris().values()),
+        job.state.getTransactionIndex(),
+        updates,
+        JobLifecycle.getCommits(job),
+        job.isResumed() || JobLifecycle.getCommits(job).stream().anyMatch(TableCommit::adopted),
+        job.isCommitInherited());
+  }
+
+  private static TableUpdate createUpdate(JobRun job, StageState stage) {
+    TableTarget target = Objects.requireNonNull(stage.findTarget());
+    if (target.mode() == TableTarget.WriteMode.ALTER) {
+      return new TableUpdate.MetadataChange(target);
+    }
+    BitSet lineage = (BitSet) job.state.getGraph().getAncestors(stage.getId()).clone();
+    lineage.set(stage.getId());
+    Map<Integer, Long> stageAttemptIds = new TreeMap<>();
+    for (StageRun run : job.getRuns()) {
+      if (lineage.get(run.stage.getId()) && !run.stage.isDeterministic()) {
+        stageAttemptIds.put(run.stage.getId(), job.state.getStageAttemptId(run.getId()));
+      }
+    }
+    return new TableUpdate.DataChange(
+        target, TableUpdate.MAIN_BRANCH, stage.getAttempt().getFiles(), stageAttemptIds);
+  }
+}

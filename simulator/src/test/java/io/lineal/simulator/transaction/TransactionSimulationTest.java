@@ -1,0 +1,68 @@
+package io.lineal.simulator.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.lineal.transaction.Recovery;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TransactionSimulationTest {
+  private static final int SCHEDULE_COUNT =
+      Integer.getInteger("lineal.transaction.schedules", 3000);
+
+  @Test
+  void allSchedulesPassAndReachEveryResult() {
+    Map<String, Long> scheduleCounts =
+        LongStream.range(0, SCHEDULE_COUNT)
+            .parallel()
+            .boxed()
+            .flatMap(seed -> runSchedule(seed, RemovedSafeguard.NONE).stream())
+            .collect(Collectors.groupingBy(name -> name, TreeMap::new, Collectors.counting()));
+
+    assertThat(scheduleCounts)
+        .containsKeys("Committed", "Aborted", "Blocked", "Unknown", "Forced")
+        .containsKeys(Stream.of(Recovery.values()).map(Recovery::name).toArray(String[]::new));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SINGLE_DECISION, Decision first",
+    "HANDOVER, True report",
+    "PUBLISHED_MARKER, At most once",
+    "MARKER_RETENTION, At most once",
+    "REVOKED_MARKER, Decision first",
+    "RECOVERY, All or none"
+  })
+  void removedSafeguardViolatesAnInvariant(RemovedSafeguard removed, String invariant) {
+    assertThat(
+            LongStream.range(0, 20_000)
+                .mapToObj(seed -> catchThrowable(() -> runSchedule(seed, removed)))
+                .anyMatch(
+                    failure -> failure != null && failure.getMessage().contains(invariant + ":")))
+        .isTrue();
+  }
+
+  @Test
+  void aSeedReplaysExactly() {
+    for (long seed = 0; seed < 100; seed++) {
+      assertThat(runSchedule(seed, RemovedSafeguard.NONE))
+          .isEqualTo(runSchedule(seed, RemovedSafeguard.NONE));
+    }
+  }
+
+  private static Set<String> runSchedule(long seed, RemovedSafeguard removed) {
+    try {
+      return new TransactionSimulation(seed, removed).runSchedule();
+    } catch (RuntimeException | AssertionError e) {
+      throw new AssertionError("Seed " + seed + ": " + e.getMessage(), e);
+    }
+  }
+}

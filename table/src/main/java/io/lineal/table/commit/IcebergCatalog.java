@@ -1,0 +1,45 @@
+package io.lineal.table.commit;
+
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.TableTarget;
+import io.lineal.storage.Store;
+import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.table.iceberg.RestCatalog;
+import io.lineal.transaction.CommitBlockedException;
+import io.lineal.transaction.LoadedTable;
+import io.lineal.transaction.StagedUpdate;
+import io.lineal.transaction.TableCatalog;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Gives transactions access to Iceberg tables, in directories and in REST catalogs. */
+public final class IcebergCatalog implements TableCatalog {
+  private final Store store;
+
+  public IcebergCatalog(Store store) {
+    this.store = store;
+  }
+
+  @Override
+  public LoadedTable loadTable(TableTarget target) {
+    MetadataCatalog catalog = MetadataCatalog.openForTarget(store, target);
+    try {
+      return new IcebergVersion(store, target, catalog, catalog.loadMetadata());
+    } catch (LinealException e) {
+      throw catalog instanceof RestCatalog ? CommitBlockedException.translateReadFailure(e) : e;
+    }
+  }
+
+  @Override
+  public boolean sendTogether(List<StagedUpdate> updates) {
+    List<RestCatalog.Change> changes = new ArrayList<>();
+    for (StagedUpdate update : updates) {
+      StagedVersion staged = (StagedVersion) update;
+      if (!(staged.catalog() instanceof RestCatalog catalog) || staged.base() == null) {
+        return false;
+      }
+      changes.add(new RestCatalog.Change(catalog, staged.base(), staged.updated()));
+    }
+    return RestCatalog.sendTogether(changes);
+  }
+}

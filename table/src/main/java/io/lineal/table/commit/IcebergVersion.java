@@ -1,0 +1,224 @@
+package io.lineal.table.commit;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableUpdate;
+import io.lineal.storage.ObjectChangedException;
+import io.lineal.storage.Store;
+import io.lineal.table.CommitRequest;
+import io.lineal.table.TableResolver;
+import io.lineal.table.iceberg.DirectoryCatalog;
+import io.lineal.table.iceberg.IcebergErrors;
+import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.table.iceberg.RestCatalog;
+import io.lineal.transaction.CommitBlockedException;
+import io.lineal.transaction.LoadedTable;
+import io.lineal.transaction.Marker;
+import io.lineal.transaction.StagedUpdate;
+import io.lineal.transaction.TransactionRecord;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
+
+/** One version of an Iceberg table, on which a transaction bases its next commit. */
+final class IcebergVersion implements LoadedTable {
+  private final Store store;
+  private final TableTarget target;
+  private final MetadataCatalog catalog;
+  private final @Nullable TableMetadata base;
+
+  IcebergVersion(
+      Store store, TableTarget target, MetadataCatalog catalog, @Nullable TableMetadata base) {
+    this.store = store;
+    this.target = target;
+    this.catalog = catalog;
+    this.base = base;
+  }
+
+  @Override
+  public boolean exists() {
+    return base != null;
+  }
+
+  @Override
+  public @Nullable String findUuid() {
+    return base == null ? null : base.uuid();
+  }
+
+  @Override
+  public List<Marker> listMarkers() {
+    return base == null ? List.of() : MarkerProperties.listMarkers(base);
+  }
+
+  @Override
+  public @Nullable TableCommit findCommit(String transactionId) {
+    if (base == null) {
+      return null;
+    }
+    Marker marker = findMarker(transactionId);
+    TableCommit commit =
+        marker != null && marker.commit() != null
+            ? marker.commit()
+            : findSnapshot(base, transactionId);
+    if (commit != null && catalog instanceof DirectoryCatalog directory) {
+      directory.confirmVersion(base);
+    }
+    return commit;
+  }
+
+  private @Nullable TableCommit findSnapshot(TableMetadata table, String transactionId) {
+    for (Snapshot snapshot : table.snapshots()) {
+      Map<String, String> summary = Objects.requireNonNullElse(snapshot.summary(), Map.of());
+      if (transactionId.equals(summary.get(MarkerProperties.SUMMARY_PROPERTY))) {
+        return new TableCommit(
+            target.name(),
+            snapshot.snapshotId(),
+            Long.parseLong(summary.getOrDefault(ConsistencyRecord.ROW_COUNT_PROPERTY, "0")),
+            summary.getOrDefault(ConsistencyRecord.URI_PROPERTY, ""),
+            !target.existedAtSubmit() && snapshot.sequenceNumber() == 1,
+            table.uuid(),
+            snapshot.sequenceNumber(),
+            false);
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public boolean hasLostCommit(TableCommit commit) {
+    if (base == null) {
+      // A moved directory takes the record along. A REST catalog may have renamed the table.
+      if (catalog instanceof RestCatalog
+          || !commit.addsSnapshot()
+          || store.findObject(commit.recordUri()) == null) {
+        throw CommitBlockedException.createForMissingTable(catalog.getAddress());
+      }
+      return true;
+    }
+    // A log before version 3 has no UUID. An expired snapshot keeps its sequence number.
+    if (commit.tableUuid() == null
+        || (commit.addsSnapshot() && base.snapshot(commit.snapshotId()) != null)) {
+      return false;
+    }
+    if (!commit.tableUuid().equals(base.uuid())) {
+      throw CommitBlockedException.createForMissingTable(catalog.getAddress());
+    }
+    return base.lastSequenceNumber() < commit.sequenceNumber()
+        || base.snapshots().stream()
+            .anyMatch(other -> other.sequenceNumber() == commit.sequenceNumber());
+  }
+
+  @Override
+  public void checkConflicts(TransactionRecord record, TableUpdate update) {
+    checkExists(record);
+    ConflictChecker.checkConflicts(base, createRequest(record, update, false));
+  }
+
+  @Override
+  public StagedUpdate stageUpdate(
+      TransactionRecord record, TableUpdate update, List<Marker> otherMarkers, boolean isForced) {
+    checkExists(record);
+    SnapshotWriter writer = new SnapshotWriter(store, createRequest(record, update, isForced));
+    SnapshotWriter.Change change =
+        readSnapshots(
+            () ->
+                switch (update) {
+                  case TableUpdate.DataChange _ ->
+                      writer.writeSnapshot(catalog, base, record.getId());
+                  case TableUpdate.MetadataChange _ -> writer.changeDefinition(catalog, base);
+                });
+    if (base == null) {
+      announceCreation(record, change.table());
+    }
+    Marker marker =
+        record.createMarker(Marker.State.PUBLISHED, change.table().uuid(), change.commit());
+    List<Marker> markers = Stream.concat(otherMarkers.stream(), Stream.of(marker)).toList();
+    return new StagedVersion(
+        catalog, base, MarkerProperties.replaceMarkers(change.table(), markers), marker);
+  }
+
+  @Override
+  public boolean tryCommitMarkers(List<Marker> markers) {
+    List<Marker> oldMarkers = listMarkers();
+    List<Marker> addedMarkers =
+        markers.stream().filter(marker -> !oldMarkers.contains(marker)).toList();
+    return catalog.tryCommit(
+        base,
+        MarkerProperties.replaceMarkers(Objects.requireNonNull(base), markers),
+        current -> MarkerProperties.listMarkers(current).containsAll(addedMarkers));
+  }
+
+  /**
+   * Of two jobs that create one name in two letter cases, at least one finds the other's marker.
+   */
+  private void announceCreation(TransactionRecord record, TableMetadata table) {
+    if (catalog instanceof RestCatalog restCatalog) {
+      restCatalog.checkDefinitionAccepted(table);
+    }
+    PendingCreations.writeMarker(store, record, target);
+    if (catalog instanceof DirectoryCatalog && target.warehouse() != null) {
+      String other =
+          new TableResolver(store, Map.of(), target.warehouse())
+              .findClashingTable(target.name(), catalog.getAddress(), true);
+      if (other != null) {
+        throw new CommitBlockedException(
+            ErrorCode.COMMIT_CONFLICT,
+            "Cannot commit to table %s: another job is creating the table %s, which has its name or that of its namespace"
+                .formatted(target.name(), other));
+      }
+    }
+  }
+
+  private void checkExists(TransactionRecord record) {
+    if (base == null && !record.isNewTable(target)) {
+      throw CommitBlockedException.createForMissingTable(catalog.getAddress());
+    }
+  }
+
+  /** A file that expiry has deleted since this version was loaded is a lost race, so transient. */
+  private <T> T readSnapshots(Callable<T> reader) {
+    try {
+      return IcebergErrors.translateErrors(catalog.getAddress(), reader);
+    } catch (ObjectChangedException e) {
+      TableMetadata current = catalog.loadMetadata();
+      if (current == null && base != null) {
+        throw CommitBlockedException.createForMissingTable(catalog.getAddress());
+      }
+      if (base == null
+          || current == null
+          || base.snapshots().stream()
+              .allMatch(old -> current.snapshot(old.snapshotId()) != null)) {
+        throw e;
+      }
+      throw new LinealException(
+          ErrorCode.STORE_UNAVAILABLE,
+          "A snapshot of %s has expired while a commit read it".formatted(catalog.getAddress()),
+          e);
+    }
+  }
+
+  private static CommitRequest createRequest(
+      TransactionRecord record, TableUpdate update, boolean isForced) {
+    TableUpdate.DataChange change =
+        update instanceof TableUpdate.DataChange data
+            ? data
+            : new TableUpdate.DataChange(
+                update.target(), TableUpdate.MAIN_BRANCH, List.of(), Map.of());
+    return new CommitRequest(
+        record.job().jobId(),
+        change.target(),
+        change.files(),
+        record.inputs(),
+        change.stageAttemptIds(),
+        record.earlierCommits(),
+        change.branch(),
+        isForced);
+  }
+}

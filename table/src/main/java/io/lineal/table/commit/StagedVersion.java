@@ -1,0 +1,32 @@
+package io.lineal.table.commit;
+
+import io.lineal.core.table.TableCommit;
+import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.transaction.Marker;
+import io.lineal.transaction.StagedUpdate;
+import java.util.Objects;
+import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The version {@code updated}, which has the PUBLISHED {@code marker}, and follows {@code base}.
+ */
+record StagedVersion(
+    MetadataCatalog catalog, @Nullable TableMetadata base, TableMetadata updated, Marker marker)
+    implements StagedUpdate {
+  @Override
+  public TableCommit getCommit() {
+    return Objects.requireNonNull(marker.commit());
+  }
+
+  @Override
+  public boolean tryCommit() {
+    return catalog.tryCommit(
+        base,
+        updated,
+        current ->
+            MarkerProperties.listMarkers(current).contains(marker)
+                || (getCommit().addsSnapshot()
+                    && current.snapshot(getCommit().snapshotId()) != null));
+  }
+}

@@ -1,0 +1,162 @@
+package io.lineal.table.iceberg;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.UpdateRequirement;
+import org.apache.iceberg.UpdateRequirements;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
+import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
+
+/** A request that changes one table of a REST catalog. */
+record RestCommit(List<UpdateRequirement> requirements, List<MetadataUpdate> updates) {
+  private static final int LAST_ADDED = -1;
+
+  /**
+   * Returns a request that applies at most once, and excludes all other such requests for {@code
+   * base}. The protocol has no requirement on a table's version or properties, but a catalog gives
+   * each sequence number to one snapshot. A change without a snapshot therefore adds a placeholder,
+   * which the same request removes.
+   *
+   * @param maxTimeMillis an upper bound of the catalog's clock
+   */
+  static RestCommit createExclusive(
+      @Nullable TableMetadata base, TableMetadata updated, long maxTimeMillis) {
+    if (base == null) {
+      return createTable(updated, maxTimeMillis);
+    }
+    RestCommit commit = createUpdate(base, updated, maxTimeMillis);
+    if (commit.findAddedSnapshot() != null) {
+      return commit;
+    }
+    Snapshot current = base.currentSnapshot();
+    long placeholderId = UUID.randomUUID().getLeastSignificantBits() & Long.MAX_VALUE;
+    ObjectNode placeholder =
+        JsonUtil.mapper()
+            .createObjectNode()
+            .put("snapshot-id", placeholderId)
+            .put(
+                "parent-snapshot-id",
+                current == null ? placeholderId ^ Long.MAX_VALUE : current.snapshotId())
+            .put("sequence-number", base.nextSequenceNumber())
+            .put(
+                "timestamp-ms",
+                Math.max(
+                    base.lastUpdatedMillis(), Math.min(System.currentTimeMillis(), maxTimeMillis)))
+            .put(
+                "manifest-list",
+                current == null
+                    ? base.location() + "/metadata/placeholder.avro"
+                    : current.manifestListLocation());
+    placeholder.putObject("summary").put("operation", "append");
+    List<MetadataUpdate> updates = new ArrayList<>(commit.updates());
+    updates.add(new MetadataUpdate.AddSnapshot(SnapshotParser.fromJson(placeholder.toString())));
+    updates.add(new MetadataUpdate.RemoveSnapshots(placeholderId));
+    List<UpdateRequirement> requirements = new ArrayList<>(commit.requirements());
+    requirements.add(
+        new UpdateRequirement.AssertRefSnapshotID(
+            SnapshotRef.MAIN_BRANCH, current == null ? null : current.snapshotId()));
+    return new RestCommit(requirements, updates);
+  }
+
+  static RestCommit createUpdate(TableMetadata base, TableMetadata updated, long maxTimeMillis) {
+    return new RestCommit(
+        createRequirements(base, updated),
+        listChanges(updated, Math.max(maxTimeMillis, base.lastUpdatedMillis()), true));
+  }
+
+  private static RestCommit createTable(TableMetadata updated, long maxTimeMillis) {
+    List<MetadataUpdate> changes = listChanges(updated, maxTimeMillis, false);
+    // The builder's own changes omit whatever equals the Java library's defaults.
+    List<MetadataUpdate> updates =
+        new ArrayList<>(
+            List.of(
+                new MetadataUpdate.AssignUUID(updated.uuid()),
+                new MetadataUpdate.UpgradeFormatVersion(updated.formatVersion()),
+                new MetadataUpdate.AddSchema(updated.schema()),
+                new MetadataUpdate.SetCurrentSchema(LAST_ADDED),
+                new MetadataUpdate.AddPartitionSpec(updated.spec()),
+                new MetadataUpdate.SetDefaultPartitionSpec(LAST_ADDED),
+                new MetadataUpdate.AddSortOrder(updated.sortOrder()),
+                new MetadataUpdate.SetDefaultSortOrder(LAST_ADDED),
+                new MetadataUpdate.SetLocation(updated.location()),
+                new MetadataUpdate.SetProperties(updated.properties())));
+    changes.stream()
+        .dropWhile(update -> !(update instanceof MetadataUpdate.AddSnapshot))
+        .forEach(updates::add);
+    return new RestCommit(UpdateRequirements.forCreateTable(updates), updates);
+  }
+
+  byte[] encodeRequest() {
+    return UpdateTableRequestParser.toJson(new UpdateTableRequest(requirements, updates))
+        .getBytes(StandardCharsets.UTF_8);
+  }
+
+  boolean meetsRequirements(TableMetadata table) {
+    try {
+      requirements.forEach(requirement -> requirement.validate(table));
+      return true;
+    } catch (CommitFailedException _) {
+      return false;
+    }
+  }
+
+  @Nullable Snapshot findAddedSnapshot() {
+    for (MetadataUpdate update : updates) {
+      if (update instanceof MetadataUpdate.AddSnapshot addition) {
+        return addition.snapshot();
+      }
+    }
+    return null;
+  }
+
+  private static List<MetadataUpdate> listChanges(
+      TableMetadata updated, long maxTimeMillis, boolean tableExists) {
+    return updated.changes().stream()
+        .map(update -> adaptSnapshot(update, maxTimeMillis, tableExists))
+        .toList();
+  }
+
+  private static MetadataUpdate adaptSnapshot(
+      MetadataUpdate update, long maxTimeMillis, boolean tableExists) {
+    if (!(update instanceof MetadataUpdate.AddSnapshot addition)) {
+      return update;
+    }
+    Snapshot snapshot = addition.snapshot();
+    // A catalog refuses a snapshot that is over a minute ahead of its own clock.
+    ObjectNode json =
+        JsonUtil.parse(SnapshotParser.toJson(snapshot), ObjectNode.class::cast)
+            .put("timestamp-ms", Math.min(snapshot.timestampMillis(), maxTimeMillis));
+    if (tableExists && snapshot.parentId() == null) {
+      // A catalog checks the sequence number only of a snapshot with a parent, so a delayed request
+      // could apply after a rollback. Readers take an unknown parent for an expired one.
+      json.put("parent-snapshot-id", snapshot.snapshotId() ^ Long.MAX_VALUE);
+    }
+    return new MetadataUpdate.AddSnapshot(SnapshotParser.fromJson(json.toString()));
+  }
+
+  /** Iceberg's own requirements would let an expiry race with a rollback to an expired snapshot. */
+  private static List<UpdateRequirement> createRequirements(
+      TableMetadata base, TableMetadata updated) {
+    List<UpdateRequirement> requirements =
+        new ArrayList<>(UpdateRequirements.forUpdateTable(base, updated.changes()));
+    if (updated.snapshots().size() < base.snapshots().size()) {
+      base.refs()
+          .forEach(
+              (name, ref) ->
+                  requirements.add(
+                      new UpdateRequirement.AssertRefSnapshotID(name, ref.snapshotId())));
+    }
+    return requirements;
+  }
+}

@@ -1,0 +1,43 @@
+package io.lineal.transaction;
+
+import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableUpdate;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One version of a table. A commit applies only while this version is the current one. */
+public interface LoadedTable {
+  boolean exists();
+
+  @Nullable String findUuid();
+
+  List<Marker> listMarkers();
+
+  default @Nullable Marker findMarker(String transactionId) {
+    return listMarkers().stream()
+        .filter(marker -> marker.transactionId().equals(transactionId))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the transaction's commit if this version shows it, after making that durable. */
+  @Nullable TableCommit findCommit(String transactionId);
+
+  /** Returns whether a restore has removed {@code commit}, which the table once had. */
+  boolean hasLostCommit(TableCommit commit);
+
+  /** Throws COMMIT_CONFLICT unless {@code update} can follow this version. Writes nothing. */
+  void checkConflicts(TransactionRecord record, TableUpdate update);
+
+  /**
+   * Checks that the files of {@code update} exist, and derives the next version without publishing
+   * it. That version has {@code otherMarkers} and the PUBLISHED marker of {@code record}.
+   *
+   * @param isForced whether to ignore that rows which the job has read have changed
+   */
+  StagedUpdate stageUpdate(
+      TransactionRecord record, TableUpdate update, List<Marker> otherMarkers, boolean isForced);
+
+  /** Like {@link StagedUpdate#tryCommit}, for a version that differs only in its markers. */
+  boolean tryCommitMarkers(List<Marker> markers);
+}

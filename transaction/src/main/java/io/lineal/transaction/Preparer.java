@@ -1,0 +1,79 @@
+package io.lineal.transaction;
+
+import io.lineal.core.table.TableUpdate;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Finds every reason for which a transaction could not commit, before it is decided. */
+final class Preparer {
+  private final TableCatalog catalog;
+  private final TransactionDirectory directory;
+  private final OtherMarkers otherMarkers;
+  private final TransactionRecord record;
+
+  Preparer(
+      TableCatalog catalog,
+      TransactionDirectory directory,
+      OtherMarkers otherMarkers,
+      TransactionRecord record) {
+    this.catalog = catalog;
+    this.directory = directory;
+    this.otherMarkers = otherMarkers;
+    this.record = record;
+  }
+
+  /** Stages an update of the only table, which needs no marker. */
+  StagedUpdate stageUpdate(TableUpdate update, LoadedTable loadedTable) {
+    LoadedTable table = loadedTable;
+    for (int attempt = 0; attempt < TransactionErrors.MAX_ATTEMPT_COUNT; attempt++) {
+      List<Marker> markers = otherMarkers.resolveMarkers(record, update.target(), table);
+      if (markers != null) {
+        return table.stageUpdate(record, update, markers, false);
+      }
+      table = catalog.loadTable(update.target());
+    }
+    throw TransactionErrors.createContentionError(update.target());
+  }
+
+  /** Stages each update as a test. {@code tables} has one element for each. */
+  void checkUpdates(List<LoadedTable> tables) {
+    for (int index = 0; index < tables.size(); index++) {
+      var _ = tables.get(index).stageUpdate(record, record.updates().get(index), List.of(), false);
+    }
+  }
+
+  /** The order of UUIDs excludes deadlocks, whichever paths two jobs use for a table. */
+  void markTables(List<LoadedTable> tables) {
+    IntStream.range(0, tables.size())
+        .boxed()
+        .filter(index -> tables.get(index).exists())
+        .sorted(
+            Comparator.comparing((Integer index) -> String.valueOf(tables.get(index).findUuid()))
+                .thenComparing(index -> record.updates().get(index).target().getAddress()))
+        .forEachOrdered(index -> markTable(record.updates().get(index)));
+  }
+
+  private void markTable(TableUpdate update) {
+    for (int attempt = 0; attempt < TransactionErrors.MAX_ATTEMPT_COUNT; attempt++) {
+      LoadedTable table = catalog.loadTable(update.target());
+      // The decision is read after the table. Otherwise a paused process could mark a table again
+      // whose publication has finished, and whose marker a later commit has removed.
+      if (table.findMarker(record.getId()) != null || directory.isDecided()) {
+        return;
+      }
+      List<Marker> markers = otherMarkers.resolveMarkers(record, update.target(), table);
+      if (markers != null) {
+        table.checkConflicts(record, update);
+        Marker marker = record.createMarker(Marker.State.PREPARED, table.findUuid(), null);
+        if (!table.exists()
+            || table.tryCommitMarkers(
+                Stream.concat(markers.stream(), Stream.of(marker)).toList())) {
+          return;
+        }
+      }
+    }
+    throw TransactionErrors.createContentionError(update.target());
+  }
+}

@@ -1,0 +1,15 @@
+package io.lineal.transaction;
+
+import io.lineal.core.table.TableCommit;
+
+/** The next version of a table, which is not yet published. */
+public interface StagedUpdate {
+  TableCommit getCommit();
+
+  /**
+   * Returns true if the version is published. Returns false if the table lacks its marker and the
+   * request can no longer apply. After any exception but {@link CommitRejectedException}, the
+   * request may have applied, or may apply later.
+   */
+  boolean tryCommit();
+}

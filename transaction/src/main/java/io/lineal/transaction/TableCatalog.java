@@ -1,0 +1,18 @@
+package io.lineal.transaction;
+
+import io.lineal.core.table.TableTarget;
+import java.util.List;
+
+/** The tables that transactions change. Any call may throw a {@link LinealException}. */
+public interface TableCatalog {
+  /** Returns the current version, also of a table that does not exist. */
+  LoadedTable loadTable(TableTarget target);
+
+  /**
+   * Sends {@code updates} in one request, if their catalog has an endpoint for that. Not every such
+   * endpoint is atomic, so the caller loads the tables to learn the result.
+   *
+   * @return whether the endpoint has accepted the request or reported a concurrent commit
+   */
+  boolean sendTogether(List<StagedUpdate> updates);
+}

@@ -1,0 +1,329 @@
+package io.lineal.transaction;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableUpdate;
+import io.lineal.transaction.TransactionDirectory.Decision;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process's handle of a transaction, which publishes all tables of a commit group or none.
+ *
+ * <ol>
+ *   <li>Prepare: write the record, check each update, and commit a PREPARED marker to each table.
+ *   <li>Decide: create the decision, COMMIT or ABORT, with put-if-absent.
+ *   <li>Publish: commit each update together with a PUBLISHED marker.
+ *   <li>Finish: write the outcome, after which later commits remove the markers.
+ * </ol>
+ *
+ * <p>A single table needs no PREPARED marker. Every method may be repeated after an exception, and
+ * may run at the same time as any other, in any process. See journal/transactions.md.
+ */
+public final class Transaction {
+  /** The last step that {@link #commit} has begun in this process. */
+  enum Phase {
+    CHECKING,
+    MARKING,
+    DECIDING
+  }
+
+  /** How long others wait for a live owner before they publish for it, or read its tables. */
+  private static final long OWNER_TIMEOUT_MILLIS = 60_000;
+
+  /** How long other writers wait before they abort the transaction of a live owner. */
+  private static final long ABORT_TIMEOUT_MILLIS = 300_000;
+
+  private final TransactionContext context;
+  private final TransactionDirectory directory;
+  private final OtherMarkers otherMarkers;
+  private final SentCommits sentCommits;
+  private volatile @Nullable TransactionRecord storedRecord;
+  private Phase phase = Phase.CHECKING;
+  private boolean isStopped;
+
+  public Transaction(TransactionContext context, String uri) {
+    this(context, uri, List.of());
+  }
+
+  Transaction(TransactionContext context, String uri, List<String> waitingUris) {
+    this.context = context;
+    this.directory = new TransactionDirectory(context.store(), uri);
+    this.otherMarkers =
+        new OtherMarkers(context, Stream.concat(waitingUris.stream(), Stream.of(uri)).toList());
+    this.sentCommits = new SentCommits(directory);
+  }
+
+  /**
+   * Runs all steps. If another copy of the job's log has written a record, that one is published
+   * instead of {@code proposed}. After a permanent error the caller must call {@link #revoke}.
+   */
+  public Outcome commit(TransactionRecord proposed) {
+    if (storedRecord != null && directory.isDecided()) {
+      return resolve();
+    }
+    List<LoadedTable> tables =
+        proposed.updates().stream()
+            .map(update -> context.catalog().loadTable(update.target()))
+            .toList();
+    if (storedRecord == null) {
+      try {
+        // Most conflicts end here, and leave no object.
+        for (int index = 0; index < tables.size(); index++) {
+          tables.get(index).checkConflicts(proposed, proposed.updates().get(index));
+        }
+      } catch (LinealException e) {
+        return resolveIfDecided(e);
+      }
+    }
+    // The record precedes the check of the files; see TransactionDirectory.deleteClosure.
+    TransactionRecord record =
+        Objects.requireNonNullElseGet(storedRecord, () -> directory.claimRecord(proposed));
+    storedRecord = record;
+    if (!record.equals(proposed) && directory.isDecided()) {
+      return resolve();
+    }
+    StagedUpdate staged = null;
+    try {
+      Preparer preparer = new Preparer(context.catalog(), directory, otherMarkers, record);
+      if (record.hasSeveralTables()) {
+        preparer.checkUpdates(tables);
+        beginPhase(Phase.MARKING);
+        preparer.markTables(tables);
+      } else {
+        staged = preparer.stageUpdate(record.updates().getFirst(), tables.getFirst());
+      }
+    } catch (LinealException e) {
+      return resolveIfDecided(e);
+    }
+    beginPhase(Phase.DECIDING);
+    if (!directory.tryDecide(Decision.COMMIT)) {
+      return followDecision(directory.claimDecision(Decision.COMMIT), false);
+    }
+    sentCommits.markDecider();
+    Publisher publisher = createPublisher(record, false);
+    return staged == null ? publisher.publishTables() : publisher.publishStaged(staged);
+  }
+
+  /** Aborts the transaction if it is undecided, and otherwise publishes it. */
+  public Outcome resolve() {
+    return followDecision(abortIfUndecided(), false);
+  }
+
+  /**
+   * Keeps {@link #commit} from beginning another phase in this process, and returns its last one.
+   */
+  synchronized Phase stopCommit() {
+    isStopped = true;
+    return phase;
+  }
+
+  /**
+   * Deletes the record of a transaction whose only leader has stopped it in the phase CHECKING.
+   * Returns false if another process has decided it.
+   */
+  boolean tryDiscardRecord() {
+    if (storedRecord != null) {
+      if (directory.isDecided()) {
+        return false;
+      }
+      directory.deleteRecord();
+    }
+    return true;
+  }
+
+  /** Keeps the other threads of this process from sending, so that cleanup may delete an abort. */
+  void markEnded() {
+    sentCommits.markEnded();
+  }
+
+  /** Returns false if the decision is COMMIT. */
+  boolean tryAbort() {
+    Decision decision = abortIfUndecided();
+    return decision != Decision.COMMIT && !followDecision(decision, false).isCommitted();
+  }
+
+  /**
+   * Throws if a restore has removed a commit on which the statements of {@code record} may depend.
+   */
+  void checkEarlierCommits(TransactionRecord record) {
+    if (record.index() == 0 || directory.isDecided()) {
+      return;
+    }
+    for (String uri : record.job().transactionUris().subList(0, record.index())) {
+      TransactionRecord earlier = new TransactionDirectory(context.store(), uri).findRecord();
+      if (earlier == null
+          || earlier.updates().stream()
+              .map(TableUpdate::target)
+              .anyMatch(target -> hasLostCommit(record, target))) {
+        throw new CommitBlockedException(
+            ErrorCode.COMMIT_CONFLICT,
+            "A table was restored or replaced, and no longer has the job's commit in %s, on which its later statements may depend"
+                .formatted(uri));
+      }
+    }
+  }
+
+  private boolean hasLostCommit(TransactionRecord record, TableTarget target) {
+    LoadedTable table = context.catalog().loadTable(target);
+    return record.earlierCommits().stream()
+        .filter(commit -> commit.isTo(target))
+        .anyMatch(table::hasLostCommit);
+  }
+
+  /**
+   * Aborts the transaction unless a table is published, in which case it publishes the others.
+   *
+   * @throws LinealException TRANSACTION_BLOCKED if neither is possible for several tables
+   */
+  public Outcome revoke() {
+    Decision decision = abortIfUndecided();
+    if (decision != Decision.COMMIT) {
+      return followDecision(decision, false);
+    }
+    TransactionRecord record = getRecord();
+    if (sentCommits.tryWithdraw()) {
+
+      directory.writeOutcome(Outcome.ABORTED);
+      createRevoker(record).releaseTables();
+      return Outcome.ABORTED;
+    }
+    try {
+      Outcome outcome = createRevoker(record).revokeTables();
+      return outcome != null ? outcome : createPublisher(record, false).publishTables();
+    } catch (LinealException e) {
+      throw translateFailure(record, e);
+    }
+  }
+
+  /**
+   * Ends the transaction of another job, unless its owner is still working on it.
+   *
+   * @param marker the transaction's marker in a table of the caller
+   * @param isCommitting whether the caller cannot continue while the table is prepared
+   * @throws LinealException TRANSACTION_BLOCKED if only an operator can end the transaction
+   */
+  public Recovery recover(Marker marker, boolean isCommitting) {
+    boolean isPrepared = marker.state() == Marker.State.PREPARED;
+    Outcome known = directory.findOutcome();
+    // A PREPARED marker of a committed transaction is stale, or its table was restored.
+    if (known != null && !(isPrepared && known.isCommitted())) {
+      return Recovery.ALREADY_ENDED;
+    }
+    if (!isPrepared && findRecord() == null) {
+      return Recovery.ALREADY_ENDED;
+    }
+    TransactionRecord record = getRecord();
+    boolean isOwnerAlive = context.isOwnerAlive().test(record.job());
+    if (known == null && isOwnerAlive) {
+      long ageMillis = Math.abs(context.clockMillis().getAsLong() - record.startTimeMillis());
+      if (ageMillis < OWNER_TIMEOUT_MILLIS) {
+        return Recovery.OWNER_ACTIVE;
+      }
+      if ((!isCommitting || ageMillis < ABORT_TIMEOUT_MILLIS) && !directory.isDecided()) {
+        return Recovery.OWNER_SLOW;
+      }
+    }
+    // The owner may have finished, and exited, since the first read of the outcome.
+    boolean isOrphan = !isOwnerAlive && directory.findStoredOutcome() == null;
+    return finish().isCommitted() && isOrphan ? Recovery.RECOVERED : Recovery.ENDED;
+  }
+
+  /** Like {@link #resolve}, but revokes the transaction after a conflict. */
+  public Outcome finish() {
+    try {
+      return resolve();
+    } catch (LinealException e) {
+      if (e.getCode() == ErrorCode.COMMIT_CONFLICT) {
+        return revoke();
+      }
+      TransactionRecord record = storedRecord;
+      throw record == null ? e : translateFailure(record, e);
+    }
+  }
+
+  /** Publishes a blocked transaction, although its job has not seen other writers' commits. */
+  public Outcome force() {
+    return followDecision(abortIfUndecided(), true);
+  }
+
+  /** Ends a blocked transaction without its unpublished tables. */
+  public Outcome abandon() {
+    Decision decision = abortIfUndecided();
+    return decision == Decision.COMMIT
+        ? createRevoker(getRecord()).abandonTables()
+        : followDecision(decision, false);
+  }
+
+  /** Returns the commits that the readable tables of an unfinished transaction have. */
+  public List<TableCommit> listCommits() {
+    TransactionRecord record = storedRecord;
+    return record == null ? List.of() : createRevoker(record).listCommits();
+  }
+
+  public @Nullable TransactionRecord findRecord() {
+    if (storedRecord == null) {
+      TransactionRecord record = directory.findRecord();
+      if (record != null) {
+        storedRecord = record;
+      }
+    }
+    return storedRecord;
+  }
+
+  private synchronized void beginPhase(Phase next) {
+    if (isStopped) {
+      throw new LinealException(ErrorCode.STORE_UNAVAILABLE, "The commit was stopped");
+    }
+    phase = Collections.max(List.of(phase, next));
+  }
+
+  private TransactionRecord getRecord() {
+    return Objects.requireNonNullElseGet(findRecord(), directory::getRecord);
+  }
+
+  /** A table that another process has published for this transaction looks like a conflict. */
+  private Outcome resolveIfDecided(LinealException failure) {
+    if (TransactionErrors.isOutage(failure) || !directory.isDecided()) {
+      throw failure;
+    }
+    return resolve();
+  }
+
+  /** Reads first, because a full store refuses even a write that would change nothing. */
+  private Decision abortIfUndecided() {
+    return Objects.requireNonNullElseGet(
+        directory.findDecision(), () -> directory.claimDecision(Decision.ABORT));
+  }
+
+  private Outcome followDecision(Decision decision, boolean isForced) {
+    if (decision == Decision.COMMIT) {
+      return createPublisher(getRecord(), isForced).publishTables();
+    }
+    TransactionRecord record = findRecord();
+    if (record != null) {
+      createRevoker(record).releaseTables();
+    }
+    return Outcome.ABORTED;
+  }
+
+  private static LinealException translateFailure(
+      TransactionRecord record, LinealException failure) {
+    return TransactionErrors.isOutage(failure) || !record.hasSeveralTables()
+        ? failure
+        : TransactionErrors.createBlockedError(record, failure);
+  }
+
+  private Publisher createPublisher(TransactionRecord record, boolean isForced) {
+    return new Publisher(context.catalog(), directory, otherMarkers, sentCommits, record, isForced);
+  }
+
+  private Revoker createRevoker(TransactionRecord record) {
+    return new Revoker(context.catalog(), directory, record);
+  }
+}

@@ -1,0 +1,158 @@
+package io.lineal.transaction;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.storage.Store;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The objects of one transaction. They are beside its first table, not in the job's log, and every
+ * copy of that log derives the same directory.
+ */
+public final class TransactionDirectory {
+  enum Decision {
+    COMMIT,
+    ABORT,
+    /** An ABORT of a transaction that has not started. It lasts while cleanup deletes its files. */
+    CLOSE
+  }
+
+  /**
+   * Whether other processes than the one that decided may send commits; see {@link SentCommits}.
+   */
+  enum Handover {
+    SHARED,
+    WITHDRAWN
+  }
+
+  private final Store store;
+  private final String uri;
+
+  public TransactionDirectory(Store store, String uri) {
+    this.store = store;
+    this.uri = uri;
+  }
+
+  public @Nullable TransactionRecord findRecord() {
+    return readObject("record", TransactionRecord.class);
+  }
+
+  public TransactionRecord getRecord() {
+    TransactionRecord record = findRecord();
+    if (record == null) {
+      throw TransactionErrors.createMissingRecordError(uri);
+    }
+    return record;
+  }
+
+  public boolean hasRecord() {
+    return store.findObject(getObjectUri("record")) != null;
+  }
+
+  /** Returns null while the transaction is undecided, or is decided and unfinished. */
+  public @Nullable Outcome findOutcome() {
+    Outcome outcome = findStoredOutcome();
+    if (outcome != null) {
+      return outcome;
+    }
+    Decision decision = findDecision();
+    return decision == null || decision == Decision.COMMIT ? null : Outcome.ABORTED;
+  }
+
+  public boolean isDecided() {
+    return findDecision() != null;
+  }
+
+  /** Prevents the commit while the files are deleted. Returns false if it is too late. */
+  public boolean tryClose() {
+    return Objects.requireNonNullElseGet(findDecision(), () -> claimDecision(Decision.CLOSE))
+        != Decision.COMMIT;
+  }
+
+  /**
+   * Undoes {@link #tryClose} after the deletion, so that a failed job leaves no file. A process
+   * that writes a record later checks the files afterwards, and finds that they are missing.
+   */
+  public void deleteClosure() {
+    if (findDecision() == Decision.CLOSE && !hasRecord()) {
+      store.deleteObjects(List.of(getObjectUri("decision")));
+    }
+  }
+
+  /**
+   * Deletes an aborted transaction that no paused leader can resume. One with several tables stays,
+   * because a marker that leads to no record blocks its table.
+   */
+  public void deleteIfAborted() {
+    if (Outcome.ABORTED.equals(findOutcome())) {
+      TransactionRecord record = findRecord();
+      if (record == null || !record.hasSeveralTables()) {
+        for (String name : List.of("record", "decision", "handover", "outcome")) {
+          store.deleteObjects(List.of(getObjectUri(name)));
+        }
+      }
+    }
+  }
+
+  /** Returns the first record that any copy of the job's log has written. */
+  TransactionRecord claimRecord(TransactionRecord record) {
+    return claimObject("record", record, TransactionRecord.class);
+  }
+
+  void deleteRecord() {
+    store.deleteObjects(List.of(getObjectUri("record")));
+  }
+
+  @Nullable Decision findDecision() {
+    return readObject("decision", Decision.class);
+  }
+
+  /** Returns false if the transaction was decided before, possibly by a retry of this request. */
+  boolean tryDecide(Decision decision) {
+    return store.putIfAbsent(getObjectUri("decision"), TransactionCodec.encodeValue(decision));
+  }
+
+  Decision claimDecision(Decision decision) {
+    return claimObject("decision", decision, Decision.class);
+  }
+
+  Handover claimHandover(Handover handover) {
+    return claimObject("handover", handover, Handover.class);
+  }
+
+  @Nullable Outcome findStoredOutcome() {
+    return readObject("outcome", Outcome.class);
+  }
+
+  /** All processes derive the same outcome from the tables, unless those were restored. */
+  Outcome writeOutcome(Outcome outcome) {
+    store.putObject(
+        getObjectUri("outcome"), List.of(ByteBuffer.wrap(TransactionCodec.encodeValue(outcome))));
+    return outcome;
+  }
+
+  private <T> T claimObject(String name, T value, Class<T> type) {
+    if (store.putIfAbsent(getObjectUri(name), TransactionCodec.encodeValue(value))) {
+      return value;
+    }
+    T existing = readObject(name, type);
+    if (existing == null) {
+      throw new LinealException(
+          ErrorCode.STORE_UNAVAILABLE,
+          "The store refuses to create %s but cannot read it".formatted(getObjectUri(name)));
+    }
+    return existing;
+  }
+
+  private <T> @Nullable T readObject(String name, Class<T> type) {
+    byte[] content = store.readObject(getObjectUri(name));
+    return content == null ? null : TransactionCodec.decodeValue(getObjectUri(name), content, type);
+  }
+
+  private String getObjectUri(String name) {
+    return uri + "/" + name + ".json";
+  }
+}
