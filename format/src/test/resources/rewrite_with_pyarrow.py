@@ -7,6 +7,8 @@ source, output_directory = sys.argv[1:]
 table = pq.read_table(source, page_checksum_verification=True)
 integers = ["tiny", "small", "number", "big", "day", "instant", "numbers.list.element"]
 strings = ["text", "bytes", "matrix.list.element.list.element"]
+encoded = pq.read_table(source, read_dictionary=["text", "bytes"])
+assert all(encoded[name].cast(table[name].type).equals(table[name]) for name in ["text", "bytes"])
 
 
 def select_encodings(**columns_by_encoding):

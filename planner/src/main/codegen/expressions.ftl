@@ -56,6 +56,8 @@ SqlNode PrimaryExpression(ExprContext context) :
     |
         LOOKAHEAD(2) node = FunctionCall()
     |
+        LOOKAHEAD(<IDENTIFIER> <DOT> Identifier() <LPAREN>) node = QualifiedFunctionCall()
+    |
         node = CompoundIdentifier()
     )
     { checkNonQueryExpression(context); return node; }
@@ -134,6 +136,20 @@ Syntax SparkCase() :
     )+
     [ <ELSE> defaultResult = Expression(ExprContext.ACCEPT_SUB_QUERY) ] <END>
     { return new Syntax.Case(operand, conditions, results, defaultResult); }
+}
+
+/** A catalog function, such as system.bucket(16, id). */
+SqlNode QualifiedFunctionCall() :
+{
+    final SqlIdentifier name;
+    final List<SqlNode> arguments = new ArrayList<SqlNode>();
+}
+{
+    name = CompoundIdentifier() <LPAREN> AddArgument(arguments) ( <COMMA> AddArgument(arguments) )* <RPAREN> {
+        return new SyntaxNode(
+            Syntax.FunctionCall.create(String.join(".", name.names).toLowerCase(Locale.ROOT), arguments),
+            Span.of(name).end(this));
+    }
 }
 
 SqlNode FunctionCall() :

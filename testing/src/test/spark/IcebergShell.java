@@ -27,7 +27,7 @@ public final class IcebergShell {
             .config("spark.sql.catalog.lake.cache-enabled", "false")
             .config("spark.sql.defaultCatalog", "lake")
             // Arrow's allocator does not start on Java 25.
-            .config("spark.sql.iceberg.vectorization.enabled", "false")
+            .config("spark.sql.iceberg.vectorization.enabled", Runtime.version().feature() < 25)
             .getOrCreate();
     try (ObjectInputStream input = new ObjectInputStream(System.in)) {
       while (true) {

@@ -51,7 +51,7 @@ class DataFileWriterTest {
   void reportsChecksumFieldIdsAndMetrics() throws IOException {
     List<Field> schema =
         TypeParser.parseSchema("n DECIMAL(20,1), x DOUBLE, s STRING, a ARRAY<INT>");
-    String longText = "z".repeat(15) + "é";
+    String longText = "z".repeat(63) + "é";
     Page page =
         createPage(
             schema,
@@ -87,7 +87,7 @@ class DataFileWriterTest {
         .containsExactly(
             createRow(1L, 0L, new BigDecimal("-1.5"), new BigDecimal("10.0")),
             createRow(0L, 1L, 0.0, 2.0),
-            createRow(1L, 0L, "a", "z".repeat(62) + "{"),
+            createRow(1L, 0L, "a", "z".repeat(15) + "{"),
             createRow(1L, 0L, null, null));
     assertThat(
             runDuckDb(

@@ -54,7 +54,7 @@ class StringPageTest {
     Path path = Uris.convertToPath(writeTable(directory, SCHEMA, pages).getFirst().uri());
 
     assertThat(runDuckDb("SELECT encodings FROM parquet_metadata('%s')".formatted(path)))
-        .containsExactly("PLAIN, RLE, DELTA_LENGTH_BYTE_ARRAY, RLE_DICTIONARY");
+        .containsExactly("PLAIN, RLE, RLE_DICTIONARY");
     assertThat(readRows(planScan(path))).isEqualTo(expectedRows);
     assertThat(runDuckDb("SELECT coalesce(text, 'null') FROM '%s'".formatted(path)))
         .isEqualTo(expectedRows.stream().map(row -> Objects.toString(row.getFirst())).toList());
@@ -68,7 +68,8 @@ class StringPageTest {
 
     DataFile file = writeTable(directory, SCHEMA, List.of(createPage(SCHEMA, rows))).getFirst();
 
-    assertThat((double) file.size() / rowCount).isBetween(16.0, 16.5);
+    // The 4-byte length of each PLAIN value adds about 2.5 bytes.
+assertThat((double) file.size() / rowCount).isBetween(16.0, 18.6);
   }
 
   @Test

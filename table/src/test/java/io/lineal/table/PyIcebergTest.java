@@ -140,10 +140,7 @@ class PyIcebergTest {
               Settings.DEFAULT);
       assertThat(TableRows.readRows(store, narrowCatalog.findTable("t", null), null))
           .containsExactly(List.of(1L));
-      assertFailure(
-          ErrorCode.TABLE_UNSUPPORTED,
-          "identity",
-          () -> catalog.planWrite("bucketed", APPEND, SCHEMA, null, false));
+      assertThat(catalog.planWrite("bucketed", APPEND, SCHEMA, null, false).layout().partitionFields()).hasToString("[bucket(4, id)]");
 
       TableTarget target = warehouse.planWrite(APPEND);
       assertFailure(

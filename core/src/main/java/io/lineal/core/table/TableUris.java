@@ -1,5 +1,6 @@
 package io.lineal.core.table;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,4 +15,6 @@ public record TableUris(
     String location,
     String dataLocation,
     @Nullable String catalogUrl,
-    @Nullable String warehouse) {}
+    @Nullable String warehouse) {
+/** Jackson skips unknown fields of an unwrapped record, so a renamed one arrives as null. */
+public TableUris { Objects.requireNonNull(location, "location"); Objects.requireNonNull(dataLocation, "data_location"); } }

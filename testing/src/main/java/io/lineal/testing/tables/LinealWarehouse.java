@@ -1,5 +1,9 @@
 package io.lineal.testing.tables;
 
+import java.util.function.Function;
+import org.apache.iceberg.BaseTable;
+import io.lineal.table.iceberg.StoreFileIO;
+import org.apache.iceberg.StaticTableOperations;
 import io.lineal.cli.launch.Engine;
 import io.lineal.cli.launch.ScratchDirectory;
 import io.lineal.cli.launch.StandaloneEngine;
@@ -20,6 +24,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Table;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -89,7 +95,24 @@ public final class LinealWarehouse implements AutoCloseable {
     return Objects.requireNonNull(openCatalog(table).loadMetadata());
   }
 
-  TableMaintenance openMaintenance(String table) {
+  /** Returns the manifest entries of the current snapshot. */
+public List<DataFile> listFiles(String table) {
+TableMetadata metadata = loadMetadata(table);
+Table view = new BaseTable(new StaticTableOperations(metadata, new StoreFileIO(store), null), table);
+List<DataFile> files = new ArrayList<>();
+view.newScan().includeColumnStats().planFiles().forEach(task -> files.add(task.file()));
+return files;
+}
+
+/** Commits a change as another engine would. */
+public TableMetadata changeMetadata(String table, Function<TableMetadata, TableMetadata.Builder> change) {
+TableMetadata base = loadMetadata(table);
+MetadataCatalog catalog = openCatalog(table);
+if (!catalog.tryCommit(base, change.apply(base).build())) { throw new IllegalStateException("Table " + table + " has changed concurrently"); }
+return loadMetadata(table);
+}
+
+TableMaintenance openMaintenance(String table) {
     return new TableMaintenance(store, table, Map.of(), uri);
   }
 

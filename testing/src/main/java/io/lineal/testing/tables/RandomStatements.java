@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import org.apache.iceberg.PartitionField;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Generates statements for a table's current metadata, with {@code $T} for its name. */
 final class RandomStatements {
-  private static final List<String> PARTITION_TYPES = List.of("INT", "STRING", "DATE");
+  private static final List<String> PARTITION_TYPES = List.of("INT", "STRING", "DATE", "TIMESTAMP");
   private static final List<String> TYPES =
       List.of(
           "INT",
@@ -33,7 +34,8 @@ final class RandomStatements {
           "ARRAY<INT>",
           "MAP<STRING, DECIMAL(5, 1)>",
           "STRUCT<x: INT, y: INT>");
-  private static final Map<String, String> PROMOTIONS =
+  private static final List<String> PROPERTIES = List.of("'team' = 'ads'", "'history.expire.min-snapshots-to-keep' = '4'", "'commit.manifest.min-count-to-merge' = '2'", "'write.parquet.compression-codec' = 'snappy'", "'write.metadata.metrics.default' = 'none'", "'write.metadata.metrics.default' = 'truncate(1)'", "'write.distribution-mode' = 'none'");
+private static final Map<String, String> PROMOTIONS =
       Map.of("INT", "BIGINT", "FLOAT", "DOUBLE", "DECIMAL(9, 2)", "DECIMAL(20, 2)");
 
   private final Random random;
@@ -64,14 +66,9 @@ final class RandomStatements {
       types.put(createName("p"), values.choose(PARTITION_TYPES));
     }
     List<String> names = shuffle(types.keySet());
-    List<String> partitionNames =
-        shuffle(names).stream().filter(name -> name.startsWith("p")).limit(2).toList();
-    String head = table == null ? "CREATE TABLE $T" : "CREATE OR REPLACE TABLE $T";
-    String clauses =
-        " USING iceberg"
-            + (partitionNames.isEmpty()
-                ? ""
-                : " PARTITIONED BY (" + String.join(", ", partitionNames) + ")");
+    String head = table == null ? "CREATE TABLE $T" : "CREATE OR REPLACE TABLE $T"; String clauses = " USING iceberg"
++ formatPartitioning(shuffle(names).stream().filter(name -> name.startsWith("p")).limit(2).map(name -> createTransform(name, Objects.requireNonNull(types.get(name)))).toList())
++ (random.nextInt(3) == 0 ? " COMMENT 'daily' TBLPROPERTIES (" + values.choose(PROPERTIES) + ")" : "");
     if (random.nextBoolean()) {
       return names.stream()
           .map(
@@ -85,18 +82,35 @@ final class RandomStatements {
         .collect(Collectors.joining(", ", head + " (", ")" + clauses));
   }
 
-  /** Both engines store a query's TINYINT and SMALLINT as INT, which then takes larger values. */
+  private String createTransform(String name, String type) {
+List<String> forms = switch (type) {
+case "DATE" -> List.of("years(%s)", "months(%s)", "days(%s)", "bucket(2, %s)");
+case "TIMESTAMP" -> List.of("year(%s)", "month(%s)", "day(%s)", "hours(%s)", "bucket(3, %s)");
+default -> List.of("bucket(2, %s)", "bucket(16, %s)", "truncate(1, %s)", "truncate(%s, 4)");
+};
+return random.nextBoolean() ? name : values.choose(forms).formatted(name);
+}
+
+private static String formatPartitioning(List<String> fields) {
+return fields.isEmpty() ? "" : " PARTITIONED BY (" + String.join(", ", fields) + ")";
+}
+
+/** Returns the field as in PARTITIONED BY, with the name of Spark's function for its transform. */
+static String formatField(TableMetadata table, PartitionField field) {
+String source = table.schema().findColumnName(field.sourceId());
+String transform = field.transform().toString();
+if (field.transform().isIdentity()) { return source; }
+return (transform.endsWith("]") ? transform.replace('[', '(').replace("]", ", ") : transform + "s(") + source + ")";
+}
+
+/** Both engines store a query's TINYINT and SMALLINT as INT, which then takes larger values. */
   private String narrowIntegers(String type) {
     return type.replaceAll("\\bINT\\b", values.choose(List.of("INT", "SMALLINT", "TINYINT")));
   }
 
   /** Returns the CREATE OR REPLACE TABLE that keeps the columns and the partitioning. */
   String createSameDefinition(TableMetadata table) {
-    List<String> partitionNames = getPartitionNames(table);
-    return "CREATE OR REPLACE TABLE $T USING iceberg "
-        + (partitionNames.isEmpty()
-            ? ""
-            : "PARTITIONED BY (" + String.join(", ", partitionNames) + ")")
+    return "CREATE OR REPLACE TABLE $T USING iceberg" + formatPartitioning(table.spec().fields().stream().map(field -> formatField(table, field)).toList())
         + table.schema().columns().stream()
             .map(
                 column -> "CAST(NULL AS %s) %s".formatted(formatType(column.type()), column.name()))
@@ -107,15 +121,17 @@ final class RandomStatements {
   String createRetypedDefinition(TableMetadata table) {
     List<String> partitionNames = getPartitionNames(table);
     return table.schema().columns().stream()
-            .map(NestedField::name)
-            .map(name -> name + " " + values.choose(name.startsWith("p") ? PARTITION_TYPES : TYPES))
-            .collect(Collectors.joining(", ", "CREATE OR REPLACE TABLE $T (", ") USING iceberg"))
-        + (partitionNames.isEmpty()
-            ? ""
-            : " PARTITIONED BY (" + String.join(", ", partitionNames) + ")");
+            .map(column -> column.name() + " " + chooseNewType(table, column))
+            .collect(Collectors.joining(", ", "CREATE OR REPLACE TABLE $T (", ") USING iceberg")) + formatPartitioning(partitionNames);
   }
 
-  /** Returns what follows the table's name in an INSERT. */
+  /** Spark keeps the field id, so its table is unreadable if an old transform misfits the type. */
+private String chooseNewType(TableMetadata table, NestedField column) {
+boolean isTransformed = table.specs().stream().flatMap(spec -> spec.getFieldsBySourceId(column.fieldId()).stream()).anyMatch(field -> !field.transform().isIdentity());
+return isTransformed ? formatType(column.type()) : values.choose(column.name().startsWith("p") ? PARTITION_TYPES : TYPES);
+}
+
+/** Returns what follows the table's name in an INSERT. */
   String createInsertSource(TableMetadata table) {
     List<String> partitionNames = getPartitionNames(table);
     List<NestedField> columns = new ArrayList<>(table.schema().columns());
@@ -194,17 +210,12 @@ final class RandomStatements {
       case 8 ->
           "ALTER TABLE $T SET TBLPROPERTIES (%s)"
               .formatted(
-                  values.choose(
-                      List.of(
-                          "'team' = 'ads'",
-                          "'history.expire.min-snapshots-to-keep' = '4'",
-                          "'commit.manifest.min-count-to-merge' = '2'")));
+                  values.choose(PROPERTIES));
       case 9 -> "CALL system.rollback_to_snapshot('$T', $S)";
       case 10 -> "CALL system.set_current_snapshot('$T', $S)";
       case 11 ->
           name.startsWith("p")
-              ? "ALTER TABLE $T %s PARTITION FIELD %s"
-                  .formatted(getPartitionNames(table).contains(name) ? "DROP" : "ADD", name)
+              ? createPartitionChange(table, column)
               : "ALTER TABLE $T DROP COLUMN "
                   + (table.schema().columns().size() > 1 ? name : "missing");
       case 12 ->
@@ -218,7 +229,12 @@ final class RandomStatements {
     };
   }
 
-  /** Returns a DELETE, UPDATE or MERGE of about half of the distinct rows. */
+  private String createPartitionChange(TableMetadata table, NestedField column) {
+List<PartitionField> fields = table.spec().getFieldsBySourceId(column.fieldId());
+return fields.isEmpty() ? "ALTER TABLE $T ADD PARTITION FIELD " + createTransform(column.name(), formatType(column.type())) : "ALTER TABLE $T DROP PARTITION FIELD " + formatField(table, fields.getFirst());
+}
+
+/** Returns a DELETE, UPDATE or MERGE of about half of the distinct rows. */
   String createSparkRowChange(TableMetadata table) {
     String name = values.choose(table.schema().columns()).name();
     String condition =
@@ -240,7 +256,7 @@ final class RandomStatements {
 
   private static List<String> getPartitionNames(TableMetadata table) {
     return table.spec().fields().stream()
-        .map(field -> table.schema().findColumnName(field.sourceId()))
+        .filter(field -> field.transform().isIdentity()).map(field -> table.schema().findColumnName(field.sourceId()))
         .toList();
   }
 

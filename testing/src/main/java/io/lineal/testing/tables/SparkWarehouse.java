@@ -19,8 +19,7 @@ final class SparkWarehouse implements AutoCloseable {
   record Result(List<?> rows, @Nullable String error) {}
 
   SparkWarehouse(Path directory, String warehouseUri) throws IOException {
-    process =
-        SparkLauncher.startProgram(
+    this(SparkLauncher.startProgram(
             directory,
             SparkLauncher.installJars("iceberg"),
             List.of(
@@ -28,8 +27,9 @@ final class SparkWarehouse implements AutoCloseable {
                 "-XX:TieredStopAtLevel=1",
                 "-XX:ReservedCodeCacheSize=256m",
                 "-Duser.timezone=UTC"),
-            "IcebergShell.java",
-            warehouseUri);
+            "IcebergShell.java", warehouseUri)); }
+
+SparkWarehouse(Process process) throws IOException { this.process = process;
     requests = new ObjectOutputStream(process.getOutputStream());
     responses = new ObjectInputStream(process.getInputStream());
   }

@@ -6,6 +6,7 @@ import io.lineal.fixtures.RestCatalogServer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.iceberg.PartitionField;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
@@ -348,10 +349,17 @@ final class StatementSequence implements Sequence {
             < lineal.loadMetadata(actualName).lastSequenceNumber()) {
       // Lineal commits a snapshot also for a new empty table and an empty dynamic overwrite.
       spark.readRows("INSERT INTO %1$s SELECT * FROM %1$s WHERE false".formatted(expectedName));
-      addCount("empty snapshots that Spark omits");
-    }
-    compareRows("", "");
-  }
+      addCount("empty snapshots that Spark omits"); } compareRows("", ""); checkPartitionValues(); }
+
+/** Spark prunes by a file's partition, which must therefore be its own transform of each row. */
+private void checkPartitionValues() {
+TableMetadata table = lineal.loadMetadata(actualName);
+for (PartitionField field : table.spec().fields()) {
+String query = "SELECT count(*) FROM $T WHERE _spec_id = %d AND NOT _partition.%s <=> system.%s".formatted(table.defaultSpecId(), field.name(), RandomStatements.formatField(table, field));
+if (!field.transform().isIdentity() && spark.runStatement(query.replace("$T", expectedName)).error() == null) {
+checkEqual(query, List.of("0"), spark.readRows(query.replace("$T", actualName)));
+addCount("partition transforms checked by Spark");
+} } }
 
   private void runInSpark(String sql) {
     List<Snapshot> snapshots = lineal.loadMetadata(expectedName).snapshots();
