@@ -50,7 +50,7 @@ public record JobStatus(
       long snapshotId,
       long rowCount,
       boolean created,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> ignoredProperties) {
+      List<String> ignoredProperties) {
     public Output {
       ignoredProperties = Objects.requireNonNullElse(ignoredProperties, List.of());
     }

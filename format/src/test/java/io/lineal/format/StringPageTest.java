@@ -69,7 +69,7 @@ class StringPageTest {
     DataFile file = writeTable(directory, SCHEMA, List.of(createPage(SCHEMA, rows))).getFirst();
 
     // The 4-byte length of each PLAIN value adds about 2.5 bytes.
-assertThat((double) file.size() / rowCount).isBetween(16.0, 18.6);
+    assertThat((double) file.size() / rowCount).isBetween(16.0, 18.6);
   }
 
   @Test

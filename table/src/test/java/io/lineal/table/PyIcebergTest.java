@@ -140,7 +140,9 @@ class PyIcebergTest {
               Settings.DEFAULT);
       assertThat(TableRows.readRows(store, narrowCatalog.findTable("t", null), null))
           .containsExactly(List.of(1L));
-      assertThat(catalog.planWrite("bucketed", APPEND, SCHEMA, null, false).layout().partitionFields()).hasToString("[bucket(4, id)]");
+      assertThat(
+              catalog.planWrite("bucketed", APPEND, SCHEMA, null, false).layout().partitionFields())
+          .hasToString("[bucket(4, id)]");
 
       TableTarget target = warehouse.planWrite(APPEND);
       assertFailure(

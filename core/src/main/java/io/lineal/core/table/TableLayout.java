@@ -5,7 +5,6 @@ import io.lineal.core.type.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * The definition of a table, as far as a write depends on it.
@@ -26,16 +25,6 @@ public record TableLayout(
     FileOptions fileOptions,
     Map<String, String> newProperties,
     List<String> ignoredProperties) {
-  /** The targets that earlier releases stored, which cleanup reads, lack most components. */
-  public TableLayout {
-    declarations = Objects.requireNonNullElse(declarations, Map.of());
-    requiredPaths = Objects.requireNonNullElse(requiredPaths, List.of());
-    partitionFields = Objects.requireNonNullElse(partitionFields, List.of());
-    order = Objects.requireNonNullElse(order, WriteOrder.DEFAULT);
-    fileOptions = Objects.requireNonNullElse(fileOptions, FileOptions.DEFAULT);
-    newProperties = Objects.requireNonNullElse(newProperties, Map.of());
-    ignoredProperties = Objects.requireNonNullElse(ignoredProperties, List.of());
-  }
 
   /** Describes a table without constraints, a sort order or properties. */
   public TableLayout(

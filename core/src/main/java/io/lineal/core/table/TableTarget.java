@@ -1,6 +1,5 @@
 package io.lineal.core.table;
 
-import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.Field;
 import java.util.List;
@@ -23,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 public record TableTarget(
     String name,
     WriteMode mode,
-    @JsonUnwrapped TableUris uris,
-    @JsonUnwrapped TableLayout layout,
+    TableUris uris,
+    TableLayout layout,
     @Nullable Long baseSnapshotId,
     @Nullable TableBase base,
     boolean readByJob,

@@ -1,6 +1,5 @@
 package io.lineal.core.table;
 
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +14,4 @@ public record TableUris(
     String location,
     String dataLocation,
     @Nullable String catalogUrl,
-    @Nullable String warehouse) {
-/** Jackson skips unknown fields of an unwrapped record, so a renamed one arrives as null. */
-public TableUris { Objects.requireNonNull(location, "location"); Objects.requireNonNull(dataLocation, "data_location"); } }
+    @Nullable String warehouse) {}

@@ -37,16 +37,18 @@ record OutputPlanner(StageContext context) {
   private static final int MAX_UNCLUSTERED_PARTITION_COUNT = 4;
 
   /** With more partitions per task, a sort lets the writer finish one file before the next. */
-private static final int MAX_UNSORTED_PARTITION_COUNT = 8;
+  private static final int MAX_UNSORTED_PARTITION_COUNT = 8;
 
-/** The uncompressed bytes that one batch writes in its 20 s, and the batches of a smaller stage. */
-private static final double MAX_BYTES_PER_BATCH = 1 << 30;
+  /**
+   * The uncompressed bytes that one batch writes in its 20 s, and the batches of a smaller stage.
+   */
+  private static final double MAX_BYTES_PER_BATCH = 1 << 30;
 
-private static final int BATCHES_PER_SLOT = 4;
+  private static final int BATCHES_PER_SLOT = 4;
 
-private static final int MAX_OPEN_FILE_COUNT = 16;
+  private static final int MAX_OPEN_FILE_COUNT = 16;
 
-private static final int ASSUMED_PARTITION_COUNT = 8;
+  private static final int ASSUMED_PARTITION_COUNT = 8;
   private static final int MIN_ROWS_PER_PARTITION = 100;
 
   /** The uncompressed size of one task's share of a table partition, in target file sizes. */
@@ -120,12 +122,18 @@ private static final int ASSUMED_PARTITION_COUNT = 8;
   }
 
   /** Returns among how many partitions a batch can divide its rows and still write large files. */
-private double countUnclusteredPartitions(Estimate size, TableLayout layout) {
-double batchBytes = Math.min(size.getByteCount() / context.sizing().slotCount() / BATCHES_PER_SLOT, MAX_BYTES_PER_BATCH);
-return Math.clamp(batchBytes / MIN_BUCKET_SIZE / layout.fileOptions().targetFileBytes(), MAX_UNCLUSTERED_PARTITION_COUNT, MAX_OPEN_FILE_COUNT);
-}
+  private double countUnclusteredPartitions(Estimate size, TableLayout layout) {
+    double batchBytes =
+        Math.min(
+            size.getByteCount() / context.sizing().slotCount() / BATCHES_PER_SLOT,
+            MAX_BYTES_PER_BATCH);
+    return Math.clamp(
+        batchBytes / MIN_BUCKET_SIZE / layout.fileOptions().targetFileBytes(),
+        MAX_UNCLUSTERED_PARTITION_COUNT,
+        MAX_OPEN_FILE_COUNT);
+  }
 
-private Fragment planRows(LogicalNode plan) {
+  private Fragment planRows(LogicalNode plan) {
     Fragment rows = context.planInput(plan, List.of());
     rows.taskCount()
         .raiseEstimate(context.sizing().countForInput(context.estimateSize(plan).getByteCount()));
@@ -205,9 +213,15 @@ private Fragment planRows(LogicalNode plan) {
       List<ColumnReference> shuffleKeys =
           addBucketKey(keys, rows.columns(), countBuckets(keys, size, layout), assignments);
       clustered = context.graph().shuffleByHash(rows.addColumns(assignments), shuffleKeys, size);
-double partitionsPerTask = size.countGroups(keys) * countBuckets(keys, size, layout) / clustered.taskCount().getEstimatedCount();
-if (partitionsPerTask <= MAX_UNSORTED_PARTITION_COUNT && !context.graph().hasExactPartitionCount()) { return clustered; }
-}
+      double partitionsPerTask =
+          size.countGroups(keys)
+              * countBuckets(keys, size, layout)
+              / clustered.taskCount().getEstimatedCount();
+      if (partitionsPerTask <= MAX_UNSORTED_PARTITION_COUNT
+          && !context.graph().hasExactPartitionCount()) {
+        return clustered;
+      }
+    }
     return SortPlanner.addSort(clustered, Lists.map(keys, Ordering::createAscending));
   }
 

@@ -78,7 +78,11 @@ final class FunctionDomains {
                           / ColumnEstimate.toNumber(arguments.getFirst())
                       + 1
                   : Double.NaN;
-          case "system.years", "system.months", "system.days", "system.hours" -> countUnits(arguments.getFirst(), inputs.getFirst(), call.function().replaceAll("^system\\.|s$", ""));
+          case "system.years", "system.months", "system.days", "system.hours" ->
+              countUnits(
+                  arguments.getFirst(),
+                  inputs.getFirst(),
+                  call.function().replaceAll("^system\\.|s$", ""));
           case "date_trunc" ->
               measureDays(arguments.getLast(), inputs.getLast())
                       / getDaysPerUnit(arguments.getFirst())
@@ -89,12 +93,14 @@ final class FunctionDomains {
   }
 
   /** Counts the units that the range touches, which is 1 for the days of one day's timestamps. */
-private static double countUnits(Expression time, ColumnEstimate estimate, String unit) {
-double length = DAYS_PER_UNIT.getOrDefault(unit, Double.NaN) * (time.type().kind() == TypeKind.DATE ? 1 : MICROS_PER_DAY);
-return Math.floor(estimate.maximum() / length) - Math.floor(estimate.minimum() / length) + 1;
-}
+  private static double countUnits(Expression time, ColumnEstimate estimate, String unit) {
+    double length =
+        DAYS_PER_UNIT.getOrDefault(unit, Double.NaN)
+            * (time.type().kind() == TypeKind.DATE ? 1 : MICROS_PER_DAY);
+    return Math.floor(estimate.maximum() / length) - Math.floor(estimate.minimum() / length) + 1;
+  }
 
-private static double measureDays(Expression time, ColumnEstimate estimate) {
+  private static double measureDays(Expression time, ColumnEstimate estimate) {
     double range = estimate.maximum() - estimate.minimum();
     return switch (time.type().kind()) {
       case TIMESTAMP, TIMESTAMP_NTZ -> range / MICROS_PER_DAY;

@@ -28,13 +28,29 @@ public final class SparkLauncher {
       String jarDirectory,
       List<String> jvmOptions,
       String sourceFile,
-      String... arguments) throws IOException {
-List<String> options = new ArrayList<>(jvmOptions);
-options.addAll(List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"));
-return startProgram(Path.of(System.getProperty("java.home")), directory, jarDirectory, options, sourceFile, arguments);
-}
+      String... arguments)
+      throws IOException {
+    List<String> options = new ArrayList<>(jvmOptions);
+    options.addAll(
+        List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"));
+    return startProgram(
+        Path.of(System.getProperty("java.home")),
+        directory,
+        jarDirectory,
+        options,
+        sourceFile,
+        arguments);
+  }
 
-public static Process startProgram(Path javaHome, Path directory, String jarDirectory, List<String> jvmOptions, String sourceFile, String... arguments) throws IOException { Path sources = HOME.resolve("testing/src/test/spark");
+  public static Process startProgram(
+      Path javaHome,
+      Path directory,
+      String jarDirectory,
+      List<String> jvmOptions,
+      String sourceFile,
+      String... arguments)
+      throws IOException {
+    Path sources = HOME.resolve("testing/src/test/spark");
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -44,7 +60,6 @@ public static Process startProgram(Path javaHome, Path directory, String jarDire
                 "--add-opens=java.base/java.nio=ALL-UNNAMED",
                 "--add-opens=java.base/sun.nio.ch=ALL-UNNAMED",
                 "--add-opens=java.base/sun.util.calendar=ALL-UNNAMED",
-                
                 "-Djava.io.tmpdir=" + directory,
                 "-Dlog4j2.configurationFile=" + sources.resolve("log4j2.properties")));
     command.addAll(jvmOptions);

@@ -1,9 +1,5 @@
 package io.lineal.testing.tables;
 
-import java.util.function.Function;
-import org.apache.iceberg.BaseTable;
-import io.lineal.table.iceberg.StoreFileIO;
-import org.apache.iceberg.StaticTableOperations;
 import io.lineal.cli.launch.Engine;
 import io.lineal.cli.launch.ScratchDirectory;
 import io.lineal.cli.launch.StandaloneEngine;
@@ -18,17 +14,21 @@ import io.lineal.storage.Uris;
 import io.lineal.storage.file.FileStore;
 import io.lineal.table.TableResolver;
 import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.table.iceberg.StoreFileIO;
 import io.lineal.table.maintenance.TableMaintenance;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.iceberg.DataFile;
-import org.apache.iceberg.Table;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.StaticTableOperations;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 
 /** An engine in this process, whose tables are in the subdirectory {@code warehouse}. */
@@ -96,23 +96,27 @@ public final class LinealWarehouse implements AutoCloseable {
   }
 
   /** Returns the manifest entries of the current snapshot. */
-public List<DataFile> listFiles(String table) {
-TableMetadata metadata = loadMetadata(table);
-Table view = new BaseTable(new StaticTableOperations(metadata, new StoreFileIO(store), null), table);
-List<DataFile> files = new ArrayList<>();
-view.newScan().includeColumnStats().planFiles().forEach(task -> files.add(task.file()));
-return files;
-}
+  public List<DataFile> listFiles(String table) {
+    TableMetadata metadata = loadMetadata(table);
+    Table view =
+        new BaseTable(new StaticTableOperations(metadata, new StoreFileIO(store), null), table);
+    List<DataFile> files = new ArrayList<>();
+    view.newScan().includeColumnStats().planFiles().forEach(task -> files.add(task.file()));
+    return files;
+  }
 
-/** Commits a change as another engine would. */
-public TableMetadata changeMetadata(String table, Function<TableMetadata, TableMetadata.Builder> change) {
-TableMetadata base = loadMetadata(table);
-MetadataCatalog catalog = openCatalog(table);
-if (!catalog.tryCommit(base, change.apply(base).build())) { throw new IllegalStateException("Table " + table + " has changed concurrently"); }
-return loadMetadata(table);
-}
+  /** Commits a change as another engine would. */
+  public TableMetadata changeMetadata(
+      String table, Function<TableMetadata, TableMetadata.Builder> change) {
+    TableMetadata base = loadMetadata(table);
+    MetadataCatalog catalog = openCatalog(table);
+    if (!catalog.tryCommit(base, change.apply(base).build())) {
+      throw new IllegalStateException("Table " + table + " has changed concurrently");
+    }
+    return loadMetadata(table);
+  }
 
-TableMaintenance openMaintenance(String table) {
+  TableMaintenance openMaintenance(String table) {
     return new TableMaintenance(store, table, Map.of(), uri);
   }
 

@@ -4,13 +4,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import org.apache.iceberg.PartitionField;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types.NestedField;
@@ -34,8 +34,16 @@ final class RandomStatements {
           "ARRAY<INT>",
           "MAP<STRING, DECIMAL(5, 1)>",
           "STRUCT<x: INT, y: INT>");
-  private static final List<String> PROPERTIES = List.of("'team' = 'ads'", "'history.expire.min-snapshots-to-keep' = '4'", "'commit.manifest.min-count-to-merge' = '2'", "'write.parquet.compression-codec' = 'snappy'", "'write.metadata.metrics.default' = 'none'", "'write.metadata.metrics.default' = 'truncate(1)'", "'write.distribution-mode' = 'none'");
-private static final Map<String, String> PROMOTIONS =
+  private static final List<String> PROPERTIES =
+      List.of(
+          "'team' = 'ads'",
+          "'history.expire.min-snapshots-to-keep' = '4'",
+          "'commit.manifest.min-count-to-merge' = '2'",
+          "'write.parquet.compression-level' = '3'",
+          "'write.metadata.metrics.default' = 'none'",
+          "'write.metadata.metrics.default' = 'truncate(1)'",
+          "'write.distribution-mode' = 'none'");
+  private static final Map<String, String> PROMOTIONS =
       Map.of("INT", "BIGINT", "FLOAT", "DOUBLE", "DECIMAL(9, 2)", "DECIMAL(20, 2)");
 
   private final Random random;
@@ -66,9 +74,18 @@ private static final Map<String, String> PROMOTIONS =
       types.put(createName("p"), values.choose(PARTITION_TYPES));
     }
     List<String> names = shuffle(types.keySet());
-    String head = table == null ? "CREATE TABLE $T" : "CREATE OR REPLACE TABLE $T"; String clauses = " USING iceberg"
-+ formatPartitioning(shuffle(names).stream().filter(name -> name.startsWith("p")).limit(2).map(name -> createTransform(name, Objects.requireNonNull(types.get(name)))).toList())
-+ (random.nextInt(3) == 0 ? " COMMENT 'daily' TBLPROPERTIES (" + values.choose(PROPERTIES) + ")" : "");
+    String head = table == null ? "CREATE TABLE $T" : "CREATE OR REPLACE TABLE $T";
+    String clauses =
+        " USING iceberg"
+            + formatPartitioning(
+                shuffle(names).stream()
+                    .filter(name -> name.startsWith("p"))
+                    .limit(2)
+                    .map(name -> createTransform(name, Objects.requireNonNull(types.get(name))))
+                    .toList())
+            + (random.nextInt(3) == 0
+                ? " COMMENT 'daily' TBLPROPERTIES (" + values.choose(PROPERTIES) + ")"
+                : "");
     if (random.nextBoolean()) {
       return names.stream()
           .map(
@@ -83,34 +100,47 @@ private static final Map<String, String> PROMOTIONS =
   }
 
   private String createTransform(String name, String type) {
-List<String> forms = switch (type) {
-case "DATE" -> List.of("years(%s)", "months(%s)", "days(%s)", "bucket(2, %s)");
-case "TIMESTAMP" -> List.of("year(%s)", "month(%s)", "day(%s)", "hours(%s)", "bucket(3, %s)");
-default -> List.of("bucket(2, %s)", "bucket(16, %s)", "truncate(1, %s)", "truncate(%s, 4)");
-};
-return random.nextBoolean() ? name : values.choose(forms).formatted(name);
-}
+    List<String> forms =
+        switch (type) {
+          case "DATE" -> List.of("years(%s)", "months(%s)", "days(%s)", "bucket(2, %s)");
+          case "TIMESTAMP" ->
+              List.of("year(%s)", "month(%s)", "day(%s)", "hours(%s)", "bucket(3, %s)");
+          default ->
+              List.of("bucket(2, %s)", "bucket(16, %s)", "truncate(1, %s)", "truncate(%s, 4)");
+        };
+    return random.nextBoolean() ? name : values.choose(forms).formatted(name);
+  }
 
-private static String formatPartitioning(List<String> fields) {
-return fields.isEmpty() ? "" : " PARTITIONED BY (" + String.join(", ", fields) + ")";
-}
+  private static String formatPartitioning(List<String> fields) {
+    return fields.isEmpty() ? "" : " PARTITIONED BY (" + String.join(", ", fields) + ")";
+  }
 
-/** Returns the field as in PARTITIONED BY, with the name of Spark's function for its transform. */
-static String formatField(TableMetadata table, PartitionField field) {
-String source = table.schema().findColumnName(field.sourceId());
-String transform = field.transform().toString();
-if (field.transform().isIdentity()) { return source; }
-return (transform.endsWith("]") ? transform.replace('[', '(').replace("]", ", ") : transform + "s(") + source + ")";
-}
+  /**
+   * Returns the field as in PARTITIONED BY, with the name of Spark's function for its transform.
+   */
+  static String formatField(TableMetadata table, PartitionField field) {
+    String source = table.schema().findColumnName(field.sourceId());
+    String transform = field.transform().toString();
+    if (field.transform().isIdentity()) {
+      return source;
+    }
+    return (transform.endsWith("]")
+            ? transform.replace('[', '(').replace("]", ", ")
+            : transform + "s(")
+        + source
+        + ")";
+  }
 
-/** Both engines store a query's TINYINT and SMALLINT as INT, which then takes larger values. */
+  /** Both engines store a query's TINYINT and SMALLINT as INT, which then takes larger values. */
   private String narrowIntegers(String type) {
     return type.replaceAll("\\bINT\\b", values.choose(List.of("INT", "SMALLINT", "TINYINT")));
   }
 
   /** Returns the CREATE OR REPLACE TABLE that keeps the columns and the partitioning. */
   String createSameDefinition(TableMetadata table) {
-    return "CREATE OR REPLACE TABLE $T USING iceberg" + formatPartitioning(table.spec().fields().stream().map(field -> formatField(table, field)).toList())
+    return "CREATE OR REPLACE TABLE $T USING iceberg"
+        + formatPartitioning(
+            table.spec().fields().stream().map(field -> formatField(table, field)).toList())
         + table.schema().columns().stream()
             .map(
                 column -> "CAST(NULL AS %s) %s".formatted(formatType(column.type()), column.name()))
@@ -122,16 +152,22 @@ return (transform.endsWith("]") ? transform.replace('[', '(').replace("]", ", ")
     List<String> partitionNames = getPartitionNames(table);
     return table.schema().columns().stream()
             .map(column -> column.name() + " " + chooseNewType(table, column))
-            .collect(Collectors.joining(", ", "CREATE OR REPLACE TABLE $T (", ") USING iceberg")) + formatPartitioning(partitionNames);
+            .collect(Collectors.joining(", ", "CREATE OR REPLACE TABLE $T (", ") USING iceberg"))
+        + formatPartitioning(partitionNames);
   }
 
   /** Spark keeps the field id, so its table is unreadable if an old transform misfits the type. */
-private String chooseNewType(TableMetadata table, NestedField column) {
-boolean isTransformed = table.specs().stream().flatMap(spec -> spec.getFieldsBySourceId(column.fieldId()).stream()).anyMatch(field -> !field.transform().isIdentity());
-return isTransformed ? formatType(column.type()) : values.choose(column.name().startsWith("p") ? PARTITION_TYPES : TYPES);
-}
+  private String chooseNewType(TableMetadata table, NestedField column) {
+    boolean isTransformed =
+        table.specs().stream()
+            .flatMap(spec -> spec.getFieldsBySourceId(column.fieldId()).stream())
+            .anyMatch(field -> !field.transform().isIdentity());
+    return isTransformed
+        ? formatType(column.type())
+        : values.choose(column.name().startsWith("p") ? PARTITION_TYPES : TYPES);
+  }
 
-/** Returns what follows the table's name in an INSERT. */
+  /** Returns what follows the table's name in an INSERT. */
   String createInsertSource(TableMetadata table) {
     List<String> partitionNames = getPartitionNames(table);
     List<NestedField> columns = new ArrayList<>(table.schema().columns());
@@ -207,10 +243,7 @@ return isTransformed ? formatType(column.type()) : values.choose(column.name().s
               .formatted(name, PROMOTIONS.getOrDefault(type, type));
       case 6 -> "ALTER TABLE $T ALTER COLUMN %s COMMENT 'new'".formatted(name);
       case 7 -> "ALTER TABLE $T WRITE ORDERED BY %s DESC".formatted(name);
-      case 8 ->
-          "ALTER TABLE $T SET TBLPROPERTIES (%s)"
-              .formatted(
-                  values.choose(PROPERTIES));
+      case 8 -> "ALTER TABLE $T SET TBLPROPERTIES (%s)".formatted(values.choose(PROPERTIES));
       case 9 -> "CALL system.rollback_to_snapshot('$T', $S)";
       case 10 -> "CALL system.set_current_snapshot('$T', $S)";
       case 11 ->
@@ -230,11 +263,14 @@ return isTransformed ? formatType(column.type()) : values.choose(column.name().s
   }
 
   private String createPartitionChange(TableMetadata table, NestedField column) {
-List<PartitionField> fields = table.spec().getFieldsBySourceId(column.fieldId());
-return fields.isEmpty() ? "ALTER TABLE $T ADD PARTITION FIELD " + createTransform(column.name(), formatType(column.type())) : "ALTER TABLE $T DROP PARTITION FIELD " + formatField(table, fields.getFirst());
-}
+    List<PartitionField> fields = table.spec().getFieldsBySourceId(column.fieldId());
+    return fields.isEmpty()
+        ? "ALTER TABLE $T ADD PARTITION FIELD "
+            + createTransform(column.name(), formatType(column.type()))
+        : "ALTER TABLE $T DROP PARTITION FIELD " + formatField(table, fields.getFirst());
+  }
 
-/** Returns a DELETE, UPDATE or MERGE of about half of the distinct rows. */
+  /** Returns a DELETE, UPDATE or MERGE of about half of the distinct rows. */
   String createSparkRowChange(TableMetadata table) {
     String name = values.choose(table.schema().columns()).name();
     String condition =
@@ -256,7 +292,8 @@ return fields.isEmpty() ? "ALTER TABLE $T ADD PARTITION FIELD " + createTransfor
 
   private static List<String> getPartitionNames(TableMetadata table) {
     return table.spec().fields().stream()
-        .filter(field -> field.transform().isIdentity()).map(field -> table.schema().findColumnName(field.sourceId()))
+        .filter(field -> field.transform().isIdentity())
+        .map(field -> table.schema().findColumnName(field.sourceId()))
         .toList();
   }
 

@@ -82,8 +82,13 @@ final class RandomValues {
         switch (type.typeId()) {
           case DATE -> List.of("DATE '2027-01-08'", "DATE '1969-12-31'", "NULL");
           case STRING -> List.of("'a'", "''", "'ü/= '", "NULL");
-          case TIMESTAMP -> List.of("TIMESTAMP '2027-01-08 23:59:59'", "TIMESTAMP '2027-01-08 00:00:00'", "TIMESTAMP '1969-12-31 01:02:03'", "NULL");
-default -> List.of("1", "2", "-3", "NULL");
+          case TIMESTAMP ->
+              List.of(
+                  "TIMESTAMP '2027-01-08 23:59:59'",
+                  "TIMESTAMP '2027-01-08 00:00:00'",
+                  "TIMESTAMP '1969-12-31 01:02:03'",
+                  "NULL");
+          default -> List.of("1", "2", "-3", "NULL");
         });
   }
 }

@@ -19,7 +19,8 @@ final class SparkWarehouse implements AutoCloseable {
   record Result(List<?> rows, @Nullable String error) {}
 
   SparkWarehouse(Path directory, String warehouseUri) throws IOException {
-    this(SparkLauncher.startProgram(
+    this(
+        SparkLauncher.startProgram(
             directory,
             SparkLauncher.installJars("iceberg"),
             List.of(
@@ -27,9 +28,12 @@ final class SparkWarehouse implements AutoCloseable {
                 "-XX:TieredStopAtLevel=1",
                 "-XX:ReservedCodeCacheSize=256m",
                 "-Duser.timezone=UTC"),
-            "IcebergShell.java", warehouseUri)); }
+            "IcebergShell.java",
+            warehouseUri));
+  }
 
-SparkWarehouse(Process process) throws IOException { this.process = process;
+  SparkWarehouse(Process process) throws IOException {
+    this.process = process;
     requests = new ObjectOutputStream(process.getOutputStream());
     responses = new ObjectInputStream(process.getInputStream());
   }

@@ -6,7 +6,6 @@ import io.lineal.fixtures.RestCatalogServer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.iceberg.PartitionField;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
@@ -17,6 +16,7 @@ import java.util.concurrent.FutureTask;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
@@ -349,17 +349,27 @@ final class StatementSequence implements Sequence {
             < lineal.loadMetadata(actualName).lastSequenceNumber()) {
       // Lineal commits a snapshot also for a new empty table and an empty dynamic overwrite.
       spark.readRows("INSERT INTO %1$s SELECT * FROM %1$s WHERE false".formatted(expectedName));
-      addCount("empty snapshots that Spark omits"); } compareRows("", ""); checkPartitionValues(); }
+      addCount("empty snapshots that Spark omits");
+    }
+    compareRows("", "");
+    checkPartitionValues();
+  }
 
-/** Spark prunes by a file's partition, which must therefore be its own transform of each row. */
-private void checkPartitionValues() {
-TableMetadata table = lineal.loadMetadata(actualName);
-for (PartitionField field : table.spec().fields()) {
-String query = "SELECT count(*) FROM $T WHERE _spec_id = %d AND NOT _partition.%s <=> system.%s".formatted(table.defaultSpecId(), field.name(), RandomStatements.formatField(table, field));
-if (!field.transform().isIdentity() && spark.runStatement(query.replace("$T", expectedName)).error() == null) {
-checkEqual(query, List.of("0"), spark.readRows(query.replace("$T", actualName)));
-addCount("partition transforms checked by Spark");
-} } }
+  /** Spark prunes by a file's partition, which must therefore be its own transform of each row. */
+  private void checkPartitionValues() {
+    TableMetadata table = lineal.loadMetadata(actualName);
+    for (PartitionField field : table.spec().fields()) {
+      String query =
+          "SELECT count(*) FROM $T WHERE _spec_id = %d AND NOT _partition.%s <=> system.%s"
+              .formatted(
+                  table.defaultSpecId(), field.name(), RandomStatements.formatField(table, field));
+      if (!field.transform().isIdentity()
+          && spark.runStatement(query.replace("$T", expectedName)).error() == null) {
+        checkEqual(query, List.of("0"), spark.readRows(query.replace("$T", actualName)));
+        addCount("partition transforms checked by Spark");
+      }
+    }
+  }
 
   private void runInSpark(String sql) {
     List<Snapshot> snapshots = lineal.loadMetadata(expectedName).snapshots();

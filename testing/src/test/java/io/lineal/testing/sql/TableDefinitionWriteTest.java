@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Partitioning;
@@ -52,15 +51,6 @@ class TableDefinitionWriteTest {
     assertThatThrownBy(() -> warehouse.runJob(sql)).hasMessageContaining(messagePart);
   }
 
-  /** Commits a change as another engine would. */
-  private static TableMetadata changeMetadata(
-      String table, Function<TableMetadata, TableMetadata.Builder> change) {
-    TableMetadata base = warehouse.loadMetadata(table);
-    var catalog = warehouse.openCatalog(table);
-    assertThat(catalog.tryCommit(base, change.apply(base).build())).isTrue();
-    return warehouse.loadMetadata(table);
-  }
-
   private static TableMetadata.Builder addBranch(TableMetadata table) {
     return TableMetadata.buildFrom(table)
         .setRef("audit", SnapshotRef.branchBuilder(table.currentSnapshot().snapshotId()).build());
@@ -94,7 +84,7 @@ class TableDefinitionWriteTest {
   @Test
   void refusesAColumnWithTheFormerNameOfAPartitionColumn() {
     warehouse.runJob("CREATE TABLE renamed_partition PARTITIONED BY (p) AS SELECT 1 id, 1 p");
-    changeMetadata(
+    warehouse.changeMetadata(
         "renamed_partition",
         table ->
             TableMetadata.buildFrom(table)
@@ -116,7 +106,7 @@ class TableDefinitionWriteTest {
     warehouse.runJob(
         "CREATE TABLE spend (campaign_id INT, spend DECIMAL(18, 2) COMMENT 'EUR'); INSERT INTO spend VALUES (7, 5)");
     TableMetadata before =
-        changeMetadata(
+        warehouse.changeMetadata(
             "spend",
             table ->
                 addBranch(table)
@@ -149,7 +139,7 @@ class TableDefinitionWriteTest {
   @Test
   void replaceKeepsTheFieldIdsOfPromotedColumns() {
     warehouse.runJob("CREATE TABLE promoted AS SELECT 1 a, 1.5F b, 1.25 c, 'x' d");
-    changeMetadata("promoted", TableDefinitionWriteTest::addBranch);
+    warehouse.changeMetadata("promoted", TableDefinitionWriteTest::addBranch);
 
     assertFailure(
         "CREATE OR REPLACE TABLE promoted AS SELECT 1 d",

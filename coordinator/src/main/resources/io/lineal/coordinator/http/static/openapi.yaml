@@ -252,7 +252,7 @@ components:
         snapshot_id: { type: integer, format: int64 }
         row_count: { type: integer, format: int64 }
         created: { type: boolean, description: Whether this commit created the table }
-        ignored_properties: { type: array, items: { type: string }, description: "As KEY=VALUE, the write properties that had no effect. Omitted if empty" }
+        ignored_properties: { type: array, items: { type: string }, description: "As KEY=VALUE, the write properties that had no effect" }
     Field:
       type: object
       properties:
