@@ -128,6 +128,39 @@ class ShuffleRoundTripTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 30_000})
+  void boundsTheOpenPagesOfManySpilledRuns(long memoryLimitBytes) {
+    Random random = new Random(memoryLimitBytes);
+    TaskRange producerTasks = new TaskRange(0, 80);
+    TaskRange partitions = new TaskRange(0, 11);
+    List<Integer> columns = List.of(0, 1, 2, 3, 4, 5, 6);
+    try (ShuffleFixture fixture =
+        new ShuffleFixture(directory, RandomPages.TYPES, producerTasks.end(), partitions.end())) {
+      ShuffleNode node = fixture.startNode(0);
+      for (int task = 0; task < producerTasks.end(); task++) {
+        fixture.writeSegment(
+            node,
+            new TaskRange(task, task + 1),
+            MEMORY_BYTES,
+            new RandomPages(random).createPages(400),
+            row -> Math.floorMod((Long) row.getFirst(), partitions.end()));
+      }
+      var expected = fixture.getExpectedRowsByPartition(columns);
+      try (ShuffleInput unbounded = fixture.openInput(node, producerTasks, partitions, columns);
+          ShuffleInput input = fixture.openInput(node, producerTasks, partitions, columns)) {
+        fixture.readRows(unbounded, 0, columns);
+        assertThat(unbounded.getRetainedBytes()).isGreaterThan(100_000);
+        input.setMemoryLimit(memoryLimitBytes);
+        for (int partition = 0; partition < partitions.end(); partition += 2) {
+          assertThat(fixture.readRows(input, partition, columns)).isEqualTo(expected.get(partition));
+          assertThat(input.getRetainedBytes()).isLessThanOrEqualTo(memoryLimitBytes);
+        }
+        assertThat(input.getRetainedBytes()).isZero();
+      }
+    }
+  }
+
   @Test
   void keepsConstantPagesBeforeOtherValues() {
     try (ShuffleFixture fixture =

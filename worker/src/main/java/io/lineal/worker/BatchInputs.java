@@ -165,6 +165,8 @@ final class BatchInputs implements AutoCloseable {
         getProducer(stageId)
             .openSource(
                 command.batch(), producerTasks, partitions, columns, types, cancellationCheck);
+    // Both inputs of a join and a scan then fit in the limit of a scan.
+    input.setMemoryLimit(scanMemory.limitBytes() / 3);
     shuffleInputs.put(input, stageId);
     return input;
   }

@@ -4,8 +4,8 @@ import io.lineal.core.settings.ShuffleSettings;
 import io.lineal.core.task.MemoryBudget;
 
 /**
- * The division of a worker's heap. The shares add up to 70%, because pages in flight and the
- * garbage collector need the rest.
+ * The division of a worker's heap. The shares add up to 70% of what the fixed overheads leave, because
+ * large arrays take whole regions, and the garbage collector needs room.
  */
 final class MemoryPlan {
   private static final int OPERATOR_PERCENT = 34;
@@ -16,6 +16,12 @@ final class MemoryPlan {
   /** Longer runs and row groups gain nothing more. */
   private static final long MAX_OUTPUT_BYTES = 2L << 30;
 
+  /** Classes, jar indexes and pooled network buffers. */
+  private static final long PROCESS_OVERHEAD_BYTES = 16 << 20;
+
+  /** Pages in flight, and the minimum buffers of spilling operators and writers. */
+  private static final long SLOT_OVERHEAD_BYTES = 16 << 20;
+
   private final long memoryBytes;
   private final int slotCount;
   private final MemoryBudget broadcastBudget;
@@ -23,7 +29,7 @@ final class MemoryPlan {
   private final MemoryBudget prefetchBudget;
 
   MemoryPlan(long memoryBytes, int slotCount) {
-    this.memoryBytes = memoryBytes;
+    this.memoryBytes = Math.max(memoryBytes / 2, memoryBytes - PROCESS_OVERHEAD_BYTES - slotCount * SLOT_OVERHEAD_BYTES);
     this.slotCount = slotCount;
     broadcastBudget = new MemoryBudget(getShare(BROADCAST_PERCENT));
     fetchBudget = new MemoryBudget(getShare(FETCH_PERCENT));

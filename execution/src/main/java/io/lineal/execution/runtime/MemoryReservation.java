@@ -1,5 +1,6 @@
 package io.lineal.execution.runtime;
 
+import io.lineal.core.Heap;
 import io.lineal.core.task.MemoryBudget;
 import java.util.function.LongSupplier;
 
@@ -21,7 +22,7 @@ public final class MemoryReservation {
     this.guaranteedBytes = guaranteedBytes;
   }
 
-  /** Sets the reserved size and returns true, or returns false: the holder then spills. */
+  /** Sets the reserved size and returns true, or returns false: the holder then spills. Holders reserve twice their size before they grow, so the heap must have room for half of {@code byteCount}. */
   public boolean tryResize(long byteCount) {
     if (byteCount > MAX_BYTES) {
       return false;
@@ -30,7 +31,13 @@ public final class MemoryReservation {
       forceResize(byteCount);
       return true;
     }
-    if (!budget.tryReserve(byteCount - reservedBytes)) {
+    long growthBytes = byteCount - reservedBytes;
+    if (!budget.tryReserve(growthBytes)) {
+      return false;
+    }
+    // Plans, user functions and large rows fill the heap outside all budgets.
+    if (growthBytes >= Heap.LARGE_BYTES && !Heap.hasAvailableBytes(byteCount / 2)) {
+      budget.release(growthBytes);
       return false;
     }
     reservedBytes = byteCount;

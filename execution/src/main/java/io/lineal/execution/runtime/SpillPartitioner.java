@@ -8,14 +8,15 @@ import io.lineal.execution.key.RowHasher;
 import java.util.Arrays;
 import java.util.List;
 
-/** Divides rows among spill files by the hash of their keys. Its buffers take at most 8 MiB. */
+/** Divides rows among spill files by the hash of their keys. Its buffers take at most 8 MiB, or an eighth of the budget. */
 public final class SpillPartitioner {
   public static final int PARTITION_COUNT = 32;
 
   /** At this recursion level, hashing has separated all keys that it can separate. */
   public static final int MAX_LEVEL = 6;
 
-  private static final long BUFFER_BYTES = 256 << 10;
+  private static final long MIN_BUFFER_BYTES = 32 << 10;
+  private static final long MAX_BUFFER_BYTES = 256 << 10;
   private static final int MIN_PAGE_ROW_COUNT = 256;
 
   /** With this many columns, even empty buffers would exceed their limit, so rows bypass them. */
@@ -24,6 +25,7 @@ public final class SpillPartitioner {
   private final List<DataType> types;
   private final List<Integer> keyColumns;
   private final int level;
+  private final long bufferBytes;
   private final RowHasher hasher;
   private final PageBuilder[] buffers;
   private final SpillFile[] files = new SpillFile[PARTITION_COUNT];
@@ -36,6 +38,7 @@ public final class SpillPartitioner {
     this.types = types;
     this.keyColumns = keyColumns;
     this.level = level;
+    bufferBytes = Math.clamp(resources.getMemoryLimitBytes() / 8 / PARTITION_COUNT, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
     hasher = new RowHasher(Columns.selectTypes(types, keyColumns));
     buffers = new PageBuilder[types.size() < MIN_UNBUFFERED_COLUMN_COUNT ? PARTITION_COUNT : 0];
     Arrays.setAll(buffers, _ -> new PageBuilder(types));
@@ -65,7 +68,7 @@ public final class SpillPartitioner {
     }
     PageBuilder buffer = buffers[partition];
     buffer.appendRows(page, rows, offset, count);
-    if (buffer.getRowCount() >= pageRowCount || buffer.getRetainedBytes() > BUFFER_BYTES) {
+    if (buffer.getRowCount() >= pageRowCount || buffer.getRetainedBytes() > bufferBytes) {
       flushBuffer(partition);
     }
   }
@@ -86,7 +89,7 @@ public final class SpillPartitioner {
     if (page.rowCount() > 0) {
       files[partition].appendPage(page);
     }
-    if (page.getRetainedBytes() <= BUFFER_BYTES) {
+    if (page.getRetainedBytes() <= bufferBytes) {
       buffers[partition].clear();
     } else {
       pageRowCount = Math.max(MIN_PAGE_ROW_COUNT, Math.min(pageRowCount, page.rowCount() / 2));

@@ -29,6 +29,16 @@ public final class ExchangeSource implements TaskInput {
     return input.readPage(taskIndex);
   }
 
+  /** Bounds {@link #getRetainedBytes}. It must precede the first read. */
+  public void setMemoryLimit(long byteCount) {
+    input.setMemoryLimit(byteCount);
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return input.getRetainedBytes();
+  }
+
   /** Returns the oldest fetches that have lasted for {@code interval}. Any thread may call this. */
   public List<BatchProgress.SourceWait> listWaits(int stageId, Duration interval) {
     return input.listWaits(stageId, interval);

@@ -49,6 +49,7 @@ final class ChunkFetcher implements AutoCloseable {
   private final List<PartialGroup> partialGroups = new ArrayList<>();
 
   private byte[] buffer = new byte[0];
+  private int windowBytes;
 
   /**
    * The compressed bytes take at most a quarter of the scan's {@code limitBytes}, or one window.
@@ -96,6 +97,10 @@ final class ChunkFetcher implements AutoCloseable {
   /** Ends the read-ahead of a row group. */
   void discardRowGroup(RowGroup rowGroup, List<LeafReader> leaves) {
     file.discardRange(getExtent(selectChunks(rowGroup, leaves)));
+  }
+
+  long getRetainedBytes() {
+    return (long) buffer.length + windowBytes;
   }
 
   /** Invalidates the inputs of the current row group. */
@@ -260,7 +265,9 @@ final class ChunkFetcher implements AutoCloseable {
   private Function<FileRange, ChunkInput> fetchRanges(List<FileRange> ranges) {
     ranges.forEach(range -> checkRange(file, range));
     long totalBytes = FileRange.sumLengths(ranges);
+    windowBytes = 0;
     if (needsWindows(ranges)) {
+      windowBytes = (int) Math.min(maxOpenBytes, (long) ranges.size() * MAX_WINDOW_BYTES);
       double share = (double) maxOpenBytes / totalBytes;
       int minWindowBytes = Math.clamp(maxOpenBytes / ranges.size(), 1, MIN_WINDOW_BYTES);
       return range ->

@@ -1,5 +1,6 @@
 package io.lineal.format.parquet.read;
 
+import io.lineal.core.Heap;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.Page;
@@ -150,6 +151,10 @@ public final class ParquetReader implements FileReader {
 
   @Override
   public long getRetainedBytes() {
+    return getDecodedBytes() + fetcher.getRetainedBytes();
+  }
+
+  private long getDecodedBytes() {
     long byteCount = spilledRows == null ? 0 : TARGET_PAGE_BYTES;
     for (LeafReader leaf : binder.getLeaves()) {
       byteCount += leaf.getRetainedBytes();
@@ -176,10 +181,17 @@ public final class ParquetReader implements FileReader {
     deleteSpilledRows();
   }
 
+  /** A sort or a join table that was loaded before the scan opened may hold part of its limit. */
+  private boolean exceedsMemory(long byteCount) {
+    long guaranteedBytes = memory.limitBytes() / 3;
+    return byteCount > memory.limitBytes()
+        || (byteCount > guaranteedBytes && !Heap.hasAvailableBytes(guaranteedBytes));
+  }
+
   /** A single leaf cannot be divided; it fails the batch before it ends the whole worker. */
   private void checkMemory() {
-    long byteCount = getRetainedBytes();
-    if (byteCount > memory.limitBytes() && !isSpilling && binder.getLeaves().size() > 1) {
+    long byteCount = getDecodedBytes();
+    if (!isSpilling && binder.getLeaves().size() > 1 && exceedsMemory(byteCount)) {
       throw new MemoryLimitException();
     }
     long limitBytes = Runtime.getRuntime().maxMemory() / 2;

@@ -34,7 +34,9 @@ final class RunCursor {
   private int pageExtentIndex;
   private int pagePosition;
   private int pageRowCount;
-  private long pageBytes;
+
+  /** The bytes of the open page that the fetch buffer does not hold. */
+  private long retainedBytes;
 
   /** The rows of the current page before the cursor. */
   private int passedRowCount;
@@ -62,14 +64,15 @@ final class RunCursor {
     return bytesPerRow;
   }
 
-  /** Returns the memory that {@link #suspendPage} would free, or 0 if that is not worth it. */
-  long getLargePageBytes() {
-    return isSuspended || pageBytes < MIN_LARGE_PAGE_BYTES ? 0 : pageBytes;
+  /** Returns the memory that {@link #suspendPage} would free. */
+  long getRetainedBytes() {
+    return retainedBytes;
   }
 
   /** Frees the current page until {@link #resumePage}. */
   void suspendPage() {
     isSuspended = true;
+    retainedBytes = 0;
     for (ColumnDecoder decoder : decoders) {
       decoder.closePage(run);
     }
@@ -114,11 +117,12 @@ final class RunCursor {
 
   private void advanceEntry() {
     if (remainingEntryCount == 0) {
-      if (getLargePageBytes() > 0) {
-        // The decoders would keep buffers of this size for the run's later pages.
+      boolean isAtEnd = extentIndex == extents.size();
+      // The decoders keep their buffers for the run's later pages, and beyond its end.
+      if (retainedBytes > (isAtEnd ? 0 : MIN_LARGE_PAGE_BYTES)) {
         suspendPage();
       }
-      if (extentIndex == extents.size()) {
+      if (isAtEnd) {
         partition = END;
         return;
       }
@@ -147,7 +151,7 @@ final class RunCursor {
     for (ByteRange chunk : chunks) {
       prefetcher.prefetchBytes(frame.bytes(), chunk.offset(), chunk.offset());
     }
-    ByteReader directory = openDirectory(frame, chunks[0]);
+    ByteReader directory = openDirectory(chunks[0]);
     pageRowCount = directory.readVarInt();
     passedRowCount = 0;
     remainingEntryCount = directory.readVarInt();
@@ -156,11 +160,9 @@ final class RunCursor {
     openColumns(frame, chunks);
   }
 
-  /**
-   * A large frame's directory is copied, with room for word loads, so that the frame can be freed.
-   */
-  private static ByteReader openDirectory(ByteRange frame, ByteRange chunk) {
-    if (frame.length() < MIN_LARGE_PAGE_BYTES) {
+  /** The directory of a loaded frame is copied, with room for word loads, to free the frame. */
+  private ByteReader openDirectory(ByteRange chunk) {
+    if (!isPageOnDisk()) {
       return new ByteReader(chunk.bytes(), chunk.offset());
     }
     return new ByteReader(
@@ -169,14 +171,19 @@ final class RunCursor {
         0);
   }
 
+  private boolean isPageOnDisk() {
+    return extents.get(pageExtentIndex) instanceof Extent.OnDisk;
+  }
+
   private void openColumns(ByteRange frame, ByteRange[] chunks) {
     isSuspended = false;
-    pageBytes = frame.length();
+    long expandedBytes = 0;
     for (int column = 0; column < decoders.length; column++) {
-      pageBytes +=
+      expandedBytes +=
           decoders[column].openPage(
               run, new ByteReader(frame.bytes(), chunks[column + 1].offset()), pageRowCount);
     }
-    bytesPerRow = pageBytes / pageRowCount + 1;
+    bytesPerRow = (frame.length() + expandedBytes) / pageRowCount + 1;
+    retainedBytes = expandedBytes + (isPageOnDisk() ? frame.length() : 0);
   }
 }

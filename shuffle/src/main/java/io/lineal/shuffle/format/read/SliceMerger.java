@@ -13,11 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Assembles pages of one partition from the rows that each slice has of it. */
 public final class SliceMerger {
-  /** Bounds output pages of wide rows. */
+  /** Bounds output pages of wide rows, and the pages that are resumed for one of them. */
   private static final int MAX_PAGE_BYTES = 1 << 20;
-
-  /** Beyond this total, a large page is decoded again when its rows are read. */
-  private static final int MAX_OPEN_LARGE_PAGE_BYTES = 16 << 20;
 
   private final ColumnDecoder[] decoders;
   private final RunCursor[] cursors;
@@ -27,10 +24,16 @@ public final class SliceMerger {
 
   private final RowSelection selection;
   private final Prefetcher prefetcher = new Prefetcher();
+  private final long memoryLimitBytes;
   private int nextRun;
-  private long openLargePageBytes;
+  private long retainedBytes;
 
-  public SliceMerger(List<Slice> slices, List<DataType> types) {
+  /**
+   * @param memoryLimitBytes bounds the open pages, of which every slice has one. The other pages are
+   *     loaded again when their rows are read.
+   */
+  public SliceMerger(List<Slice> slices, List<DataType> types, long memoryLimitBytes) {
+    this.memoryLimitBytes = memoryLimitBytes;
     decoders = new ColumnDecoder[types.size()];
     Arrays.setAll(
         decoders,
@@ -75,13 +78,17 @@ public final class SliceMerger {
     return new Page(selection.getTotalRowCount(), columns);
   }
 
+  public long getRetainedBytes() {
+    return retainedBytes;
+  }
+
   private void recordPosition(int run) {
     RunCursor cursor = cursors[run];
     nextPartitions[run] = cursor.getPartition();
-    if (openLargePageBytes + cursor.getLargePageBytes() > MAX_OPEN_LARGE_PAGE_BYTES) {
+    if (retainedBytes + cursor.getRetainedBytes() > memoryLimitBytes) {
       cursor.suspendPage();
     }
-    openLargePageBytes += cursor.getLargePageBytes();
+    retainedBytes += cursor.getRetainedBytes();
   }
 
   /** Visits each run at most once, continuing where the previous page stopped. */
@@ -91,13 +98,15 @@ public final class SliceMerger {
     int run = nextRun;
     for (int visited = 0; visited < cursors.length; visited++) {
       if (nextPartitions[run] < start) {
-        openLargePageBytes -= cursors[run].getLargePageBytes();
+        retainedBytes -= cursors[run].getRetainedBytes();
         cursors[run].skipToPartition(start);
         recordPosition(run);
       }
       if (nextPartitions[run] < end) {
-        openLargePageBytes -= cursors[run].getLargePageBytes();
+        long openBytes = cursors[run].getRetainedBytes();
+        retainedBytes -= openBytes;
         cursors[run].resumePage();
+        byteCount += cursors[run].getRetainedBytes() - openBytes;
         int rowCount =
             Math.min(
                 cursors[run].getAvailableRowCount(),

@@ -27,6 +27,7 @@ public final class ShuffleInput implements TaskInput {
   private final List<Integer> outputColumns;
 
   private @Nullable SliceMerger merger;
+  private long memoryLimitBytes = 16 << 20;
   private boolean closed;
 
   public ShuffleInput(
@@ -59,6 +60,16 @@ public final class ShuffleInput implements TaskInput {
             ? merger.readPage(0, Selection.ALL_PARTITIONS.end())
             : merger.readPage(taskIndex, taskIndex + 1);
     return page == null ? null : page.selectColumns(outputColumns);
+  }
+
+  /** Bounds {@link #getRetainedBytes}. It must precede the first read. */
+  public void setMemoryLimit(long byteCount) {
+    memoryLimitBytes = byteCount;
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return merger == null ? 0 : merger.getRetainedBytes();
   }
 
   /** Any thread may call this. */
@@ -96,6 +107,6 @@ public final class ShuffleInput implements TaskInput {
         fetchedColumns.stream()
             .map(column -> request.types().get(request.columns().indexOf(column)))
             .toList();
-    return new SliceMerger(fetcher.collectSlices(), types);
+    return new SliceMerger(fetcher.collectSlices(), types, memoryLimitBytes);
   }
 }
