@@ -66,3 +66,26 @@ What failed, or was rejected:
 - Without `ExitOnOutOfMemoryError`, five failing jobs ended in 5 to 12 s, against 36 to 62 s and ten lost workers each.
   But the error can strike any thread in the middle of changing shared state, and a wrong result is worse than a slow failure.
 - Slices for a window's `COLLECT_LIST` would aggregate a frame that covers its whole partition once per slice. It remains a limit.
+
+## Tasks of several times the heap
+
+The attribution job failed with `OUT_OF_MEMORY` on tasks of 250 MB and 96 MiB per core, although it spilled. The first guess was an unreserved buffer
+in the join. A heap dump at the refused allocation, summed by reference path, showed that the join's account was right:
+
+| Holder | MiB of 77 | Its budget |
+| --- | --- | --- |
+| Join table and index | About 30 | 33 |
+| Fetched pages | 14 | 10; each input rounds up to whole blocks |
+| One open page per run of the shuffle inputs | 7 | None, and it grows with the number of runs |
+| Classes, jar indexes, pooled network buffers | 13 | None |
+| Sort arrays of the shuffle writer | 3 | 12 |
+
+Of all these, 12 MiB were the unused ends of the 1 MiB regions of large arrays. The budgets took 70% of the heap and `Heap` refuses at 85%, which left 14 MiB for everything else.
+
+- The budgets now divide what remains after 16 MiB per process and 16 MiB per slot. That is 1 to 2% less at 1,400 MiB per core.
+- Open pages count against the operators' budget, and take at most a quarter of it. Before, only pages above 256 KiB were bounded.
+- A scan's compressed bytes count too, and a spill partitioner's buffers shrink with the budget.
+- Operators and scans ask `Heap` before they grow, and spill if it is full. Halving the budget on each retry was rejected: it first wastes the failed attempt.
+
+The changes were measured only together. Tasks of 257 and 680 MB now pass on 96 MiB per core without a retry. A reported failure with 256 MiB per core
+did not recur in three runs of the old code. One possible cause is a lookup's scan that opens while the sort holds half of the budget; the last change addresses that.

@@ -150,10 +150,11 @@ class ShuffleRoundTripTest {
       try (ShuffleInput unbounded = fixture.openInput(node, producerTasks, partitions, columns);
           ShuffleInput input = fixture.openInput(node, producerTasks, partitions, columns)) {
         fixture.readRows(unbounded, 0, columns);
-        assertThat(unbounded.getRetainedBytes()).isGreaterThan(100_000);
+        assertThat(unbounded.getRetainedBytes()).isGreaterThan(2 * memoryLimitBytes);
         input.setMemoryLimit(memoryLimitBytes);
         for (int partition = 0; partition < partitions.end(); partition += 2) {
-          assertThat(fixture.readRows(input, partition, columns)).isEqualTo(expected.get(partition));
+          assertThat(fixture.readRows(input, partition, columns))
+              .isEqualTo(expected.get(partition));
           assertThat(input.getRetainedBytes()).isLessThanOrEqualTo(memoryLimitBytes);
         }
         assertThat(input.getRetainedBytes()).isZero();

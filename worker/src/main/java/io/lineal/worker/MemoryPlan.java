@@ -4,8 +4,8 @@ import io.lineal.core.settings.ShuffleSettings;
 import io.lineal.core.task.MemoryBudget;
 
 /**
- * The division of a worker's heap. The shares add up to 70% of what the fixed overheads leave, because
- * large arrays take whole regions, and the garbage collector needs room.
+ * The division of a worker's heap. The shares add up to 70% of what the fixed overheads leave,
+ * because large arrays take whole regions, and the garbage collector needs room.
  */
 final class MemoryPlan {
   private static final int OPERATOR_PERCENT = 34;
@@ -29,7 +29,10 @@ final class MemoryPlan {
   private final MemoryBudget prefetchBudget;
 
   MemoryPlan(long memoryBytes, int slotCount) {
-    this.memoryBytes = Math.max(memoryBytes / 2, memoryBytes - PROCESS_OVERHEAD_BYTES - slotCount * SLOT_OVERHEAD_BYTES);
+    this.memoryBytes =
+        Math.max(
+            memoryBytes / 2,
+            memoryBytes - PROCESS_OVERHEAD_BYTES - slotCount * SLOT_OVERHEAD_BYTES);
     this.slotCount = slotCount;
     broadcastBudget = new MemoryBudget(getShare(BROADCAST_PERCENT));
     fetchBudget = new MemoryBudget(getShare(FETCH_PERCENT));

@@ -22,7 +22,11 @@ public final class MemoryReservation {
     this.guaranteedBytes = guaranteedBytes;
   }
 
-  /** Sets the reserved size and returns true, or returns false: the holder then spills. Holders reserve twice their size before they grow, so the heap must have room for half of {@code byteCount}. */
+  /**
+   * Sets the reserved size and returns true, or returns false: the holder then spills. Holders
+   * reserve twice their size before they grow, so the heap must have room for half of {@code
+   * byteCount}.
+   */
   public boolean tryResize(long byteCount) {
     if (byteCount > MAX_BYTES) {
       return false;

@@ -8,7 +8,10 @@ import io.lineal.execution.key.RowHasher;
 import java.util.Arrays;
 import java.util.List;
 
-/** Divides rows among spill files by the hash of their keys. Its buffers take at most 8 MiB, or an eighth of the budget. */
+/**
+ * Divides rows among spill files by the hash of their keys. Its buffers take at most 8 MiB, or an
+ * eighth of the budget.
+ */
 public final class SpillPartitioner {
   public static final int PARTITION_COUNT = 32;
 
@@ -38,7 +41,11 @@ public final class SpillPartitioner {
     this.types = types;
     this.keyColumns = keyColumns;
     this.level = level;
-    bufferBytes = Math.clamp(resources.getMemoryLimitBytes() / 8 / PARTITION_COUNT, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+    bufferBytes =
+        Math.clamp(
+            resources.getMemoryLimitBytes() / 8 / PARTITION_COUNT,
+            MIN_BUFFER_BYTES,
+            MAX_BUFFER_BYTES);
     hasher = new RowHasher(Columns.selectTypes(types, keyColumns));
     buffers = new PageBuilder[types.size() < MIN_UNBUFFERED_COLUMN_COUNT ? PARTITION_COUNT : 0];
     Arrays.setAll(buffers, _ -> new PageBuilder(types));

@@ -7,7 +7,9 @@ import io.lineal.storage.Uris;
 import io.lineal.storage.file.FileStore;
 import io.lineal.table.TableResolver;
 import io.lineal.testing.faults.commit.ForeignMaintenance;
+import io.lineal.testing.process.AttributionData;
 import io.lineal.testing.process.LinealCommand;
+import io.lineal.testsupport.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +43,27 @@ class SmallHeapTest {
           """)
   void processesLongValues(String query, String expected) {
     assertThat(runQuery(LONG_ROWS + query).getCheckedOutput().lines()).last().isEqualTo(expected);
+  }
+
+  @Test
+  @Slow
+  void runsTheAttributionJobAsTasksOfTwiceTheHeap(@TempDir Path directory) {
+    AttributionData data =
+        AttributionData.generateRealisticData(directory.resolve("input"), 2_000_000, 77);
+    Path warehouse = directory.resolve("warehouse");
+
+    new LinealCommand(Map.of("LINEAL_JAVA_OPTIONS", "-Xmx96m"))
+        .runCommand(
+            data.createArguments(
+                "run",
+                "--warehouse=" + warehouse,
+                "--worker-cores=1",
+                "--set=scan.tasks=1",
+                "--set=shuffle.partitions=1"))
+        .getCheckedOutput();
+
+    assertThat(data.checkOutput(warehouse).getCheckedOutput())
+        .contains("output matches the reference");
   }
 
   @Test

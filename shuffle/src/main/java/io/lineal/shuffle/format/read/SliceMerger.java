@@ -29,8 +29,8 @@ public final class SliceMerger {
   private long retainedBytes;
 
   /**
-   * @param memoryLimitBytes bounds the open pages, of which every slice has one. The other pages are
-   *     loaded again when their rows are read.
+   * @param memoryLimitBytes bounds the open pages, of which every slice has one. The other pages
+   *     are loaded again when their rows are read.
    */
   public SliceMerger(List<Slice> slices, List<DataType> types, long memoryLimitBytes) {
     this.memoryLimitBytes = memoryLimitBytes;
