@@ -1,5 +1,6 @@
 package io.lineal.coordinator;
 
+import io.lineal.core.table.SchemaGuesses;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.coordinator.common.Futures;
 import io.lineal.core.Heap;
@@ -221,6 +222,11 @@ final class PlanningRun {
     @Override
     public void confirmColumnName(int column) {
       table.confirmColumnName(column);
+    }
+
+    @Override
+    public SchemaGuesses getGuesses() {
+      return table.getGuesses();
     }
 
     @Override

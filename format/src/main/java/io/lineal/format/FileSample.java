@@ -1,5 +1,6 @@
 package io.lineal.format;
 
+import io.lineal.core.table.SchemaGuesses;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.Catalog;
@@ -37,11 +38,16 @@ public record FileSample(
     List<Field> schema,
     Map<String, String> options,
     long rowCount,
-    List<Catalog.ColumnStatistics> statistics) {
+    List<Catalog.ColumnStatistics> statistics,
+ SchemaGuesses guesses) {
   private static final int PARQUET_FILE_COUNT = 64;
   private static final int TEXT_FILE_COUNT = 16;
   private static final Pattern COMPRESSION_SUFFIX =
       Pattern.compile("(?i)\\.(gz|gzip|zst|zstd|bz2)$");
+
+  public FileSample(List<Field> schema, Map<String, String> options, long rowCount, List<Catalog.ColumnStatistics> statistics) {
+    this(schema, options, rowCount, statistics, SchemaGuesses.NONE);
+  }
 
   /**
    * Validates {@code options} and reads a sample of {@code files}.
@@ -87,7 +93,7 @@ public record FileSample(
     parsed.checkColumnFormats(sample.schema());
     values.putAll(sample.detectedOptions());
     return extrapolateSummaries(
-        sample.schema(), values, sample.files(), files.stream().mapToLong(InputFile::size).sum());
+        sample, values, files.stream().mapToLong(InputFile::size).sum());
   }
 
   /**
@@ -98,14 +104,6 @@ public record FileSample(
     return column < schema.size()
         && CsvSampler.isHeaderName(schema.get(column).name(), column)
             == new ReadOptions(options).getFlag("header", true);
-  }
-
-  /** Throws if the first CSV row can be both a header and data. */
-  public void checkHeader() {
-    String error = options.get(ReadOptions.HEADER_ERROR);
-    if (error != null) {
-      throw new LinealException(ErrorCode.CORRUPT_INPUT, error);
-    }
   }
 
   /** Throws for a file of 0 bytes, unless that is valid in its format or an option allows it. */
@@ -136,13 +134,11 @@ public record FileSample(
   }
 
   private static FileSample extrapolateSummaries(
-      List<Field> schema,
-      Map<String, String> options,
-      List<FileSummary> summaries,
-      long totalBytes) {
-    double scale =
-        (double) totalBytes
-            / Math.max(summaries.stream().mapToLong(FileSummary::byteCount).sum(), 1);
+      TableSample sample, Map<String, String> options, long totalBytes) {
+    List<Field> schema = sample.schema();
+    List<FileSummary> summaries = sample.files();
+    long sampledBytes = summaries.stream().mapToLong(FileSummary::byteCount).sum();
+    double scale = (double) totalBytes / Math.max(sampledBytes, 1);
     List<Catalog.ColumnStatistics> statistics = new ArrayList<>();
     for (int i = 0; i < schema.size(); i++) {
       Cancellation.checkCancelled();
@@ -165,6 +161,7 @@ public record FileSample(
         schema,
         options,
         Math.round(scale * summaries.stream().mapToLong(FileSummary::rowCount).sum()),
-        statistics);
+        statistics,
+ sampledBytes == totalBytes ? sample.guesses() : sample.guesses().removeMasks());
   }
 }

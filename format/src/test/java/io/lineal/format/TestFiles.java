@@ -1,5 +1,6 @@
 package io.lineal.format;
 
+import io.lineal.core.table.SchemaGuesses.LayoutGuess;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -60,7 +61,10 @@ final class TestFiles {
     List<InputFile> files = Arrays.stream(paths).map(TestFiles::pinFile).toList();
     FileFormat format = FileSample.detectFormat(files.getFirst().uri());
     FileSample sample = FileSample.read(STORE, format, options, files, ZoneOffset.UTC);
-    sample.checkHeader();
+    if (sample.guesses().layout() instanceof LayoutGuess guess
+        && guess.error().getCode() == ErrorCode.CORRUPT_INPUT) {
+      throw guess.error();
+    }
     sample.checkEmptyFiles(format, files);
     return new TableScan(
         "t",

@@ -12,6 +12,8 @@ import io.lineal.core.table.Metastore;
 import io.lineal.functions.Functions;
 import io.lineal.planner.analyzer.ScriptAnalyzer;
 import io.lineal.planner.draw.SeededDraws;
+import io.lineal.planner.guess.LayoutCheck;
+import io.lineal.planner.guess.TextOrderCheck;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Lists;
@@ -106,6 +108,8 @@ public final class Planner {
             () -> {
               statements.forEach(analyzer::analyzeStatement);
               List<QueryOutput> outputs = analyzer.createOutputs();
+              LayoutCheck.checkOutputs(outputs);
+              TextOrderCheck.checkOutputs(outputs);
               List<QueryOutput> optimized =
                   new Optimizer(registry, factory.withScript(outputs), settings)
                       .optimizeOutputs(SeededDraws.bindCalls(outputs, registry, factory));

@@ -35,6 +35,10 @@ public interface Catalog {
     /** Notes that the script refers to a column by name, which shows that a header names it. */
     default void confirmColumnName(int column) {}
 
+    default SchemaGuesses getGuesses() {
+      return SchemaGuesses.NONE;
+    }
+
     /** Omits the files that {@code pruningPredicate}, an expression over the schema, excludes. */
     TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate);
   }

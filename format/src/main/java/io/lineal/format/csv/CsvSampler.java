@@ -1,5 +1,10 @@
 package io.lineal.format.csv;
 
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+import io.lineal.core.table.SchemaGuesses.MixedText;
+import io.lineal.core.table.SchemaGuesses.LayoutGuess;
+import io.lineal.core.table.SchemaGuesses;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.BytesColumnBuilder;
 import io.lineal.core.error.ErrorCode;
@@ -34,6 +39,7 @@ public final class CsvSampler {
   private record FileRows(
       String uri,
       CsvLayout layout,
+ @Nullable LayoutGuess guess,
       List<String> names,
       List<BytesColumn> columns,
       TextSampling.Extent extent) {
@@ -98,6 +104,7 @@ public final class CsvSampler {
     try (TextInput input = new TextInput(file, options)) {
       LayoutDetector detector = new LayoutDetector(input, options);
       CsvLayout layout = detector.readLayout(rules.columnCount());
+      LayoutGuess guess = detector.findGuess(layout.hasHeader());
       if (layout.hasHeader() && options.checksRows() && !options.hasDeclaredSchema()) {
         detector.checkSecondRow();
       }
@@ -132,6 +139,7 @@ public final class CsvSampler {
       return new FileRows(
           file.getUri(),
           layout,
+ guess,
           names,
           builders.stream().map(BytesColumnBuilder::build).toList(),
           extent);
@@ -146,6 +154,7 @@ public final class CsvSampler {
             .map(sample -> sample.layout().dialect().delimiter())
             .collect(Collectors.toSet());
     List<Field> schema = new ArrayList<>();
+    Map<String, MixedText> mixedTexts = new TreeMap<>();
     for (Field field : declared != null ? declared : listColumns()) {
       String name = field.name();
       TypeDetector detector = new TypeDetector(name, collectValues(name), delimiters, options);
@@ -154,6 +163,9 @@ public final class CsvSampler {
       if (declared == null && detector.hasUnknownType()) {
         detected.put(ReadOptions.UNKNOWN_TYPE_PREFIX + name, "true");
       }
+      if (declared == null && spelling.type().equals(DataType.STRING)) {
+ mixedTexts.compute(name, (_, _) -> detector.findMixedText());
+}
       if (spelling.format() != null) {
         detected.put(ReadOptions.COLUMN_FORMAT_PREFIX + name, spelling.format());
       } else if (field.type().isNumeric() && detector.hasUnknownSeparator()) {
@@ -161,7 +173,17 @@ public final class CsvSampler {
       }
     }
     return new TableSample(
-        schema, detected, samples.stream().map(sample -> summarizeFile(sample, schema)).toList());
+        schema, detected, samples.stream().map(sample -> summarizeFile(sample, schema)).toList(), new SchemaGuesses(mixedTexts, findGuess()));
+  }
+
+  private @Nullable LayoutGuess findGuess() {
+    String error = options.values().get(ReadOptions.HEADER_ERROR);
+    return error != null
+        ? new LayoutGuess(new LinealException(ErrorCode.CORRUPT_INPUT, error), false)
+        : samples.stream()
+            .flatMap(sample -> Stream.ofNullable(sample.guess()))
+            .min(Comparator.comparing(LayoutGuess::isDisplayable))
+            .orElse(null);
   }
 
   /** Returns the columns of all files, except an empty one after the header's last delimiter. */

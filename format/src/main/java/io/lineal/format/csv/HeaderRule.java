@@ -1,5 +1,6 @@
 package io.lineal.format.csv;
 
+import io.lineal.format.schema.TextProfile;
 import io.lineal.core.type.Field;
 import io.lineal.format.scan.ReadOptions;
 import java.util.List;
@@ -19,7 +20,7 @@ final class HeaderRule {
 
   /** A cell has the first kind whose pattern matches. */
   private enum CellKind {
-    MISSING("(?i)|null|\\\\N|nan|[+-]?inf(?:inity)?|#?n/?a|none|[-\u2013\u2014?.]+"),
+    MISSING(TextProfile.MISSING_VALUE.pattern()),
     /** Years and dates also name the columns of pivoted tables. */
     PERIOD("(?:19|20)\\d\\d(?:[-/]\\d\\d?){0,2}|\\d\\d?[-/.]\\d\\d?[-/.]\\d{4}"),
     VALUE("[+-]?\\.?\\d[\\d.,:/ TZeE+-]*(?<![eE])|(?i:true|false)"),

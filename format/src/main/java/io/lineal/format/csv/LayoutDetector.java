@@ -1,5 +1,7 @@
 package io.lineal.format.csv;
 
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.table.SchemaGuesses.LayoutGuess;
 import io.lineal.core.error.LinealException;
 import io.lineal.format.csv.HeaderRule.RowKind;
 import io.lineal.format.scan.ReadOptions;
@@ -121,6 +123,32 @@ final class LayoutDetector {
           "starts a file that %s a space after every delimiter, unlike the table's other files. Set the option trim=true or trim=false"
               .formatted(actual ? "has" : "does not have"));
     }
+  }
+
+  /** Returns what the file's layout assumes; null if an option or the schema confirms all of it. */
+  @Nullable LayoutGuess findGuess(boolean hasHeader) {
+    if (options.hasDeclaredSchema() || preview.getRows().isEmpty()) {
+      return null;
+    }
+    CsvPreview.Row row = preview.getRows().getFirst();
+    String text = TextInput.quoteText(input.getBytes(), row.start(), row.end() - 1);
+    String uri = input.getFile().getUri();
+    if (preview.hasTitle()) {
+      return new LayoutGuess(
+          new LinealException(
+              ErrorCode.INVALID_ARGUMENT,
+              "The lines above the row %s of %s can be a title or data, and the script names no column that confirms the title. Set the option skip_rows to their number and header=true, or set skip_rows=0"
+                  .formatted(text, uri)),
+          false);
+    }
+    return options.findDetectedHeader() == null
+        ? null
+        : new LayoutGuess(
+            new LinealException(
+                ErrorCode.INVALID_ARGUMENT,
+                "The row %s of %s can be a header or data, and the script names no column that confirms either. It looks like %s: if so, append ?header=%s to the table's path; otherwise ?header=%s"
+                    .formatted(text, uri, hasHeader ? "a header" : "data", hasHeader, !hasHeader)),
+            true);
   }
 
   /** Call it only for a file with a header. */

@@ -1,5 +1,9 @@
 package io.lineal.format.csv;
 
+import java.util.Comparator;
+import java.util.function.Predicate;
+import io.lineal.format.schema.TextProfile;
+import io.lineal.core.table.SchemaGuesses.MixedText;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.error.ErrorCode;
@@ -46,6 +50,8 @@ final class TypeDetector {
       Pattern.compile("(?:\\d\\d?[ /-]\\p{L}{3,9}|\\p{L}{3,9} \\d\\d?,?)[ /-]\\d{4}");
   private static final Pattern IP_ADDRESS = Pattern.compile("[12]?\\d\\d?(?:\\.[012]\\d\\d){3}");
 
+  private static final int EXAMPLE_COUNT = 16;
+
   private static final DataType WIDE_INTEGER =
       DataType.createDecimal(DataType.MAX_DECIMAL_PRECISION, 0);
 
@@ -86,8 +92,55 @@ final class TypeDetector {
 
   /** Returns whether neither a sampled value nor an option shows the column's type. */
   boolean hasUnknownType() {
-    return streamValues().findAny().isEmpty()
-        && !"text".equals(options.findFormat(name, DataType.STRING));
+    return streamValues().findAny().isEmpty() && !options.declaresType(name);
+  }
+
+  /** Returns null unless most values of this STRING column resemble numbers or dates. */
+  @Nullable MixedText findMixedText() {
+    TextProfile profile = new TextProfile();
+    streamTexts().filter(text -> !text.isEmpty()).forEach(profile::addValue);
+    if (options.declaresType(name) || !profile.isMostlyTyped()) {
+      return null;
+    }
+    String value = findConflictingValue();
+    return profile.createMixedText(
+        value,
+        "%s, or set the option format.%s=text to use text order"
+            .formatted(
+                TextProfile.resemblesNumberOrDate(value)
+                    ? "Correct the value, declare the type with the option schema"
+                    : "Set the option null_value to this value if it means NULL",
+                name));
+  }
+
+  /** Returns the first value that does not fit the spelling of most of the first values. */
+  private String findConflictingValue() {
+    List<String> examples =
+        streamValues().filter(TextProfile::resemblesNumberOrDate).limit(EXAMPLE_COUNT).toList();
+    Stream<Spelling> spellings =
+        Stream.concat(
+            Stream.of(
+                new Spelling(DataType.DOUBLE, null),
+                new Spelling(DataType.DOUBLE, ValueFormats.GROUPED_DECIMAL_POINT),
+                new Spelling(DataType.DOUBLE, ValueFormats.DECIMAL_COMMA),
+                new Spelling(DataType.TIMESTAMP, null)),
+            streamTimestampPatterns().map(pattern -> new Spelling(DataType.TIMESTAMP, pattern)));
+    Predicate<String> fitsSpelling =
+        spellings
+            .map(this::createMatcher)
+            .max(Comparator.comparingLong(matcher -> examples.stream().filter(matcher).count()))
+            .orElseThrow();
+    return streamValues().filter(fitsSpelling.negate()).findFirst().orElse(examples.getFirst());
+  }
+
+  private Predicate<String> createMatcher(Spelling spelling) {
+    ValueParser parser =
+        ValueFormats.createParser(spelling.type(), spelling.format(), options.getTimeZone(), true);
+    ColumnBuilder discarded = ColumnBuilder.create(spelling.type());
+    return text -> {
+      byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+      return parser.appendValue(bytes, 0, bytes.length, discarded);
+    };
   }
 
   /** Returns whether a column of values like {@code text} may be inferred as other than STRING. */
@@ -151,14 +204,8 @@ final class TypeDetector {
         || acceptsAllValues(new Spelling(type, defaultPattern), false)) {
       return defaultPattern;
     }
-    String dateFormat = options.values().get("date_format");
-    List<String> dates = dateFormat == null ? DATE_PATTERNS : List.of(dateFormat);
     List<String> patterns =
-        (type.kind() == TypeKind.DATE
-                ? dates.stream()
-                : Stream.concat(
-                    TIME_PATTERNS.stream().flatMap(time -> dates.stream().map(date -> date + time)),
-                    Stream.of(ACCESS_LOG_PATTERN)))
+        (type.kind() == TypeKind.DATE ? streamDatePatterns() : streamTimestampPatterns())
             .filter(pattern -> acceptsAllValues(new Spelling(type, pattern), false))
             .toList();
     // Patterns that fit the same text and start with the same field read the same values.
@@ -169,6 +216,17 @@ final class TypeDetector {
               .formatted(name, example));
     }
     return patterns.isEmpty() ? defaultPattern : patterns.getFirst();
+  }
+
+  private Stream<String> streamDatePatterns() {
+    String dateFormat = options.values().get("date_format");
+    return dateFormat == null ? DATE_PATTERNS.stream() : Stream.of(dateFormat);
+  }
+
+  private Stream<String> streamTimestampPatterns() {
+    return Stream.concat(
+        TIME_PATTERNS.stream().flatMap(time -> streamDatePatterns().map(date -> date + time)),
+        Stream.of(ACCESS_LOG_PATTERN));
   }
 
   /**
@@ -182,9 +240,7 @@ final class TypeDetector {
     if (dateFormat == null || !isTimestamp || options.findFormat(name, type) != null) {
       return null;
     }
-    byte[] text = YEAR_DAY_MONTH_EXAMPLE.getBytes(StandardCharsets.UTF_8);
-    return ValueFormats.createParser(DataType.DATE, dateFormat, options.getTimeZone(), false)
-            .appendValue(text, 0, text.length, ColumnBuilder.create(DataType.DATE))
+    return createMatcher(new Spelling(DataType.DATE, dateFormat)).test(YEAR_DAY_MONTH_EXAMPLE)
         ? dateFormat + TIME_PATTERNS.getFirst()
         : null;
   }
@@ -209,10 +265,12 @@ final class TypeDetector {
   }
 
   private Stream<String> streamValues() {
+    return streamTexts().filter(text -> !CsvColumn.isNullMarker(text)).map(String::strip);
+  }
+
+  private Stream<String> streamTexts() {
     return parts.stream()
-        .flatMap(part -> IntStream.range(0, part.rowCount()).mapToObj(part::getString))
-        .filter(text -> !CsvColumn.isNullMarker(text))
-        .map(String::strip);
+        .flatMap(part -> IntStream.range(0, part.rowCount()).mapToObj(part::getString));
   }
 
   private boolean fitsNumberFormat(@Nullable String format) {

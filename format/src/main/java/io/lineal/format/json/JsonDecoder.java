@@ -1,5 +1,6 @@
 package io.lineal.format.json;
 
+import io.lineal.core.type.Layout;
 import io.lineal.core.column.ArrayColumnBuilder;
 import io.lineal.core.column.BytesColumnBuilder;
 import io.lineal.core.column.ColumnBuilder;
@@ -32,12 +33,16 @@ final class JsonDecoder {
   /** Whether a value that is not a JSON string is accepted as its JSON text. */
   private final boolean acceptsJsonText;
 
+  /** As in Spark, "" stands for a missing value wherever it cannot be a value. */
+  private final boolean readsEmptyStringAsNull;
+
   JsonDecoder(String path, DataType type, ReadOptions options) {
     this.path = path;
     this.type = type;
     this.options = options;
     TypeKind kind = type.kind();
     acceptsJsonText = kind == TypeKind.STRING && !options.hasUnknownType(path);
+    readsEmptyStringAsNull = type.getLayout() != Layout.BYTES || options.readsEmptyStringAsNull(path);
     parser =
         type.children().isEmpty() ? ValueFormats.createColumnParser(path, type, options) : null;
     elements =
@@ -82,6 +87,10 @@ final class JsonDecoder {
     scanner.readString();
     int start = scanner.getTextStart();
     int end = scanner.getTextEnd();
+    if (start == end && readsEmptyStringAsNull) {
+ builder.appendNull();
+ return true;
+}
     if (type.kind() == TypeKind.STRING) {
       ((BytesColumnBuilder) builder).appendBytes(scanner.getText(), start, end - start);
       return true;

@@ -1,5 +1,7 @@
 package io.lineal.format.json;
 
+import io.lineal.core.table.SchemaGuesses.MixedText;
+import io.lineal.core.table.SchemaGuesses;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.type.DataType;
@@ -32,14 +34,29 @@ public final class JsonSampler {
     samples.forEach(sample -> merged.mergeType(sample.types()));
     List<Field> schema = Objects.requireNonNullElseGet(options.findSchema(), merged::inferFields);
     Map<String, String> detected = new TreeMap<>();
+    Map<String, MixedText> mixedTexts = new TreeMap<>();
     if (!options.hasDeclaredSchema()) {
-      merged
-          .streamUntypedPaths("")
-          .filter(path -> !"text".equals(options.findFormat(path, DataType.STRING)))
-          .forEach(path -> detected.put(ReadOptions.UNKNOWN_TYPE_PREFIX + path, "true"));
+      merged.visitStrings(
+          "",
+          (path, observed) -> {
+            if (options.declaresType(path)) {
+              return;
+            } else if (observed.isUntyped()) {
+              detected.put(ReadOptions.UNKNOWN_TYPE_PREFIX + path, "true");
+            } else if (observed.hasOnlyNumbersOrOnlyObjects()) {
+              detected.put(ReadOptions.EMPTY_AS_NULL_PREFIX + path, "true");
+            }
+            mixedTexts.compute(path, (_, _) -> observed.findMixedText(describeRemedy(path)));
+          });
     }
     return new TableSample(
-        schema, detected, samples.stream().map(sample -> summarizeFile(sample, schema)).toList());
+        schema, detected, samples.stream().map(sample -> summarizeFile(sample, schema)).toList(),
+        new SchemaGuesses(mixedTexts, null));
+  }
+
+  private static String describeRemedy(String path) {
+    return "Declare the type with the option schema, or set the option format.%s=text to use text order"
+        .formatted(path);
   }
 
   private static FileTypes observeFile(PinnedFile file, ReadOptions options, long byteCount) {

@@ -1,5 +1,8 @@
 package io.lineal.format.json;
 
+import java.util.function.BiConsumer;
+import io.lineal.format.schema.TextProfile;
+import io.lineal.core.table.SchemaGuesses.MixedText;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.task.Cancellation;
@@ -56,7 +59,11 @@ final class ObservedType {
 
   private @Nullable ObservedType element;
   private long byteCount;
-  private boolean hasRoundedInteger;
+  private @Nullable String firstRoundedInteger;
+  private final TextProfile profile = new TextProfile();
+
+  /** The first value other than a number, null and "". */
+  private @Nullable String firstNonNumber;
 
   ObservedType(String name) {
     this.name = name;
@@ -66,13 +73,10 @@ final class ObservedType {
     byte first = scanner.peekToken();
     int start = scanner.getPosition();
     switch (first) {
-      case '"' -> {
-        kinds.add(Kind.STRING);
-        scanner.readString();
-      }
+      case '"' -> observeString(scanner);
       case '{' -> observeObject(scanner);
       case '[' -> {
-        kinds.add(Kind.ARRAY);
+        observeNonNumber(Kind.ARRAY, "[...]");
         for (boolean hasItem = scanner.startItems(']');
             hasItem;
             hasItem = scanner.continueItems(']')) {
@@ -86,7 +90,9 @@ final class ObservedType {
 
   void mergeType(ObservedType other) {
     kinds.addAll(other.kinds);
-    hasRoundedInteger |= other.hasRoundedInteger;
+    profile.mergeProfile(other.profile);
+    firstNonNumber = firstNonNumber == null ? other.firstNonNumber : firstNonNumber;
+    firstRoundedInteger = firstRoundedInteger == null ? other.firstRoundedInteger : firstRoundedInteger;
     other.children.values().forEach(child -> getField(child.name).mergeType(child));
     for (ObservedType child : other.children.values()) {
       child.predecessors.forEach(
@@ -129,18 +135,34 @@ final class ObservedType {
     return sorted;
   }
 
-  /**
-   * Returns the paths of the fields and elements that have only nulls, each after {@code prefix}.
-   */
-  Stream<String> streamUntypedPaths(String prefix) {
-    return Stream.concat(children.values().stream(), Stream.ofNullable(getObservedElement()))
-        .flatMap(
-            child ->
-                child.kinds.isEmpty()
-                    ? Stream.of(prefix + child.name)
-                    : child.inferType().kind() == TypeKind.STRING
-                        ? Stream.empty()
-                        : child.streamUntypedPaths(prefix + child.name + "."));
+  /** Visits the nested fields and elements that are STRING, with their paths after {@code prefix}. */
+  void visitStrings(String prefix, BiConsumer<String, ObservedType> visitor) {
+    Stream.concat(children.values().stream(), Stream.ofNullable(getObservedElement()))
+        .forEach(
+            child -> {
+              if (child.inferType().kind() == TypeKind.STRING) {
+                visitor.accept(prefix + child.name, child);
+              } else {
+                child.visitStrings(prefix + child.name + ".", visitor);
+              }
+            });
+  }
+
+  /** Returns whether the sample has only null and "". */
+  boolean isUntyped() {
+    return kinds.isEmpty();
+  }
+
+  boolean hasOnlyNumbersOrOnlyObjects() {
+    return !kinds.isEmpty() && (NUMBERS.containsAll(kinds) || kinds.equals(Set.of(Kind.OBJECT)));
+  }
+
+  /** Returns null unless this STRING has JSON numbers, and few values that resemble none. */
+  @Nullable MixedText findMixedText(String remedy) {
+    String value = firstNonNumber == null ? firstRoundedInteger : firstNonNumber;
+    return value != null && !Collections.disjoint(kinds, NUMBERS) && profile.isMostlyTyped()
+        ? profile.createMixedText(value, remedy)
+        : null;
   }
 
   private @Nullable ObservedType getObservedElement() {
@@ -162,7 +184,7 @@ final class ObservedType {
       case BOOLEAN -> DataType.BOOLEAN;
       case LONG -> DataType.BIGINT;
       case WIDE_INTEGER -> DataType.createDecimal(DataType.MAX_DECIMAL_PRECISION, 0);
-      case DOUBLE -> hasRoundedInteger ? DataType.STRING : DataType.DOUBLE;
+      case DOUBLE -> firstRoundedInteger != null ? DataType.STRING : DataType.DOUBLE;
       case STRING -> DataType.STRING;
       case ARRAY -> DataType.createArray(getElement().inferType());
       case OBJECT ->
@@ -173,7 +195,7 @@ final class ObservedType {
   }
 
   private void observeObject(JsonScanner scanner) {
-    kinds.add(Kind.OBJECT);
+    observeNonNumber(Kind.OBJECT, "{...}");
     ObservedType previous = null;
     for (boolean hasItem = scanner.startItems('}'); hasItem; hasItem = scanner.continueItems('}')) {
       scanner.readKey();
@@ -186,18 +208,44 @@ final class ObservedType {
     }
   }
 
+  /** As in Spark, "" fits every type. */
+  private void observeString(JsonScanner scanner) {
+    scanner.readString();
+    if (scanner.getTextStart() < scanner.getTextEnd()) {
+      observeNonNumber(Kind.STRING, scanner.decodeText());
+    } else {
+      profile.addValue("");
+    }
+  }
+
   private void observeScalar(JsonScanner scanner) {
+    byte[] bytes = scanner.getBytes();
     int start = scanner.getPosition();
-    switch (scanner.readScalar()) {
+    JsonScanner.Scalar scalar = scanner.readScalar();
+    int end = scanner.getPosition();
+    String text = new String(bytes, start, end - start, StandardCharsets.US_ASCII);
+    switch (scalar) {
       case NULL -> {}
-      case BOOLEAN -> kinds.add(Kind.BOOLEAN);
-      case FRACTION -> kinds.add(Kind.DOUBLE);
-      case INTEGER -> {
-        kinds.add(classifyInteger(scanner.getBytes(), start, scanner.getPosition() - start));
-        hasRoundedInteger =
-            hasRoundedInteger
-                || NumberText.isRoundedInteger(scanner.getBytes(), start, scanner.getPosition());
+      case BOOLEAN -> observeNonNumber(Kind.BOOLEAN, text);
+      case FRACTION -> {
+        kinds.add(Kind.DOUBLE);
+        profile.addTypedValue(text);
       }
+      case INTEGER -> {
+        kinds.add(classifyInteger(bytes, start, end - start));
+        profile.addTypedValue(text);
+        if (firstRoundedInteger == null && NumberText.isRoundedInteger(bytes, start, end)) {
+          firstRoundedInteger = text;
+        }
+      }
+    }
+  }
+
+  private void observeNonNumber(Kind kind, String text) {
+    kinds.add(kind);
+    profile.addValue(text);
+    if (firstNonNumber == null) {
+      firstNonNumber = text;
     }
   }
 

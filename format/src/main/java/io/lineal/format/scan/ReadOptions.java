@@ -47,6 +47,9 @@ public record ReadOptions(Map<String, String> values) {
   /** Set by the sampler for a column or nested field that is a STRING for lack of values. */
   public static final String UNKNOWN_TYPE_PREFIX = "sample.unknown_type.";
 
+  /** Set by the sampler for a STRING that holds only JSON numbers, or only JSON objects. */
+  public static final String EMPTY_AS_NULL_PREFIX = "sample.empty_as_null.";
+
   /** In the stored plans of release 0.2.0, marks the option header as detected. */
   private static final String STORED_DETECTED_HEADER = "sample.detected_header";
 
@@ -138,6 +141,20 @@ public record ReadOptions(Map<String, String> values) {
               ? fields
               : null;
         });
+  }
+
+  /** Returns the {@code fields} whose type an option states. */
+  public List<Field> selectDeclaredFields(List<Field> fields) {
+    return fields.stream().filter(field -> declaresType(field.name())).toList();
+  }
+
+  public boolean declaresType(String path) {
+    return hasDeclaredSchema() || "text".equals(findFormat(path, DataType.STRING));
+  }
+
+  /** Returns whether the JSON string "" is NULL in a STRING column. */
+  public boolean readsEmptyStringAsNull(String path) {
+    return values.containsKey(EMPTY_AS_NULL_PREFIX + path);
   }
 
   public int getSampleFileCount(int defaultCount) {

@@ -1,5 +1,6 @@
 package io.lineal.format.schema;
 
+import io.lineal.core.table.SchemaGuesses;
 import io.lineal.core.type.Field;
 import java.util.List;
 import java.util.Map;
@@ -10,4 +11,8 @@ import java.util.Map;
  * @param detectedOptions options that the scan needs in order to read the files as the sample did
  */
 public record TableSample(
-    List<Field> schema, Map<String, String> detectedOptions, List<FileSummary> files) {}
+    List<Field> schema, Map<String, String> detectedOptions, List<FileSummary> files, SchemaGuesses guesses) {
+  public TableSample(List<Field> schema, Map<String, String> detectedOptions, List<FileSummary> files) {
+ this(schema, detectedOptions, files, SchemaGuesses.NONE);
+}
+}

@@ -1,10 +1,16 @@
 package io.lineal.planner.logical;
 
+import io.lineal.core.table.SchemaGuesses;
 import io.lineal.core.table.Catalog;
 
 /** The rows of {@link #table}, with computed columns after its own. */
 public interface ExtendedTable extends Catalog.Table {
   Catalog.Table table();
+
+  @Override
+  default SchemaGuesses getGuesses() {
+    return table().getGuesses();
+  }
 
   @Override
   default long estimateRowCount() {

@@ -1,5 +1,7 @@
 package io.lineal.table.files;
 
+import io.lineal.format.scan.ReadOptions;
+import io.lineal.core.table.SchemaGuesses;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
@@ -34,7 +36,7 @@ public final class FileTable implements Catalog.Table {
   private final FileSample sample;
   private final List<Field> schema;
   private final List<InputFile> files;
-  private boolean isHeaderConfirmed;
+  private SchemaGuesses guesses;
 
   /** Infers the schema of {@code listedFiles}, which must not be empty. */
   public FileTable(
@@ -52,7 +54,9 @@ public final class FileTable implements Catalog.Table {
         listedFiles.stream().map(file -> pinFile(file, Map.of())).toList();
     this.format = FormatDetector.detectFormat(store, untypedFiles, options.remove("format"));
     this.sample = FileSample.read(store, format, options, untypedFiles, timeZone);
-    this.schema = partitions.extendSchema(sample.schema());
+    List<Field> declaredSchema = new ReadOptions(options).selectDeclaredFields(sample.schema());
+    this.schema = partitions.extendSchema(sample.schema(), declaredSchema);
+    this.guesses = partitions.addGuesses(sample.guesses(), schema, declaredSchema);
     this.files =
         listedFiles.stream()
             .map(file -> pinFile(file, partitions.getValues(file, schema)))
@@ -105,7 +109,14 @@ public final class FileTable implements Catalog.Table {
 
   @Override
   public void confirmColumnName(int column) {
-    isHeaderConfirmed |= sample.confirmsFirstRow(column);
+    if (sample.confirmsFirstRow(column)) {
+      guesses = guesses.confirmLayout();
+    }
+  }
+
+  @Override
+  public SchemaGuesses getGuesses() {
+    return guesses;
   }
 
   @Override
@@ -120,9 +131,6 @@ public final class FileTable implements Catalog.Table {
                         file.partitionValues(),
                         values -> BoundsPruner.mayMatchPartition(pruningPredicate, schema, values)))
             .toList();
-    if (!isHeaderConfirmed) {
-      sample.checkHeader();
-    }
     sample.checkEmptyFiles(format, matchingFiles);
     return new TableScan(
         name,

@@ -1,5 +1,7 @@
 package io.lineal.table.files;
 
+import java.util.LinkedHashMap;
+import io.lineal.core.table.SchemaGuesses;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -38,8 +40,6 @@ final class HivePartitions {
   }
 
   private static final String NULL_TEXT = "__HIVE_DEFAULT_PARTITION__";
-  private static final List<DataType> INFERRED_TYPES =
-      List.of(DataType.INT, DataType.BIGINT, DataType.DATE);
 
   /** A lenient offset may have minutes and seconds, with or without colons. */
   private static final DateTimeFormatter TIMESTAMP_FORMAT =
@@ -54,7 +54,7 @@ final class HivePartitions {
   private final Mode mode;
   private final ZoneId timeZone;
   private final List<String> names = new ArrayList<>();
-  private final Map<String, List<String>> textsByDirectory = new HashMap<>();
+  private final Map<String, List<String>> textsByDirectory = new LinkedHashMap<>();
   private final Map<String, Map<String, Expression.Literal>> valuesByDirectory = new HashMap<>();
 
   HivePartitions(List<ListedFile> files, Mode mode, ZoneId timeZone) {
@@ -67,15 +67,44 @@ final class HivePartitions {
     }
   }
 
-  /** Returns the stored columns, then the partition columns that the files do not store. */
-  List<Field> extendSchema(List<Field> storedSchema) {
+  /**
+   * Returns the stored columns, then the partition columns that the files do not store. As in
+   * Spark, the directories also type a column that is stored as STRING, unless it is among {@code
+   * declaredFields} or that would change the text of a value.
+   */
+  List<Field> extendSchema(List<Field> storedSchema, List<Field> declaredFields) {
     List<Field> schema = new ArrayList<>(storedSchema);
     for (int i = 0; i < names.size(); i++) {
-      if (findField(storedSchema, names.get(i)) == null) {
-        schema.add(new Field(names.get(i), inferType(i)));
+      List<String> texts = listTexts(i);
+      DataType type = mode == Mode.STRING ? DataType.STRING : PartitionTypes.inferType(texts);
+      Field stored = findField(storedSchema, names.get(i));
+      if (stored == null) {
+        schema.add(new Field(names.get(i), type));
+      } else if (stored.type().equals(DataType.STRING)
+          && !declaredFields.contains(stored)
+          && texts.stream().noneMatch(text -> PartitionTypes.changesText(text, type))) {
+        schema.set(storedSchema.indexOf(stored), new Field(stored.name(), type));
       }
     }
     return List.copyOf(schema);
+  }
+
+  /** Adds the guesses about the partition columns; {@code schema} is from {@link #extendSchema}. */
+  SchemaGuesses addGuesses(
+      SchemaGuesses storedGuesses, List<Field> schema, List<Field> declaredFields) {
+    SchemaGuesses guesses = storedGuesses;
+    for (int i = 0; i < names.size(); i++) {
+      Field field = Objects.requireNonNull(findField(schema, names.get(i)));
+      boolean isInferredText =
+          mode == Mode.INFER
+              && field.type().equals(DataType.STRING)
+              && !declaredFields.contains(field);
+      guesses =
+          guesses.withMixedText(
+              field.name(),
+              isInferredText ? PartitionTypes.findMixedText(field.name(), listTexts(i)) : null);
+    }
+    return guesses;
   }
 
   /** Returns a file's values, typed by the result of {@link #extendSchema}. */
@@ -124,20 +153,13 @@ final class HivePartitions {
     textsByDirectory.put(getDirectory(file), texts);
   }
 
-  private DataType inferType(int index) {
-    Set<String> texts =
-        textsByDirectory.values().stream()
-            .map(values -> values.get(index))
-            .filter(text -> !text.equals(NULL_TEXT))
-            .collect(Collectors.toSet());
-    // As in Spark, the text NULL is a string unless the files give the column another type.
-    if (mode == Mode.STRING || texts.isEmpty() || texts.contains("NULL")) {
-      return DataType.STRING;
-    }
-    return INFERRED_TYPES.stream()
-        .filter(type -> texts.stream().allMatch(text -> parseValue(text, type) != null))
-        .findFirst()
-        .orElse(DataType.STRING);
+  /** As in Spark, the text NULL is a string unless the files give the column another type. */
+  private List<String> listTexts(int index) {
+    return textsByDirectory.values().stream()
+        .map(texts -> texts.get(index))
+        .filter(text -> !text.equals(NULL_TEXT))
+        .distinct()
+        .toList();
   }
 
   /** Returns null if the text is not a value of the type. */
@@ -161,15 +183,19 @@ final class HivePartitions {
               yield decimal.precision() <= type.precision() ? decimal : null;
             }
             case DATE -> LocalDate.parse(text);
-            case TIMESTAMP_NTZ -> LocalDateTime.parse(text.replace(' ', 'T'));
+            case TIMESTAMP_NTZ -> LocalDateTime.parse(convertToIsoTimestamp(text));
             case TIMESTAMP ->
-                TIMESTAMP_FORMAT.withZone(timeZone).parse(text.replace(' ', 'T'), Instant::from);
+                TIMESTAMP_FORMAT.withZone(timeZone).parse(convertToIsoTimestamp(text), Instant::from);
             default -> null;
           };
       return value == null ? null : JavaValues.createLiteral(type, value);
     } catch (NumberFormatException | ArithmeticException | DateTimeException e) {
       return null;
     }
+  }
+
+  private static String convertToIsoTimestamp(String text) {
+    return text.contains(":") ? text.replace(' ', 'T') : text + "T00:00";
   }
 
   private static String getDirectory(ListedFile file) {

@@ -73,15 +73,23 @@ public final class LinealWarehouse implements AutoCloseable {
 
   /** Returns the sorted rows, each with {@code |} between its values. */
   public List<String> readRows(String sql) {
-    return readOrderedRows(sql).stream().sorted().toList();
+    return readRows(sql, Map.of());
+  }
+
+  public List<String> readRows(String sql, Map<String, String> tables) {
+    return readOrderedRows(sql, tables).stream().sorted().toList();
   }
 
   public List<String> readOrderedRows(String sql) {
+    return readOrderedRows(sql, Map.of());
+  }
+
+  private List<String> readOrderedRows(String sql, Map<String, String> tables) {
     List<String> rows = new ArrayList<>();
     engine
         .getJobService()
         .readResult(
-            runJob(sql).jobId(),
+            runJob(sql, tables).jobId(),
             0,
             row -> rows.add(row.stream().map(String::valueOf).collect(Collectors.joining("|"))));
     return rows;

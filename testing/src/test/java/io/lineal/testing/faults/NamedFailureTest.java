@@ -213,7 +213,7 @@ class NamedFailureTest {
         .submitJob(
             new JobRequest(
                 script,
-                Map.of("input", Uris.convertToUri(inputDirectory.resolve("input.csv"))),
+                Map.of("input", Uris.convertToUri(inputDirectory.resolve("input.csv")) + "?header=true"),
                 Uris.convertToUri(warehouse),
                 settings,
                 Map.of(),

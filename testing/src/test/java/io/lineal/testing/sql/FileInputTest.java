@@ -1,5 +1,6 @@
 package io.lineal.testing.sql;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -85,41 +86,63 @@ class FileInputTest {
           .hasMessageContainingAll("[400, 410]", "can be a header or data");
     }
     assertThat(warehouse.readRows("SELECT count(_c0) FROM spectra")).containsExactly("4");
-    assertThat(warehouse.readRows("SELECT count(*) FROM copies")).containsExactly("4");
-    assertThat(warehouse.readRows("SELECT count(*) FROM series")).containsExactly("6");
+    assertThat(warehouse.readRows("SELECT count(_c0) FROM copies")).containsExactly("4");
+    assertThat(warehouse.readRows("SELECT count(_c0) FROM series")).containsExactly("6");
     warehouse.runJob(
         "CREATE TABLE counted AS SELECT count(*) AS n FROM s",
         Map.of("s", warehouse.getUri() + "/spectra?header=true"));
     assertThat(warehouse.readRows("SELECT n FROM counted")).containsExactly("2");
   }
 
-  @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger = "CSV without the option `header`, in a script that names no column",
-      effect =
-          "A first row with words in all its numeric columns is taken for a header, and a header of numbers for data")
-  @ExpectedToFail(
-      value = "Each file has the bytes of an ordinary one, and the script names no column",
-      withExceptions = AssertionError.class)
-  void firstRowThatResemblesTheOtherKindIsCounted() {
-    assertThat(warehouse.readRows("SELECT count(*) FROM ages")).containsExactly("3");
-    assertThat(warehouse.readRows("SELECT count(*) FROM sizes")).containsExactly("2");
+  @ParameterizedTest
+  @CsvSource({"ages,false,3", "sizes,true,2"})
+  void firstRowThatResemblesTheOtherKindNeedsTheOption(
+      String table, boolean hasHeader, String expectedCount) {
+    for (String script :
+        List.of(
+            "SELECT count(*) FROM %s",
+            "SELECT count(input_file_name()) FROM %s",
+            "SELECT DISTINCT * FROM %s",
+            "SELECT * FROM %s AS renamed(a, b)",
+            "SELECT * FROM %1$s UNION ALL SELECT * FROM %1$s",
+            "INSERT INTO unconfirmed_copy SELECT * FROM %s")) {
+      assertThatThrownBy(() -> warehouse.runJob(script.formatted(table)), script)
+          .hasMessageContainingAll("can be a header or data", "header=true", "header=false");
+    }
+    warehouse.runJob(
+        "CREATE OR REPLACE TABLE row_count AS SELECT count(*) AS n FROM t",
+        Map.of("t", "%s/%s?header=%s".formatted(warehouse.getUri(), table, hasHeader)));
+    assertThat(warehouse.readRows("TABLE row_count")).containsExactly(expectedCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TABLE cities",
+        "SELECT * FROM cities ORDER BY 1 LIMIT 5",
+        "CREATE TEMP VIEW v AS SELECT * FROM cities; SELECT * FROM v"
+      })
+  void resultThatDisplaysTheAssumedHeaderNeedsNoOption(String script) {
+    assertThat(warehouse.readRows(script)).containsExactly("1|Rome");
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "CSV of one column without `delimiter` or `schema`, in a script that names no column, if its values form a table with a header, such as `a;b` and `1;2`",
-      effect = "The first line is taken for a title, and the second for the header")
-  @ExpectedToFail(
-      value = "The file has the bytes of a table with a title, and the script names no column",
-      withExceptions = AssertionError.class)
-  void singleColumnThatResemblesATitledTableKeepsItsRows() throws IOException {
+  void titleNeedsAnOptionASchemaOrAColumnName() throws IOException {
     writeFile("pairs/a.csv", "x\na;b\n1;2\n");
+    String path = warehouse.getUri() + "/pairs";
+    String count = "CREATE OR REPLACE TABLE pair_count AS SELECT count(*) AS n FROM t";
 
-    assertThat(warehouse.readRows("SELECT * FROM pairs")).contains("a;b", "1;2");
+    for (String options : List.of("", "?header=true")) {
+      assertThatThrownBy(() -> warehouse.runJob("SELECT * FROM t", Map.of("t", path + options)))
+          .hasMessageContainingAll("can be a title or data", "skip_rows");
+    }
+    assertThat(warehouse.readRows("SELECT b FROM pairs")).containsExactly("2");
+    Map.of("?header=true&skip_rows=1", "1", "?schema=a INT, b INT", "1", "?header=true&skip_rows=0", "2")
+        .forEach(
+            (options, expectedCount) -> {
+              warehouse.runJob(count, Map.of("t", path + options));
+              assertThat(warehouse.readRows("TABLE pair_count")).containsExactly(expectedCount);
+            });
   }
 
   @Test

@@ -34,7 +34,7 @@ class InputFileNameTest {
   @Test
   void plainFileHasItsQuotedUri() {
     String directoryUri = warehouse.getUri() + "/logs/";
-    assertThat(warehouse.readRows("SELECT input_file_name(), count(*) FROM logs GROUP BY 1"))
+    assertThat(warehouse.readRows("SELECT input_file_name(), count(id) FROM logs GROUP BY 1"))
         .containsExactly(directoryUri + "a%20b%25+.csv|2", directoryUri + "c.csv|1");
     assertThat(warehouse.readRows("SELECT * FROM logs l WHERE INPUT_FILE_NAME() LIKE '%/c.csv'"))
         .containsExactly("3");

@@ -593,7 +593,7 @@ class SeededSplitTest {
     warehouse.runJob(
         new JobRequest(
             "CREATE OR REPLACE TABLE draws AS SELECT rand(7) r FROM clicks",
-            Map.of("clicks", String.join(",", paths)),
+            Map.of("clicks", String.join(",", paths) + "?header=true"),
             warehouse.getUri()));
 
     assertThat(warehouse.readRows("TABLE draws")).hasSize(4).doesNotHaveDuplicates();
