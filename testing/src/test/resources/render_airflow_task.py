@@ -1,26 +1,38 @@
-"""Loads the DAG file sys.argv[1] with a fake of Airflow's API, and prints its task as a Bash script."""
+"""Loads a DAG file with a fake of Airflow's API, and prints its task as a Bash script.
+
+Arguments: DAG_FILE RUN_ID CLEAR_NUMBER. RUN_ID is scheduled__TIME, or manual__TIME for a run without a logical date.
+"""
+import datetime
+import re
 import runpy
 import shlex
 import sys
+from types import SimpleNamespace
 from unittest.mock import MagicMock
 
-# A retry and a cleared task have the same values as the first try.
-TEMPLATE_VALUES = {"ds": "2027-01-07", "dag.dag_id": "attribution", "run_id": "scheduled__2027-01-07"}
+dag_file, run_id, clear_number = sys.argv[1:]
+run_type, time_text = run_id.split("__")
+run_time = datetime.datetime.fromisoformat(time_text)
+TEMPLATE_CONTEXT = {
+    "dag": SimpleNamespace(dag_id="attribution"),
+    "dag_run": SimpleNamespace(
+        logical_date=run_time if run_type == "scheduled" else None, run_after=run_time, clear_number=clear_number
+    ),
+    "macros": SimpleNamespace(timedelta=datetime.timedelta),
+    "run_id": run_id,
+}
 
 
 def render_template(text):
-    for name, value in TEMPLATE_VALUES.items():
-        text = text.replace("{{ %s }}" % name, value)
-    if "{{" in text:
-        raise ValueError(f"TEMPLATE_VALUES lacks a variable of {text!r}")
-    return text
+    """The DAG's Jinja expressions are also Python expressions."""
+    return re.sub(r"{{(.*?)}}", lambda match: str(eval(match[1], TEMPLATE_CONTEXT)), text)
 
 
 fake_module = MagicMock()
 fake_module.DAG.return_value.__exit__.return_value = False
 for module_name in ("pendulum", "airflow.sdk", "airflow.providers.standard.operators.bash"):
     sys.modules[module_name] = fake_module
-runpy.run_path(sys.argv[1])
+runpy.run_path(dag_file)
 
 fake_module.BashOperator.assert_called_once()
 task = fake_module.BashOperator.call_args.kwargs

@@ -1,6 +1,5 @@
 package io.lineal.coordinator;
 
-import io.lineal.core.table.SchemaGuesses;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.coordinator.common.Futures;
 import io.lineal.core.Heap;
@@ -11,6 +10,7 @@ import io.lineal.core.plan.JobPlan;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.Metastore;
+import io.lineal.core.table.SchemaGuesses;
 import io.lineal.core.table.TableBase;
 import io.lineal.core.table.TableDeclaration;
 import io.lineal.core.table.TableScan;

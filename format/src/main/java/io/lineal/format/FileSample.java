@@ -1,11 +1,11 @@
 package io.lineal.format;
 
-import io.lineal.core.table.SchemaGuesses;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.InputFile;
+import io.lineal.core.table.SchemaGuesses;
 import io.lineal.core.task.Cancellation;
 import io.lineal.core.type.Field;
 import io.lineal.format.csv.CsvSampler;
@@ -39,13 +39,17 @@ public record FileSample(
     Map<String, String> options,
     long rowCount,
     List<Catalog.ColumnStatistics> statistics,
- SchemaGuesses guesses) {
+    SchemaGuesses guesses) {
   private static final int PARQUET_FILE_COUNT = 64;
   private static final int TEXT_FILE_COUNT = 16;
   private static final Pattern COMPRESSION_SUFFIX =
       Pattern.compile("(?i)\\.(gz|gzip|zst|zstd|bz2)$");
 
-  public FileSample(List<Field> schema, Map<String, String> options, long rowCount, List<Catalog.ColumnStatistics> statistics) {
+  public FileSample(
+      List<Field> schema,
+      Map<String, String> options,
+      long rowCount,
+      List<Catalog.ColumnStatistics> statistics) {
     this(schema, options, rowCount, statistics, SchemaGuesses.NONE);
   }
 
@@ -92,8 +96,7 @@ public record FileSample(
     }
     parsed.checkColumnFormats(sample.schema());
     values.putAll(sample.detectedOptions());
-    return extrapolateSummaries(
-        sample, values, files.stream().mapToLong(InputFile::size).sum());
+    return extrapolateSummaries(sample, values, files.stream().mapToLong(InputFile::size).sum());
   }
 
   /**
@@ -162,6 +165,6 @@ public record FileSample(
         options,
         Math.round(scale * summaries.stream().mapToLong(FileSummary::rowCount).sum()),
         statistics,
- sampledBytes == totalBytes ? sample.guesses() : sample.guesses().removeMasks());
+        sampledBytes == totalBytes ? sample.guesses() : sample.guesses().removeMasks());
   }
 }

@@ -1,6 +1,5 @@
 package io.lineal.format;
 
-import io.lineal.core.table.SchemaGuesses.LayoutGuess;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import io.lineal.core.table.DataFile;
 import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.PartitionField;
+import io.lineal.core.table.SchemaGuesses.LayoutGuess;
 import io.lineal.core.table.TableLayout;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;

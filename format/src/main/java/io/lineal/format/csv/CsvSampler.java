@@ -1,16 +1,14 @@
 package io.lineal.format.csv;
 
-import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
-import io.lineal.core.table.SchemaGuesses.MixedText;
-import io.lineal.core.table.SchemaGuesses.LayoutGuess;
-import io.lineal.core.table.SchemaGuesses;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.BytesColumnBuilder;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.InputFile;
+import io.lineal.core.table.SchemaGuesses;
+import io.lineal.core.table.SchemaGuesses.LayoutGuess;
+import io.lineal.core.table.SchemaGuesses.MixedText;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.Layout;
@@ -25,6 +23,7 @@ import io.lineal.format.text.TextInput;
 import io.lineal.format.text.TextSampling;
 import io.lineal.storage.Store;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +31,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Infers the schema and the spellings of CSV files from samples of their rows. */
 public final class CsvSampler {
@@ -39,7 +39,7 @@ public final class CsvSampler {
   private record FileRows(
       String uri,
       CsvLayout layout,
- @Nullable LayoutGuess guess,
+      @Nullable LayoutGuess guess,
       List<String> names,
       List<BytesColumn> columns,
       TextSampling.Extent extent) {
@@ -139,7 +139,7 @@ public final class CsvSampler {
       return new FileRows(
           file.getUri(),
           layout,
- guess,
+          guess,
           names,
           builders.stream().map(BytesColumnBuilder::build).toList(),
           extent);
@@ -164,8 +164,8 @@ public final class CsvSampler {
         detected.put(ReadOptions.UNKNOWN_TYPE_PREFIX + name, "true");
       }
       if (declared == null && spelling.type().equals(DataType.STRING)) {
- mixedTexts.compute(name, (_, _) -> detector.findMixedText());
-}
+        mixedTexts.compute(name, (_, _) -> detector.findMixedText());
+      }
       if (spelling.format() != null) {
         detected.put(ReadOptions.COLUMN_FORMAT_PREFIX + name, spelling.format());
       } else if (field.type().isNumeric() && detector.hasUnknownSeparator()) {
@@ -173,7 +173,10 @@ public final class CsvSampler {
       }
     }
     return new TableSample(
-        schema, detected, samples.stream().map(sample -> summarizeFile(sample, schema)).toList(), new SchemaGuesses(mixedTexts, findGuess()));
+        schema,
+        detected,
+        samples.stream().map(sample -> summarizeFile(sample, schema)).toList(),
+        new SchemaGuesses(mixedTexts, findGuess()));
   }
 
   private @Nullable LayoutGuess findGuess() {

@@ -1,8 +1,8 @@
 package io.lineal.format.csv;
 
-import io.lineal.format.schema.TextProfile;
 import io.lineal.core.type.Field;
 import io.lineal.format.scan.ReadOptions;
+import io.lineal.format.schema.TextProfile;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;

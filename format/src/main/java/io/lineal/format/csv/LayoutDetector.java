@@ -1,8 +1,8 @@
 package io.lineal.format.csv;
 
 import io.lineal.core.error.ErrorCode;
-import io.lineal.core.table.SchemaGuesses.LayoutGuess;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.SchemaGuesses.LayoutGuess;
 import io.lineal.format.csv.HeaderRule.RowKind;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.schema.FieldNames;

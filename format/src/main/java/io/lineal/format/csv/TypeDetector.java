@@ -1,22 +1,22 @@
 package io.lineal.format.csv;
 
-import java.util.Comparator;
-import java.util.function.Predicate;
-import io.lineal.format.schema.TextProfile;
-import io.lineal.core.table.SchemaGuesses.MixedText;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.SchemaGuesses.MixedText;
 import io.lineal.core.text.ValueParser;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;
 import io.lineal.format.scan.ReadOptions;
+import io.lineal.format.schema.TextProfile;
 import io.lineal.format.text.ValueFormats;
 import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -1,6 +1,5 @@
 package io.lineal.format.json;
 
-import io.lineal.core.type.Layout;
 import io.lineal.core.column.ArrayColumnBuilder;
 import io.lineal.core.column.BytesColumnBuilder;
 import io.lineal.core.column.ColumnBuilder;
@@ -9,6 +8,7 @@ import io.lineal.core.column.StructColumnBuilder;
 import io.lineal.core.column.ValueOrder;
 import io.lineal.core.text.ValueParser;
 import io.lineal.core.type.DataType;
+import io.lineal.core.type.Layout;
 import io.lineal.core.type.TypeKind;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.text.TextInput;
@@ -42,7 +42,8 @@ final class JsonDecoder {
     this.options = options;
     TypeKind kind = type.kind();
     acceptsJsonText = kind == TypeKind.STRING && !options.hasUnknownType(path);
-    readsEmptyStringAsNull = type.getLayout() != Layout.BYTES || options.readsEmptyStringAsNull(path);
+    readsEmptyStringAsNull =
+        type.getLayout() != Layout.BYTES || options.readsEmptyStringAsNull(path);
     parser =
         type.children().isEmpty() ? ValueFormats.createColumnParser(path, type, options) : null;
     elements =
@@ -88,9 +89,9 @@ final class JsonDecoder {
     int start = scanner.getTextStart();
     int end = scanner.getTextEnd();
     if (start == end && readsEmptyStringAsNull) {
- builder.appendNull();
- return true;
-}
+      builder.appendNull();
+      return true;
+    }
     if (type.kind() == TypeKind.STRING) {
       ((BytesColumnBuilder) builder).appendBytes(scanner.getText(), start, end - start);
       return true;

@@ -1,10 +1,9 @@
 package io.lineal.format.json;
 
-import io.lineal.core.table.SchemaGuesses.MixedText;
-import io.lineal.core.table.SchemaGuesses;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.InputFile;
-import io.lineal.core.type.DataType;
+import io.lineal.core.table.SchemaGuesses;
+import io.lineal.core.table.SchemaGuesses.MixedText;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.Layout;
 import io.lineal.format.scan.PinnedFile;
@@ -50,7 +49,9 @@ public final class JsonSampler {
           });
     }
     return new TableSample(
-        schema, detected, samples.stream().map(sample -> summarizeFile(sample, schema)).toList(),
+        schema,
+        detected,
+        samples.stream().map(sample -> summarizeFile(sample, schema)).toList(),
         new SchemaGuesses(mixedTexts, null));
   }
 

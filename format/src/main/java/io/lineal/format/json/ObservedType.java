@@ -1,14 +1,13 @@
 package io.lineal.format.json;
 
-import java.util.function.BiConsumer;
-import io.lineal.format.schema.TextProfile;
-import io.lineal.core.table.SchemaGuesses.MixedText;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.SchemaGuesses.MixedText;
 import io.lineal.core.task.Cancellation;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.TypeKind;
+import io.lineal.format.schema.TextProfile;
 import io.lineal.format.text.NumberText;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
@@ -24,6 +23,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +92,8 @@ final class ObservedType {
     kinds.addAll(other.kinds);
     profile.mergeProfile(other.profile);
     firstNonNumber = firstNonNumber == null ? other.firstNonNumber : firstNonNumber;
-    firstRoundedInteger = firstRoundedInteger == null ? other.firstRoundedInteger : firstRoundedInteger;
+    firstRoundedInteger =
+        firstRoundedInteger == null ? other.firstRoundedInteger : firstRoundedInteger;
     other.children.values().forEach(child -> getField(child.name).mergeType(child));
     for (ObservedType child : other.children.values()) {
       child.predecessors.forEach(
@@ -135,7 +136,9 @@ final class ObservedType {
     return sorted;
   }
 
-  /** Visits the nested fields and elements that are STRING, with their paths after {@code prefix}. */
+  /**
+   * Visits the nested fields and elements that are STRING, with their paths after {@code prefix}.
+   */
   void visitStrings(String prefix, BiConsumer<String, ObservedType> visitor) {
     Stream.concat(children.values().stream(), Stream.ofNullable(getObservedElement()))
         .forEach(

@@ -11,8 +11,12 @@ import java.util.Map;
  * @param detectedOptions options that the scan needs in order to read the files as the sample did
  */
 public record TableSample(
-    List<Field> schema, Map<String, String> detectedOptions, List<FileSummary> files, SchemaGuesses guesses) {
-  public TableSample(List<Field> schema, Map<String, String> detectedOptions, List<FileSummary> files) {
- this(schema, detectedOptions, files, SchemaGuesses.NONE);
-}
+    List<Field> schema,
+    Map<String, String> detectedOptions,
+    List<FileSummary> files,
+    SchemaGuesses guesses) {
+  public TableSample(
+      List<Field> schema, Map<String, String> detectedOptions, List<FileSummary> files) {
+    this(schema, detectedOptions, files, SchemaGuesses.NONE);
+  }
 }

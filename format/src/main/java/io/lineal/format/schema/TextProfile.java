@@ -118,7 +118,8 @@ public final class TextProfile {
 
   /** See {@link MixedText} for the parameters. */
   public MixedText createMixedText(String value, String remedy) {
-    String shortValue = value.length() > MAX_QUOTED_LENGTH ? value.substring(0, MAX_QUOTED_LENGTH) + "..." : value;
+    String shortValue =
+        value.length() > MAX_QUOTED_LENGTH ? value.substring(0, MAX_QUOTED_LENGTH) + "..." : value;
     return new MixedText(shortValue, remedy, findCommonMask(ORDERED_MASK));
   }
 

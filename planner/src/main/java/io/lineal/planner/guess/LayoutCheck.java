@@ -1,9 +1,9 @@
 package io.lineal.planner.guess;
 
-import io.lineal.core.type.Field;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.SchemaGuesses.LayoutGuess;
+import io.lineal.core.type.Field;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.Plans;

@@ -1,7 +1,7 @@
 package io.lineal.planner.logical;
 
-import io.lineal.core.table.SchemaGuesses;
 import io.lineal.core.table.Catalog;
+import io.lineal.core.table.SchemaGuesses;
 
 /** The rows of {@link #table}, with computed columns after its own. */
 public interface ExtendedTable extends Catalog.Table {

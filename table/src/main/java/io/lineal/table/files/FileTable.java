@@ -1,18 +1,18 @@
 package io.lineal.table.files;
 
-import io.lineal.format.scan.ReadOptions;
-import io.lineal.core.table.SchemaGuesses;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.InputFile;
+import io.lineal.core.table.SchemaGuesses;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.type.Field;
 import io.lineal.format.FileSample;
 import io.lineal.format.pruning.BoundsPruner;
 import io.lineal.format.pruning.Literals;
+import io.lineal.format.scan.ReadOptions;
 import io.lineal.storage.Store;
 import io.lineal.table.TableDefinition;
 import io.lineal.table.files.FileLister.ListedFile;

@@ -1,11 +1,10 @@
 package io.lineal.table.files;
 
-import java.util.LinkedHashMap;
-import io.lineal.core.table.SchemaGuesses;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
+import io.lineal.core.table.SchemaGuesses;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.TypeKind;
@@ -22,12 +21,12 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The columns that {@code NAME=VALUE} directories add to a table of plain files. */
@@ -185,7 +184,9 @@ final class HivePartitions {
             case DATE -> LocalDate.parse(text);
             case TIMESTAMP_NTZ -> LocalDateTime.parse(convertToIsoTimestamp(text));
             case TIMESTAMP ->
-                TIMESTAMP_FORMAT.withZone(timeZone).parse(convertToIsoTimestamp(text), Instant::from);
+                TIMESTAMP_FORMAT
+                    .withZone(timeZone)
+                    .parse(convertToIsoTimestamp(text), Instant::from);
             default -> null;
           };
       return value == null ? null : JavaValues.createLiteral(type, value);

@@ -175,7 +175,7 @@ class LauncherTest {
         List.of("docs/deployment.md", "deploy/kubernetes.yaml", "deploy/airflow_dag.py")) {
       String text = Files.readString(HOME.resolve(name));
       List<String> commands =
-          List.of(text.split("(?m)^lineal |- coordinator$|- worker$|lineal run /", -1));
+          List.of(text.split("(?m)^lineal |- coordinator$|- worker$|lineal run -", -1));
 
       assertThat(text).as(name).doesNotContain("http://");
       assertThat(commands.subList(1, commands.size()))

@@ -213,7 +213,9 @@ class NamedFailureTest {
         .submitJob(
             new JobRequest(
                 script,
-                Map.of("input", Uris.convertToUri(inputDirectory.resolve("input.csv")) + "?header=true"),
+                Map.of(
+                    "input",
+                    Uris.convertToUri(inputDirectory.resolve("input.csv")) + "?header=true"),
                 Uris.convertToUri(warehouse),
                 settings,
                 Map.of(),

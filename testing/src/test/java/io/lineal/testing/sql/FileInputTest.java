@@ -1,11 +1,9 @@
 package io.lineal.testing.sql;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.testing.tables.LinealWarehouse;
-import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,8 +14,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Readings of plain files that depend on the script. */
 class FileInputTest {
@@ -137,7 +135,13 @@ class FileInputTest {
           .hasMessageContainingAll("can be a title or data", "skip_rows");
     }
     assertThat(warehouse.readRows("SELECT b FROM pairs")).containsExactly("2");
-    Map.of("?header=true&skip_rows=1", "1", "?schema=a INT, b INT", "1", "?header=true&skip_rows=0", "2")
+    Map.of(
+            "?header=true&skip_rows=1",
+            "1",
+            "?schema=a INT, b INT",
+            "1",
+            "?header=true&skip_rows=0",
+            "2")
         .forEach(
             (options, expectedCount) -> {
               warehouse.runJob(count, Map.of("t", path + options));
