@@ -22,7 +22,7 @@
     </dependency>
     <dependency>
       <groupId>io.lineal</groupId>
-      <artifactId>lineal-format</artifactId>
+      <artifactId>lineal-table</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

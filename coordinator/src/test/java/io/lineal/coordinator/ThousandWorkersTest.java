@@ -14,6 +14,7 @@ import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.PartitionSizes;
 import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.table.OutputFiles;
 import io.lineal.core.task.TaskResults;
 import io.lineal.protocol.Connection;
 import io.lineal.protocol.LeaderAnnouncement;
@@ -107,7 +108,11 @@ class ThousandWorkersTest {
                 : new PartitionSizes(bucketBytes, new int[0], new long[0]);
         channel.sendMessage(
             new WorkerMessage.BatchSucceeded(
-                run.batch(), new TaskResults(zeros, zeros), List.of(), sizes, BatchMetrics.ZERO));
+                run.batch(),
+                new TaskResults(zeros, zeros),
+                OutputFiles.NONE,
+                sizes,
+                BatchMetrics.ZERO));
       }
       case CoordinatorMessage.CheckpointSegments copy ->
           copy.segments()

@@ -6,6 +6,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.DataFile;
+import io.lineal.core.table.DataFileName;
 import io.lineal.core.table.FileOptions;
 import io.lineal.core.table.TableLayout;
 import io.lineal.core.table.TableTarget;
@@ -35,6 +36,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,7 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
   private final FileSchema schema;
   private final PartitionSplitter splitter;
   private final String uriPrefix;
+  private final IntFunction<String> suffixByChecksum;
   private final MemoryBudget budget;
   private final long bufferLimitBytes;
   private final PageCompressor compressor;
@@ -71,6 +74,7 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
       Store store,
       String tableName,
       TableLayout layout,
+      IntFunction<String> suffixByChecksum,
       String directoryUri,
       ExecutionId execution,
       MemoryBudget budget) {
@@ -80,6 +84,7 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
     this.schema = new FileSchema(layout.schema(), layout.fieldIds());
     this.splitter = new PartitionSplitter(layout);
     this.nullChecker = new NullChecker(tableName, layout);
+    this.suffixByChecksum = suffixByChecksum;
     this.options = layout.fileOptions();
     this.compressor = new PageCompressor(options);
     // A restored or copied job log repeats execution ids, and must not overwrite committed files.
@@ -97,7 +102,13 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
       ExecutionId execution,
       MemoryBudget budget) {
     return new DataFileWriter(
-        store, target.name(), target.layout(), directoryUri, execution, budget);
+        store,
+        target.name(),
+        target.layout(),
+        checksum -> new DataFileName(DataFileName.computeTableTag(target), checksum).formatSuffix(),
+        directoryUri,
+        execution,
+        budget);
   }
 
   /** Creates a writer of files that {@link ResultFiles} reads. */
@@ -111,6 +122,7 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
         store,
         "result",
         new TableLayout(ResultFiles.renameByPosition(fields), Map.of(), List.of()),
+        _ -> ".parquet",
         directoryUri,
         execution,
         budget);
@@ -220,7 +232,7 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
             store,
             executionSequence + storedFiles.size(),
             uriPrefix + "-" + storedFiles.size(),
-            ".parquet");
+            suffixByChecksum.apply(content.getChecksum()));
     long size = content.getSize();
     long rowCount = writer.getRowCount();
     int checksum = content.getChecksum();

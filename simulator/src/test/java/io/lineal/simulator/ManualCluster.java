@@ -12,6 +12,8 @@ import io.lineal.core.message.PartitionSizes;
 import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.table.DataFile;
+import io.lineal.core.table.OutputFiles;
+import io.lineal.core.table.OutputManifest;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.task.TaskResults;
 import io.lineal.scheduler.Scheduler;
@@ -232,14 +234,16 @@ final class ManualCluster {
   void reportSuccess(Assignment assignment, TaskResults results, PartitionSizes sizes) {
     assignments.remove(assignment);
     BatchId batch = assignment.getBatch();
-    List<DataFile> files = List.of();
+    OutputFiles files = OutputFiles.NONE;
     if (assignment.run().outputDirectory() == null) {
       Objects.requireNonNull(segments.get(assignment.workerId())).add(batch);
     } else {
+      int rowCount = batch.tasks().getTaskCount();
       files =
-          List.of(
-              new DataFile(
-                  batch.toString(), 1, batch.tasks().getTaskCount(), 0, List.of(), List.of()));
+          new OutputFiles(
+              List.of(new DataFile(batch.toString(), 1, rowCount, 0, List.of(), List.of())),
+              List.of(new OutputManifest(batch.toString(), 1, 0, 0, 1, rowCount, 1, List.of())),
+              List.of());
     }
     BatchMetrics metrics =
         new BatchMetrics(batchNanos, 0, 0, 0, 0, assignment.run().inputs().size(), 0, 0, 0);

@@ -14,7 +14,7 @@ import io.lineal.core.message.StageAttempt;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.StageInput;
-import io.lineal.core.table.DataFile;
+import io.lineal.core.table.OutputManifest;
 import io.lineal.core.table.TableUpdate;
 import io.lineal.core.task.TaskResults;
 import io.lineal.scheduler.api.CheckpointScope;
@@ -411,7 +411,10 @@ class RollbackTest {
 
     cluster.completeBatches(_ -> true);
 
-    assertThat(getFiles(cluster.getLastTransaction()).stream().mapToLong(DataFile::rowCount).sum())
+    assertThat(
+            getFiles(cluster.getLastTransaction()).stream()
+                .mapToLong(OutputManifest::rowCount)
+                .sum())
         .isEqualTo(1009);
   }
 
@@ -447,8 +450,8 @@ class RollbackTest {
     assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.CONSUMER_ALREADY_COMMITTED);
   }
 
-  private static List<DataFile> getFiles(Command.RunTransaction run) {
-    return ((TableUpdate.DataChange) run.updates().getFirst()).files();
+  private static List<OutputManifest> getFiles(Command.RunTransaction run) {
+    return ((TableUpdate.DataChange) run.updates().getFirst()).files().manifests();
   }
 
   @Test

@@ -1,6 +1,6 @@
 package io.lineal.table;
 
-import io.lineal.core.table.DataFile;
+import io.lineal.core.table.OutputFiles;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
@@ -11,7 +11,7 @@ import java.util.Map;
 /**
  * The staged output of one table.
  *
- * @param entries the files and removals that the accepted batches have reported
+ * @param files the manifests and removals that the accepted batches have reported
  * @param inputs the job's scans, for the consistency record
  * @param stageAttemptIds the STAGE_ATTEMPT_ID of each nondeterministic ancestor, by stage id
  * @param earlierCommits the job's logged commits, to any table
@@ -20,7 +20,7 @@ import java.util.Map;
 public record CommitRequest(
     String jobId,
     TableTarget target,
-    List<DataFile> entries,
+    OutputFiles files,
     List<TableScan> inputs,
     Map<Integer, Long> stageAttemptIds,
     List<TableCommit> earlierCommits,
@@ -31,14 +31,14 @@ public record CommitRequest(
   public CommitRequest(
       String jobId,
       TableTarget target,
-      List<DataFile> entries,
+      OutputFiles files,
       List<TableScan> inputs,
       Map<Integer, Long> stageAttemptIds,
       List<TableCommit> earlierCommits) {
     this(
         jobId,
         target,
-        entries,
+        files,
         inputs,
         stageAttemptIds,
         earlierCommits,
@@ -50,22 +50,13 @@ public record CommitRequest(
   public CommitRequest(
       String jobId,
       TableTarget target,
-      List<DataFile> entries,
+      OutputFiles files,
       List<TableScan> inputs,
       Map<Integer, Long> stageAttemptIds) {
-    this(jobId, target, entries, inputs, stageAttemptIds, List.of());
+    this(jobId, target, files, inputs, stageAttemptIds, List.of());
   }
 
   List<TableCommit> listEarlierCommitsToTarget() {
     return earlierCommits.stream().filter(commit -> commit.isTo(target)).toList();
-  }
-
-  /** Returns the files to add. */
-  public List<DataFile> files() {
-    return entries.stream().filter(entry -> !entry.isRemoval()).toList();
-  }
-
-  public List<DataFile> listRemovals() {
-    return entries.stream().filter(DataFile::isRemoval).toList();
   }
 }

@@ -3,9 +3,11 @@ package io.lineal.table;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.OutputManifest;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
+import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreErrors;
 import io.lineal.storage.Uris;
@@ -15,6 +17,7 @@ import io.lineal.table.commit.PendingCreations;
 import io.lineal.table.commit.RecordCopies;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.table.manifest.OutputManifests;
 import io.lineal.transaction.JobTransactions;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -254,16 +257,12 @@ public final class JobCleaner {
   }
 
   /** Any of the job's metadata files can belong to the request that has applied, or will. */
-  private static void removeStagedUris(Set<String> candidateUris, TableUpdate update) {
-    Set<String> names =
-        update instanceof TableUpdate.DataChange change
-            ? change.files().stream()
-                .filter(file -> !file.isRemoval())
-                .map(file -> Uris.getFileName(file.uri()))
-                .collect(Collectors.toSet())
-            : Set.of();
-    candidateUris.removeIf(
-        uri -> !uri.endsWith(".parquet") || names.contains(Uris.getFileName(uri)));
+  private void removeStagedUris(Set<String> candidateUris, TableUpdate update) {
+    candidateUris.removeIf(uri -> !uri.endsWith(".parquet"));
+    if (update instanceof TableUpdate.DataChange change
+        && !removeListedUris(candidateUris, change.files().manifests())) {
+      candidateUris.clear();
+    }
   }
 
   /**
@@ -302,20 +301,42 @@ public final class JobCleaner {
             .toList()) {
       byte[] content = store.readObject(uri);
       if (content != null) {
-        removeRecordedUris(candidateUris, ConsistencyRecord.decodeRecord(uri, content));
-        return true;
+        return removeRecordedUris(candidateUris, ConsistencyRecord.decodeRecord(uri, content));
       }
     }
     return false;
   }
 
-  private static void removeRecordedUris(Set<String> candidateUris, ConsistencyRecord record) {
+  /** Returns false if the record's data files are unknown, because a manifest is missing. */
+  private boolean removeRecordedUris(Set<String> candidateUris, ConsistencyRecord record) {
     Set<String> names =
         record.listUris().stream()
             .map(Uris::getFileName)
             .collect(Collectors.toCollection(HashSet::new));
     names.add(ConsistencyRecord.formatFileName(record.snapshotId()));
     candidateUris.removeIf(uri -> names.contains(Uris.getFileName(uri)));
+    ConsistencyRecord.Output output = record.output();
+    if (output == null || removeListedUris(candidateUris, output.manifests())) {
+      return true;
+    }
+    if (output.nameHashes() == null) {
+      return false;
+    }
+    candidateUris.removeIf(output::mayContain);
+    return true;
+  }
+
+  /** Returns false if a manifest has expired, or has moved with its table. */
+  private boolean removeListedUris(Set<String> candidateUris, List<OutputManifest> manifests) {
+    try {
+      Set<String> names =
+          OutputManifests.mapFiles(store, manifests, file -> Uris.getFileName(file.location()))
+              .collect(Collectors.toSet());
+      candidateUris.removeIf(uri -> names.contains(Uris.getFileName(uri)));
+      return true;
+    } catch (ObjectChangedException _) {
+      return false;
+    }
   }
 
   private static void removeReachableUris(

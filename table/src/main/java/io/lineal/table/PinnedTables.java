@@ -63,7 +63,8 @@ final class PinnedTables {
           metadata.lastSequenceNumber(),
           metadata.currentSchemaId(),
           readRefs,
-          readsAllRefs);
+          readsAllRefs,
+          metadata.location());
     }
   }
 

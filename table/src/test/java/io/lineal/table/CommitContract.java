@@ -18,6 +18,7 @@ import io.lineal.core.table.DataFile;
 import io.lineal.core.table.FileList;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.OutputFiles;
 import io.lineal.core.table.RowAddresses;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableScan;
@@ -144,8 +145,11 @@ abstract class CommitContract {
         List.of(
             scan.withSchema(List.of(RowAddresses.FILE_KEY), List.of(), null)
                 .withSplits(FileList.encodeFiles(List.of(file)))),
-        TestWarehouse.createUpdate(
-            target, DataFile.createRemoval(5), warehouse.stageFile(target, "rewrite", 9)));
+        warehouse.createUpdate(
+            target,
+            OutputFiles.createForTable(
+                warehouse.writeManifests(target, warehouse.stageFile(target, "rewrite", 9)),
+                List.of(5L))));
   }
 
   @Test

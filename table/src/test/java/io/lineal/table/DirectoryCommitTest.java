@@ -549,7 +549,7 @@ class DirectoryCommitTest extends RestoredStateContract {
         "the job read snapshot",
         () ->
             warehouse.commitRecord(
-                warehouse.createRecord("c", List.of(scan), TestWarehouse.createUpdate(target))));
+                warehouse.createRecord("c", List.of(scan), warehouse.createUpdate(target))));
   }
 
   @Test

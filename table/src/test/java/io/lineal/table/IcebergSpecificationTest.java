@@ -122,11 +122,11 @@ class IcebergSpecificationTest {
 
   @Test
   void consistencyRecordOfALaterVersionIsNotReportedAsCorrupt() {
-    byte[] content = "{\"format_version\": 3, \"new_field\": 1}".getBytes(StandardCharsets.UTF_8);
+    byte[] content = "{\"format_version\": 4, \"new_field\": 1}".getBytes(StandardCharsets.UTF_8);
 
     assertFailure(
         ErrorCode.TABLE_UNSUPPORTED,
-        "format version 3",
+        "format version 4",
         () -> ConsistencyRecord.decodeRecord("s3://bucket/record", content));
   }
 

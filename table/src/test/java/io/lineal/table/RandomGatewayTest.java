@@ -78,7 +78,7 @@ class RandomGatewayTest {
     TableTarget target = warehouse.planWrite(APPEND);
     DataFile file = warehouse.stageFile(target, jobId, id);
     TransactionRecord record =
-        warehouse.createRecord(jobId, List.of(), TestWarehouse.createUpdate(target, file));
+        warehouse.createRecord(jobId, List.of(), warehouse.createUpdate(target, file));
     TransactionOwner owner = createOwner(record, TransactionOwner.History.UNINTERRUPTED);
     Integer reportedCount = null;
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && reportedCount == null; attempt++) {

@@ -8,7 +8,10 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.table.DataFile;
+import io.lineal.core.table.DataFileName;
 import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.OutputFiles;
+import io.lineal.core.table.OutputManifest;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
@@ -19,6 +22,7 @@ import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.table.commit.BatchManifests;
 import io.lineal.table.commit.IcebergCatalog;
 import io.lineal.table.commit.StagingOperations;
 import io.lineal.table.iceberg.DirectoryCatalog;
@@ -58,6 +62,8 @@ class TestWarehouse {
 
   final Store store;
   final String location;
+  private final Map<List<DataFile>, List<OutputManifest>> manifestsByBatch =
+      new ConcurrentHashMap<>();
   private final Map<String, List<String>> transactionUrisByJob = new ConcurrentHashMap<>();
   private final Map<String, List<TableCommit>> commitsByJob = new ConcurrentHashMap<>();
 
@@ -100,15 +106,16 @@ class TestWarehouse {
 
   /** Stages a file with one row, whose first column is {@code id}. */
   DataFile stageFile(TableTarget target, String jobId, long id, String... partitionValues) {
+    byte[] content = Long.toString(id).getBytes(StandardCharsets.UTF_8);
+    CRC32C checksum = new CRC32C();
+    checksum.update(content);
     String uri =
         JobLayout.getDataDirectory(target, jobId)
             + "/"
             + LAST_FILE_NUMBER.incrementAndGet()
-            + ".parquet";
-    byte[] content = Long.toString(id).getBytes(StandardCharsets.UTF_8);
+            + new DataFileName(DataFileName.computeTableTag(target), (int) checksum.getValue())
+                .formatSuffix();
     store.putObject(uri, List.of(ByteBuffer.wrap(content)));
-    CRC32C checksum = new CRC32C();
-    checksum.update(content);
     Expression.Literal bound =
         new Expression.Literal(Long.toString(id), target.schema().getFirst().type());
     return new DataFile(
@@ -126,9 +133,23 @@ class TestWarehouse {
     return new TransactionContext(store, new IcebergCatalog(store), _ -> false, () -> 0);
   }
 
-  static TableUpdate createUpdate(TableTarget target, DataFile... files) {
-    return new TableUpdate.DataChange(
-        target, TableUpdate.MAIN_BRANCH, List.of(files), Map.of(2, 77L));
+  /** Returns what one batch with {@code files}, which one job has staged, would report. */
+  List<OutputManifest> writeManifests(TableTarget target, DataFile... files) {
+    if (files.length == 0) {
+      return List.of();
+    }
+    String jobId = files[0].uri().replaceAll(".*/lineal-([^/]+)/[^/]+", "$1");
+    return manifestsByBatch.computeIfAbsent(
+        List.of(files), batch -> BatchManifests.writeManifests(store, target, jobId, batch));
+  }
+
+  TableUpdate createUpdate(TableTarget target, DataFile... files) {
+    return createUpdate(
+        target, OutputFiles.createForTable(writeManifests(target, files), List.of()));
+  }
+
+  static TableUpdate createUpdate(TableTarget target, OutputFiles files) {
+    return new TableUpdate.DataChange(target, TableUpdate.MAIN_BRANCH, files, Map.of(2, 77L));
   }
 
   /** Returns the record of the transaction that follows the job's logged commits. */

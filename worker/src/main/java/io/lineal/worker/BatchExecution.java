@@ -12,6 +12,8 @@ import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.DataFile;
+import io.lineal.core.table.OutputFiles;
+import io.lineal.core.table.OutputManifest;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.task.BatchContext;
@@ -31,6 +33,7 @@ import io.lineal.shuffle.api.ExchangeSink;
 import io.lineal.shuffle.api.ExchangeSource;
 import io.lineal.shuffle.api.JobExchange;
 import io.lineal.storage.file.Deletions;
+import io.lineal.table.commit.BatchManifests;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
@@ -237,7 +240,7 @@ final class BatchExecution {
     TaskResults results = executeTasks((_, _) -> {});
     return new BatchOutcome(
         new WorkerMessage.BatchSucceeded(
-            getId(), results, List.of(), PartitionSizes.NONE, collectMetrics(0)),
+            getId(), results, OutputFiles.NONE, PartitionSizes.NONE, collectMetrics(0)),
         null);
   }
 
@@ -250,28 +253,38 @@ final class BatchExecution {
       BatchMetrics metrics = collectMetrics(output.byteCount());
       return new BatchOutcome(
           new WorkerMessage.BatchSucceeded(
-              getId(), results, List.of(), output.partitionSizes(), metrics),
+              getId(), results, OutputFiles.NONE, output.partitionSizes(), metrics),
           output);
     }
   }
 
   private BatchOutcome writeFiles(DataFileWriter writer, Runnable slotRelease) {
     try (writer) {
-      List<DataFile> files = new ArrayList<>();
+      List<Long> removedFileKeys = new ArrayList<>();
       TaskResults results =
           executeTasks(
               stage.getPlan().output() instanceof StageOutput.TableWrite(TableTarget target)
                       && target.mode() == TableTarget.WriteMode.REWRITE
-                  ? new RemovalSink(writer, target.schema().size(), files::add)
+                  ? new RemovalSink(writer, target.schema().size(), removedFileKeys::add)
                   : writer);
-      files.addAll(finishFiles(writer, slotRelease));
+      List<DataFile> files = finishFiles(writer, slotRelease);
+      OutputFiles output =
+          stage.getPlan().output() instanceof StageOutput.TableWrite(TableTarget target)
+              ? OutputFiles.createForTable(writeManifests(target, files), removedFileKeys)
+              : OutputFiles.createForResult(files);
       // If a mount has gone since the start, the files are in its mount point.
       checkMounts();
       BatchMetrics metrics = collectMetrics(files.stream().mapToLong(DataFile::size).sum());
       return new BatchOutcome(
-          new WorkerMessage.BatchSucceeded(getId(), results, files, PartitionSizes.NONE, metrics),
+          new WorkerMessage.BatchSucceeded(getId(), results, output, PartitionSizes.NONE, metrics),
           null);
     }
+  }
+
+  private List<OutputManifest> writeManifests(TableTarget target, List<DataFile> files) {
+    // A metadata directory below an empty mount point would look like the table to the leader.
+    checkMounts();
+    return BatchManifests.writeManifests(resources.store(), target, getId().stage().jobId(), files);
   }
 
   /** The next batch needs the slot's memory, so the uploads move to the budget for transfers. */

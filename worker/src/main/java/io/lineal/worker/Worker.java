@@ -9,6 +9,7 @@ import io.lineal.protocol.Addresses;
 import io.lineal.protocol.LeaderLink;
 import io.lineal.shuffle.api.Exchange;
 import io.lineal.storage.Store;
+import io.lineal.table.commit.BatchManifests;
 import java.lang.System.Logger.Level;
 import java.net.InetAddress;
 import java.time.Duration;
@@ -98,6 +99,7 @@ public final class Worker implements AutoCloseable {
   private static void preloadLibraries() {
     new ZstdDecompressCtx().close();
     Serialization.preloadBinaryCodecs(CoordinatorMessage.class, WorkerMessage.class);
+    BatchManifests.preloadClasses();
   }
 
   public String getWorkerId() {

@@ -238,7 +238,7 @@ class WorkerTest {
     BatchSucceeded report = leader.receiveMessage(BatchSucceeded.class);
 
     assertThat(report.batch()).isEqualTo(writer);
-    assertThat(report.files()).hasSize(1);
+    assertThat(report.files().resultFiles()).hasSize(1);
     assertThat(directory.resolve("result").toFile().list()).hasSize(1);
   }
 

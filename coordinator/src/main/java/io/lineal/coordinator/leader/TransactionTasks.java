@@ -14,6 +14,7 @@ import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.Store;
+import io.lineal.table.commit.BatchManifests;
 import io.lineal.table.commit.IcebergCatalog;
 import io.lineal.table.commit.InputLists;
 import io.lineal.table.commit.LegacyIntents;
@@ -128,7 +129,11 @@ final class TransactionTasks {
         command.index(),
         System.currentTimeMillis(),
         digestOutputs(command),
-        command.updates(),
+        command.updates().stream()
+            .map(
+                update ->
+                    BatchManifests.concatenateManifests(getJobStore(job), job.jobId(), update))
+            .toList(),
         scans,
         command.earlierCommits());
   }

@@ -1,7 +1,7 @@
 package io.lineal.core.message;
 
 import io.lineal.core.error.ErrorCode;
-import io.lineal.core.table.DataFile;
+import io.lineal.core.table.OutputFiles;
 import io.lineal.core.task.TaskResults;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -52,12 +52,12 @@ public sealed interface WorkerMessage {
    * The batch's segment is readable by peers, or all its files are durable. The worker keeps the
    * segment until it is told to free it.
    *
-   * @param files the table or result files, in row order; empty for a shuffle
+   * @param files empty for a shuffle
    */
   record BatchSucceeded(
       BatchId batch,
       TaskResults results,
-      List<DataFile> files,
+      OutputFiles files,
       PartitionSizes partitionSizes,
       BatchMetrics metrics)
       implements WorkerMessage {}

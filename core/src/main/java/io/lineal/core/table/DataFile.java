@@ -1,5 +1,6 @@
 package io.lineal.core.table;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.lineal.core.plan.Expression;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,34 +10,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param checksum the CRC32C of the whole file
  * @param partitionValues one value per partition column of the target
- * @param removedFileKey null except in the result of {@link #createRemoval}
  */
+// History has the result files of release 0.3.0 with this field.
+@JsonIgnoreProperties("removed_file_key")
 public record DataFile(
     String uri,
     long size,
     long rowCount,
     int checksum,
     List<Expression.Literal> partitionValues,
-    List<ColumnMetrics> metrics,
-    @Nullable Long removedFileKey) {
-
-  public DataFile(
-      String uri,
-      long size,
-      long rowCount,
-      int checksum,
-      List<Expression.Literal> partitionValues,
-      List<ColumnMetrics> metrics) {
-    this(uri, size, rowCount, checksum, partitionValues, metrics, null);
-  }
-
-  /** Returns the entry by which a batch removes the file with a {@link RowAddresses#FILE_KEY}. */
-  public static DataFile createRemoval(long fileKey) {
-    return new DataFile("", 0, 0, 0, List.of(), List.of(), fileKey);
-  }
-
-  public boolean isRemoval() {
-    return removedFileKey != null;
+    List<ColumnMetrics> metrics) {
+  DataFile withoutMetrics() {
+    return new DataFile(uri, size, rowCount, checksum, partitionValues, List.of());
   }
 
   /** Statistics of a top-level column; a bound is null if unknown. */

@@ -9,10 +9,12 @@ import org.jspecify.annotations.Nullable;
  * @param uuid null if the table has none, as format version 1 permits
  * @param readRefs the snapshot id of each branch or tag besides main that the job read
  * @param readsAllRefs whether the job has listed the references, so that a new one is a change
+ * @param location as the metadata spells it, maybe with {@code s3a}; null up to release 0.3.0
  */
 public record TableBase(
     @Nullable String uuid,
     long lastSequenceNumber,
     int schemaId,
     Map<String, Long> readRefs,
-    boolean readsAllRefs) {}
+    boolean readsAllRefs,
+    @Nullable String location) {}

@@ -5,6 +5,7 @@ import io.lineal.core.type.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The definition of a table, as far as a write depends on it.
@@ -14,6 +15,7 @@ import java.util.Map;
  * @param requiredPaths the dotted paths of the NOT NULL fields, nested ones included
  * @param newProperties the table properties that CREATE or REPLACE sets
  * @param ignoredProperties as KEY=VALUE, the table's write properties that the write cannot apply
+ * @param specJson the table's Iceberg partition spec; null if the write defines it
  */
 public record TableLayout(
     List<Field> schema,
@@ -24,7 +26,8 @@ public record TableLayout(
     WriteOrder order,
     FileOptions fileOptions,
     Map<String, String> newProperties,
-    List<String> ignoredProperties) {
+    List<String> ignoredProperties,
+    @Nullable String specJson) {
 
   /** Describes a table without constraints, a sort order or properties. */
   public TableLayout(
@@ -38,7 +41,8 @@ public record TableLayout(
         WriteOrder.DEFAULT,
         FileOptions.DEFAULT,
         Map.of(),
-        List.of());
+        List.of(),
+        null);
   }
 
   public DataType getValueType(PartitionField field) {

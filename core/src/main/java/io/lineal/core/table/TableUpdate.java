@@ -1,6 +1,5 @@
 package io.lineal.core.table;
 
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -18,7 +17,7 @@ public sealed interface TableUpdate {
    * @param stageAttemptIds the STAGE_ATTEMPT_ID of each nondeterministic ancestor, by stage id
    */
   record DataChange(
-      TableTarget target, String branch, List<DataFile> files, Map<Integer, Long> stageAttemptIds)
+      TableTarget target, String branch, OutputFiles files, Map<Integer, Long> stageAttemptIds)
       implements TableUpdate {}
 
   /** Changes the table's definition, and adds no snapshot. */

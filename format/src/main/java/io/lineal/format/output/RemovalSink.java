@@ -3,9 +3,8 @@ package io.lineal.format.output;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
-import io.lineal.core.table.DataFile;
 import io.lineal.core.task.PageSink;
-import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class RemovalSink implements PageSink {
   private final PageSink writer;
   private final int keyColumn;
-  private final Consumer<DataFile> removals;
+  private final LongConsumer removals;
 
-  public RemovalSink(PageSink writer, int keyColumn, Consumer<DataFile> removals) {
+  public RemovalSink(PageSink writer, int keyColumn, LongConsumer removals) {
     this.removals = removals;
     this.writer = writer;
     this.keyColumn = keyColumn;
@@ -34,7 +33,7 @@ public final class RemovalSink implements PageSink {
       if (keys.isNull(row)) {
         dataRows[dataRowCount++] = row;
       } else {
-        removals.accept(DataFile.createRemoval(keyValues.values()[Column.getBaseRow(keys, row)]));
+        removals.accept(keyValues.values()[Column.getBaseRow(keys, row)]);
       }
     }
     if (dataRowCount > 0) {

@@ -249,7 +249,7 @@ public final class JobLifecycle {
     List<DataFile> resultFiles =
         job.state.getStages().stream()
             .filter(stage -> stage.getPlan().output() instanceof StageOutput.Result)
-            .flatMap(stage -> stage.getAttempt().getFiles().stream())
+            .flatMap(stage -> stage.getAttempt().getFiles().resultFiles().stream())
             .toList();
     endJob(job, JobState.SUCCEEDED, null, null, resultFiles);
   }

@@ -6,7 +6,7 @@ import io.lineal.core.message.StageAttempt;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
-import io.lineal.core.table.DataFile;
+import io.lineal.core.table.OutputFiles;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
 import io.lineal.scheduler.api.LogRecord;
@@ -156,9 +156,9 @@ public final class AttemptState {
     return nextTask == getTaskCount();
   }
 
-  /** Returns the table or result files, in task order. */
-  public List<DataFile> getFiles() {
-    return segments.values().stream().flatMap(segment -> segment.files().stream()).toList();
+  /** Returns the manifests or result files, in task order. */
+  public OutputFiles getFiles() {
+    return OutputFiles.concatenate(segments.values().stream().map(Segment::files).toList());
   }
 
   public boolean isSealed() {

@@ -2,9 +2,8 @@ package io.lineal.scheduler.state;
 
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.PartitionSizes;
-import io.lineal.core.table.DataFile;
+import io.lineal.core.table.OutputFiles;
 import io.lineal.core.task.TaskRange;
-import java.util.List;
 
 /**
  * The accepted output of a range of tasks. When a part of a lost segment is recomputed, the rest
@@ -13,7 +12,7 @@ import java.util.List;
  * @param workerId the worker that wrote it
  */
 public record Segment(
-    BatchId id, String workerId, boolean checkpointed, List<DataFile> files, PartitionSizes sizes) {
+    BatchId id, String workerId, boolean checkpointed, OutputFiles files, PartitionSizes sizes) {
   public TaskRange getTasks() {
     return id.tasks();
   }
@@ -24,6 +23,6 @@ public record Segment(
 
   Segment createRemainder(int start, int end) {
     BatchId remainderId = new BatchId(id.stage(), id.executionId(), new TaskRange(start, end));
-    return new Segment(remainderId, workerId, false, List.of(), PartitionSizes.NONE);
+    return new Segment(remainderId, workerId, false, OutputFiles.NONE, PartitionSizes.NONE);
   }
 }

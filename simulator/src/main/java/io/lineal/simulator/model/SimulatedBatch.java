@@ -11,6 +11,8 @@ import io.lineal.core.message.StageAttempt;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.DataFile;
+import io.lineal.core.table.OutputFiles;
+import io.lineal.core.table.OutputManifest;
 import io.lineal.core.task.TaskRange;
 import io.lineal.shuffle.routing.PrefetchedSegments;
 import io.lineal.shuffle.routing.SegmentList;
@@ -295,7 +297,7 @@ final class SimulatedBatch {
     int stageId = id.stage().stageId();
     BatchOutput output =
         new BatchOutput(assignment, inputs, plan.isRandom(stageId) ? world.random.nextLong() : 0);
-    List<DataFile> files = new ArrayList<>();
+    OutputFiles files;
     if (assignment.outputDirectory() != null) {
       // A restored log repeats execution ids, so real names have a random part.
       String uri =
@@ -304,20 +306,28 @@ final class SimulatedBatch {
               + id.executionId()
               + "-"
               + world.commitFaults.getRestoreCount();
-      files.add(new DataFile(uri, 1, id.tasks().getTaskCount(), 0, List.of(), List.of()));
+      int rowCount = id.tasks().getTaskCount();
+      files =
+          plan.plan().getStage(stageId).output() instanceof StageOutput.TableWrite
+              ? OutputFiles.createForTable(
+                  List.of(new OutputManifest(uri, 1, 0, 0, 1, rowCount, 1, List.of())), List.of())
+              : OutputFiles.createForResult(
+                  List.of(new DataFile(uri, 1, rowCount, 0, List.of(), List.of())));
       world.warehouse.writeObject(uri, output);
+    } else {
+      files = OutputFiles.NONE;
     }
     scheduleStep(world.random.nextLong(10), () -> reportOutput(output, files));
   }
 
-  private void reportOutput(BatchOutput output, List<DataFile> files) {
+  private void reportOutput(BatchOutput output, OutputFiles files) {
     if (world.drawChance(world.faultRates.batchFailure())) {
       client.countInjectedFailure();
       failBatch(INJECTED_CODES[world.random.nextInt(INJECTED_CODES.length)]);
-    } else if (files.isEmpty() && worker.isDiskFull()) {
+    } else if (files.equals(OutputFiles.NONE) && worker.isDiskFull()) {
       failBatch(ErrorCode.DISK_FULL);
     } else {
-      if (files.isEmpty()) {
+      if (files.equals(OutputFiles.NONE)) {
         worker.addSegment(output);
       }
       worker.finishBatch(

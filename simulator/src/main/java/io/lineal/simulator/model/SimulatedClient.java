@@ -9,6 +9,7 @@ import io.lineal.core.message.StageAttempt;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.core.settings.RecoverySettings;
+import io.lineal.core.table.DataFile;
 import io.lineal.core.task.ExecutionId;
 import io.lineal.scheduler.api.EndedJob;
 import io.lineal.scheduler.api.Event;
@@ -212,9 +213,12 @@ public final class SimulatedClient {
       if (stage.output() instanceof StageOutput.Result) {
         // A restored log can name a result that has expired, which its reader is then told.
         if (!world.commitFaults.hasStaleLog()
-            || world.warehouse.hasFiles(job.status().jobId(), job.resultFiles())) {
+            || world.warehouse.hasFiles(
+                job.status().jobId(), job.resultFiles().stream().map(DataFile::uri).toList())) {
           consistency.checkOutput(
-              stage.id(), world.warehouse.readFiles(job.status().jobId(), job.resultFiles()));
+              stage.id(),
+              world.warehouse.readFiles(
+                  job.status().jobId(), job.resultFiles().stream().map(DataFile::uri).toList()));
         }
       } else if (stage.output() instanceof StageOutput.TableWrite) {
         Violation.checkThat(

@@ -3,8 +3,8 @@ package io.lineal.simulator.model;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.message.BatchId;
-import io.lineal.core.table.DataFile;
 import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.OutputManifest;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableUpdate;
 import io.lineal.scheduler.api.Command;
@@ -72,20 +72,20 @@ final class Warehouse implements ModelTables.Contents {
     }
   }
 
-  List<BatchOutput> readFiles(String jobId, List<DataFile> files) {
+  List<BatchOutput> readFiles(String jobId, List<String> uris) {
     List<BatchOutput> outputs = new ArrayList<>();
-    for (DataFile file : files) {
-      BatchOutput output = getObjects(jobId).get(file.uri());
+    for (String uri : uris) {
+      BatchOutput output = getObjects(jobId).get(uri);
       if (output == null) {
-        throw new Violation("P3: published file " + file.uri() + " does not exist");
+        throw new Violation("P3: published file " + uri + " does not exist");
       }
       outputs.add(output);
     }
     return outputs;
   }
 
-  boolean hasFiles(String jobId, List<DataFile> files) {
-    return files.stream().allMatch(file -> getObjects(jobId).containsKey(file.uri()));
+  boolean hasFiles(String jobId, List<String> uris) {
+    return uris.stream().allMatch(uri -> getObjects(jobId).containsKey(uri));
   }
 
   @Override
@@ -97,7 +97,11 @@ final class Warehouse implements ModelTables.Contents {
   public void publishUpdate(TransactionRecord record, TableUpdate update, TableCommit commit) {
     String jobId = record.job().jobId();
     streamFileUris(update).forEach(publishedUris::add);
-    List<BatchOutput> outputs = readFiles(jobId, ((TableUpdate.DataChange) update).files());
+    List<BatchOutput> outputs =
+        readFiles(
+            jobId,
+            ((TableUpdate.DataChange) update)
+                .files().manifests().stream().map(OutputManifest::uri).toList());
     world
         .getClient(jobId)
         .checkPublication(
@@ -105,7 +109,7 @@ final class Warehouse implements ModelTables.Contents {
   }
 
   static Stream<String> streamFileUris(TableUpdate update) {
-    return ((TableUpdate.DataChange) update).files().stream().map(DataFile::uri);
+    return ((TableUpdate.DataChange) update).files().manifests().stream().map(OutputManifest::uri);
   }
 
   /** Takes the next version of a table, as another engine would. */

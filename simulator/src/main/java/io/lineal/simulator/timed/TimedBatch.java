@@ -6,6 +6,7 @@ import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.PartitionSizes;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.table.OutputFiles;
 import io.lineal.core.task.TaskResults;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -138,7 +139,7 @@ final class TimedBatch {
     return new WorkerMessage.BatchSucceeded(
         run.batch(),
         new TaskResults(new long[taskCount], new long[taskCount]),
-        List.of(),
+        OutputFiles.NONE,
         createSizes(),
         new BatchMetrics(
             (cluster.loop.getNowMillis() - startMillis) * 1_000_000,

@@ -6,16 +6,22 @@ import io.lineal.core.Digests;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.DataFileName;
 import io.lineal.core.table.FileList;
+import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.OutputManifest;
 import io.lineal.core.table.SplitManifest;
 import io.lineal.core.table.TableScan;
+import io.lineal.core.table.TableTarget;
+import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.iceberg.IcebergErrors;
-import java.util.HexFormat;
+import io.lineal.table.manifest.OutputManifests;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -27,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * which holds its totals, its URI and its SHA-256.
  *
  * @param stageAttemptIds the STAGE_ATTEMPT_ID of each nondeterministic ancestor, by stage id
+ * @param files empty since format version 3, which has {@code output} instead
  * @param metadataUris the snapshot's manifest list, and those of its manifests that the job wrote
  * @param publication null in format version 1, whose records have no copy
  */
@@ -38,6 +45,7 @@ public record ConsistencyRecord(
     Map<Integer, Long> stageAttemptIds,
     List<PinnedInput> inputs,
     List<OutputFile> files,
+    @Nullable Output output,
     List<String> metadataUris,
     @Nullable Publication publication) {
   /**
@@ -69,35 +77,70 @@ public record ConsistencyRecord(
   /** A data file; {@code crc32c} has 8 hexadecimal digits. */
   public record OutputFile(String uri, long size, long rowCount, String crc32c) {}
 
+  /**
+   * The added files. They are in {@code dataDirectory}, and each has a {@link DataFileName} with
+   * {@code tableTag}, which identifies it after the manifests were rewritten and have expired.
+   *
+   * @param nameHashes of the files' names, if the files are outside the table's directory and so
+   *     stay when the manifests move with it; otherwise null
+   */
+  public record Output(
+      String dataDirectory,
+      String tableTag,
+      List<OutputManifest> manifests,
+      @Nullable Set<Integer> nameHashes) {
+    static Output create(Store store, CommitRequest request, List<OutputManifest> manifests) {
+      TableTarget target = request.target();
+      return new Output(
+          JobLayout.getDataDirectory(target, request.jobId()),
+          DataFileName.computeTableTag(target),
+          manifests,
+          JobLayout.hasExternalData(target)
+              ? StagedFiles.readManifests(
+                  target,
+                  () ->
+                      OutputManifests.mapFiles(store, manifests, file -> hashName(file.location()))
+                          .collect(Collectors.toSet()))
+              : null);
+    }
+
+    /** Returns whether the commit may have added the file, without reading a manifest. */
+    public boolean mayContain(String uri) {
+      return uri.endsWith(".parquet") && (nameHashes == null || nameHashes.contains(hashName(uri)));
+    }
+
+    private static int hashName(String uri) {
+      return Uris.getFileName(uri).hashCode();
+    }
+  }
+
   public static final String JOB_ID_PROPERTY = "lineal.job-id";
   public static final String ROW_COUNT_PROPERTY = "lineal.row-count";
   public static final String URI_PROPERTY = "lineal.record-uri";
   public static final String COPY_URI_PROPERTY = "lineal.record-copy-uri";
   public static final String DIGEST_PROPERTY = "lineal.record-sha256";
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final Pattern FILE_NAME = Pattern.compile("consistency-\\d+\\.json");
 
   static ConsistencyRecord create(
-      CommitRequest request, long snapshotId, List<String> metadataUris, Publication publication) {
-    List<OutputFile> files =
-        request.files().stream()
-            .map(
-                file ->
-                    new OutputFile(
-                        file.uri(),
-                        file.size(),
-                        file.rowCount(),
-                        HexFormat.of().toHexDigits(file.checksum())))
-            .toList();
+      CommitRequest request,
+      long snapshotId,
+      Output output,
+      List<String> metadataUris,
+      Publication publication) {
     return new ConsistencyRecord(
         FORMAT_VERSION,
         request.jobId(),
         snapshotId,
-        files.stream().mapToLong(OutputFile::rowCount).sum(),
+        output.manifests().stream().mapToLong(OutputManifest::rowCount).sum(),
         new TreeMap<>(request.stageAttemptIds()),
-        request.inputs().stream().map(scan -> convertScan(request, scan)).distinct().toList(),
-        files,
+        request.inputs().stream()
+            .map(scan -> convertScan(request.target(), request.jobId(), scan))
+            .distinct()
+            .toList(),
+        List.of(),
+        output,
         metadataUris,
         publication);
   }
@@ -129,7 +172,7 @@ public record ConsistencyRecord(
         uri, () -> Serialization.JSON.treeToValue(json, ConsistencyRecord.class));
   }
 
-  /** Returns the job's data and metadata files that the snapshot names. */
+  /** Returns the job's metadata files that the snapshot names, and the URIs of {@code files}. */
   public List<String> listUris() {
     return Stream.of(
             metadataUris.stream(), streamInputListUris(), files.stream().map(OutputFile::uri))
@@ -166,7 +209,7 @@ public record ConsistencyRecord(
         inputs.stream().map(ConsistencyRecord::describeInput).collect(Collectors.joining(",")));
   }
 
-  private static PinnedInput convertScan(CommitRequest request, TableScan scan) {
+  private static PinnedInput convertScan(TableTarget target, String jobId, TableScan scan) {
     List<PinnedFile> files = List.of();
     PinnedList fileList = null;
     if (scan.snapshotId() == null) {
@@ -179,7 +222,7 @@ public record ConsistencyRecord(
         case SplitManifest manifest ->
             fileList =
                 new PinnedList(
-                    InputLists.getListUri(request.target(), request.jobId(), manifest),
+                    InputLists.getListUri(target, jobId, manifest),
                     manifest.fileCount(),
                     manifest.byteCount());
       }

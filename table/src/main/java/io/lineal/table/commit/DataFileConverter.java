@@ -1,21 +1,21 @@
 package io.lineal.table.commit;
 
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.DataFile;
+import io.lineal.core.table.TableBase;
+import io.lineal.core.table.TableTarget;
 import io.lineal.table.iceberg.IcebergValues;
 import io.lineal.table.iceberg.TableLocations;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -23,18 +23,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns written files into manifest entries. */
 final class DataFileConverter {
-  private final String tableName;
+
   private final String tableLocation;
   private final List<Types.NestedField> columns;
   private final PartitionSpec spec;
   private final DataFiles.Builder builder;
   private final PartitionData partition;
 
-  DataFileConverter(String tableName, TableMetadata table) {
-    this.tableName = tableName;
-    this.tableLocation = table.location();
-    this.columns = table.schema().columns();
-    this.spec = table.spec();
+  DataFileConverter(TableTarget target, PartitionSpec spec) {
+    this.tableLocation =
+        Optional.ofNullable(target.base()).map(TableBase::location).orElse(target.location());
+    this.columns = spec.schema().columns();
+    this.spec = spec;
     this.builder = DataFiles.builder(spec).withFormat(FileFormat.PARQUET);
     this.partition = new PartitionData(spec.partitionType());
   }
@@ -65,7 +65,7 @@ final class DataFileConverter {
       if (column.type().isNestedType()) {
         continue;
       }
-      checkNullability(column, metrics);
+
       sizes.put(column.fieldId(), metrics.size());
       valueCounts.put(column.fieldId(), file.rowCount());
       nullCounts.put(column.fieldId(), metrics.nullCount());
@@ -78,15 +78,6 @@ final class DataFileConverter {
     }
     return new Metrics(
         file.rowCount(), sizes, valueCounts, nullCounts, nanCounts, lowerBounds, upperBounds);
-  }
-
-  private void checkNullability(Types.NestedField column, DataFile.ColumnMetrics metrics) {
-    if (column.isRequired() && metrics.nullCount() > 0) {
-      throw new LinealException(
-          ErrorCode.INVALID_CAST,
-          "Column %s of table %s is NOT NULL, but the query returned NULL for it; filter or replace those values"
-              .formatted(column.name(), tableName));
-    }
   }
 
   private static void putBound(

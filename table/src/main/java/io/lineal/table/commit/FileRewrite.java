@@ -1,6 +1,5 @@
 package io.lineal.table.commit;
 
-import io.lineal.core.table.DataFile;
 import io.lineal.core.table.RowAddresses;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
@@ -11,10 +10,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.OverwriteFiles;
-import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.expressions.Expressions;
 
@@ -22,11 +19,17 @@ import org.apache.iceberg.expressions.Expressions;
 final class FileRewrite {
   private FileRewrite() {}
 
-  /** Returns an update that removes the files, and that Iceberg checks for concurrent changes. */
-  static OverwriteFiles createUpdate(
-      Store store, Table table, TableMetadata metadata, CommitRequest request) {
+  /** Removes the files in {@code overwrite}, which Iceberg then checks for concurrent changes. */
+  static void removeFiles(
+      Store store, OverwriteFiles overwrite, TableMetadata metadata, CommitRequest request) {
     TableTarget target = request.target();
-    Set<String> uris = findRemovedUris(store, request);
+    Set<String> uris =
+        InputLists.resolveFileKeys(
+            store,
+            request.jobId(),
+            target,
+            request.inputs(),
+            new HashSet<>(request.files().removedFileKeys()));
     Manifests manifests = new Manifests(store, metadata);
     List<org.apache.iceberg.DataFile> files =
         manifests.mapDataFiles(
@@ -44,23 +47,12 @@ final class FileRewrite {
       throw ConflictChecker.createConflictException(
           target, "another write has removed a file that this one rewrites");
     }
-    OverwriteFiles overwrite =
-        table
-            .newOverwrite()
-            .validateFromSnapshot(Objects.requireNonNull(target.baseSnapshotId()))
-            .conflictDetectionFilter(Expressions.alwaysTrue());
+    overwrite
+        .validateFromSnapshot(Objects.requireNonNull(target.baseSnapshotId()))
+        .conflictDetectionFilter(Expressions.alwaysTrue());
     if (!request.isForced()) {
       overwrite.validateNoConflictingData().validateNoConflictingDeletes();
     }
     files.forEach(overwrite::deleteFile);
-    return overwrite;
-  }
-
-  /** Tasks report file keys, which the job's scans of the target define. */
-  private static Set<String> findRemovedUris(Store store, CommitRequest request) {
-    Set<Long> fileKeys =
-        request.listRemovals().stream().map(DataFile::removedFileKey).collect(Collectors.toSet());
-    return InputLists.resolveFileKeys(
-        store, request.jobId(), request.target(), request.inputs(), fileKeys);
   }
 }

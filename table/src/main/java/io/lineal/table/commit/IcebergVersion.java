@@ -2,6 +2,7 @@ package io.lineal.table.commit;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.OutputFiles;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
@@ -210,7 +211,7 @@ final class IcebergVersion implements LoadedTable {
         update instanceof TableUpdate.DataChange data
             ? data
             : new TableUpdate.DataChange(
-                update.target(), TableUpdate.MAIN_BRANCH, List.of(), Map.of());
+                update.target(), TableUpdate.MAIN_BRANCH, OutputFiles.NONE, Map.of());
     return new CommitRequest(
         record.job().jobId(),
         change.target(),

@@ -5,8 +5,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.PartitionField;
+import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.Transform;
 import io.lineal.table.iceberg.IcebergErrors;
+import io.lineal.table.iceberg.IcebergSchemas;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +29,15 @@ public final class PartitionSpecs {
   private static final int LAST_ID_BEFORE_PARTITION_FIELDS = 999;
 
   private PartitionSpecs() {}
+
+  /** Returns the spec of a write's manifests. The commit may give a new spec other ids. */
+  static PartitionSpec getWriteSpec(TableTarget target) {
+    Schema schema = IcebergSchemas.createSchema(target);
+    String json = target.layout().specJson();
+    return json == null
+        ? createSpec(target.name(), null, schema, target.layout().partitionFields())
+        : PartitionSpecParser.fromJson(schema, JsonUtil.parse(json, ObjectNode.class::cast));
+  }
 
   /** Returns the fields of the table's current spec. */
   static List<PartitionField> readFields(String tableName, TableMetadata table) {

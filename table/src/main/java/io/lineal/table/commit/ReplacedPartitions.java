@@ -6,8 +6,6 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.Transform;
 import io.lineal.table.iceberg.IcebergValues;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.UnboundTerm;
@@ -19,23 +17,13 @@ import org.jspecify.annotations.Nullable;
 final class ReplacedPartitions {
   private ReplacedPartitions() {}
 
-  /** Matches the target's cleared partitions and the {@code written} ones. */
-  static Expression createFilter(TableTarget target, Stream<List<Literal>> written) {
-    List<List<@Nullable Literal>> cleared = target.clearedPartitions();
-    // Iceberg evaluates the filter for each file, so it must not repeat what a cleared one covers.
-    Stream<List<Literal>> others =
-        written.filter(
-            values -> cleared.stream().noneMatch(pattern -> matchesPattern(values, pattern)));
+  /** Matches the target's cleared partitions. */
+  static Expression createFilter(TableTarget target) {
     return combineDisjuncts(
-        Stream.concat(cleared.stream(), others)
+        target.clearedPartitions().stream()
             .distinct()
             .map(values -> matchPartition(target.layout().partitionFields(), values))
             .toList());
-  }
-
-  private static boolean matchesPattern(List<Literal> values, List<@Nullable Literal> pattern) {
-    return IntStream.range(0, values.size())
-        .allMatch(i -> pattern.get(i) == null || values.get(i).equals(pattern.get(i)));
   }
 
   /** The disjunction is balanced, because Iceberg evaluates it recursively. */

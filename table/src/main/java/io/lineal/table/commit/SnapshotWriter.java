@@ -1,7 +1,7 @@
 package io.lineal.table.commit;
 
-import io.lineal.core.table.DataFile;
 import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.OutputManifest;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableTarget.WriteMode;
@@ -16,31 +16,32 @@ import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.table.manifest.OutputManifests;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.ManifestFile;
-import org.apache.iceberg.OverwriteFiles;
-import org.apache.iceberg.ReplacePartitions;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotUpdate;
-import org.apache.iceberg.Table;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.exceptions.ValidationException;
-import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.util.StructLikeSet;
+import org.apache.iceberg.util.StructLikeUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Stages one snapshot in the job's own metadata directory. */
 public final class SnapshotWriter {
-  private static final int MAX_INLINE_FILE_COUNT = 5000;
+
   private static final int MAX_INLINE_MANIFEST_COUNT = 4;
 
   private final Store store;
@@ -82,18 +83,26 @@ public final class SnapshotWriter {
     checkPreconditions(catalog, base);
     long snapshotId = chooseSnapshotId(catalog, base);
     TableMetadata table = TableChanges.applyDefinition(base, target);
-    Snapshot snapshot = applyUpdate(table, snapshotId);
+    // Another writer can take the ids that were planned for a new partition spec.
+    List<OutputManifest> manifests =
+        StagedFiles.readManifests(
+            target,
+            () ->
+                OutputManifests.applySpec(
+                    store, request.files().manifests(), table.spec(), metadataDirectory));
+    Snapshot snapshot = applyUpdate(table, manifests, snapshotId);
 
     ConsistencyRecord record =
         ConsistencyRecord.create(
             request,
             snapshotId,
+            ConsistencyRecord.Output.create(store, request, manifests),
             listOwnMetadataUris(table, snapshot),
             new ConsistencyRecord.Publication(
                 table.uuid(),
                 snapshot.sequenceNumber(),
                 RecordCopies.formatCopyUri(
-                    target, request.jobId(), snapshotId, !request.files().isEmpty()),
+                    target, request.jobId(), snapshotId, !manifests.isEmpty()),
                 base == null ? target.warehouse() : null));
     String recordUri = ConsistencyRecord.formatUri(metadataDirectory, snapshotId);
     byte[] recordContent = record.encodeRecord(recordUri);
@@ -123,7 +132,7 @@ public final class SnapshotWriter {
     if (base == null) {
       checkNewTable(catalog);
     }
-    checkFilesExist();
+    StagedFiles.checkFilesExist(store, request);
   }
 
   /** Repeats the checks of the table's name and directory that planning made. */
@@ -168,14 +177,14 @@ public final class SnapshotWriter {
         : firstId;
   }
 
-  private Snapshot applyUpdate(TableMetadata table, long snapshotId) {
-    SnapshotUpdate<?> update = createUpdate(table, snapshotId);
+  private Snapshot applyUpdate(
+      TableMetadata table, List<OutputManifest> manifests, long snapshotId) {
+    SnapshotUpdate<?> update = createUpdate(table, manifests, snapshotId);
     update.toBranch(request.branch());
     int manifestCount =
         new Manifests(store, table).listLiveManifests(table.currentSnapshot()).size();
     // Iceberg polls its thread pool every 10 ms, which would dominate a small commit.
-    if (request.files().size() <= MAX_INLINE_FILE_COUNT
-        && (target.mode() == WriteMode.APPEND || manifestCount <= MAX_INLINE_MANIFEST_COUNT)) {
+    if (target.mode() == WriteMode.APPEND || manifestCount <= MAX_INLINE_MANIFEST_COUNT) {
       update.scanManifestsWith(new InlineExecutor());
       update.writeManifestsWith(new InlineExecutor(), 1);
     }
@@ -189,46 +198,37 @@ public final class SnapshotWriter {
     }
   }
 
-  private SnapshotUpdate<?> createUpdate(TableMetadata metadata, long snapshotId) {
-    Table table =
-        StagingOperations.createTable(
-            store, addWriterDefaults(metadata), metadataDirectory, snapshotId);
-    Stream<org.apache.iceberg.DataFile> files =
-        request.files().stream().map(new DataFileConverter(target.name(), metadata)::convertFile);
-    if (!request.listRemovals().isEmpty()) {
-      OverwriteFiles overwrite = FileRewrite.createUpdate(store, table, metadata, request);
-      files.forEach(overwrite::addFile);
-      return overwrite;
-    }
-    boolean replacesPartitions = target.mode() == WriteMode.OVERWRITE_PARTITIONS;
-    if (target.mode() == WriteMode.OVERWRITE
+  private SnapshotUpdate<?> createUpdate(
+      TableMetadata metadata, List<OutputManifest> manifests, long snapshotId) {
+    ManifestUpdate update =
+        new ManifestUpdate(
+            new StagingOperations(
+                store, addWriterDefaults(metadata), metadataDirectory, snapshotId),
+            manifests);
+
+    boolean replacesPartitions =
+        target.mode() == WriteMode.OVERWRITE_PARTITIONS
+            && !(manifests.isEmpty() && target.clearedPartitions().isEmpty());
+    if (!request.files().removedFileKeys().isEmpty()) {
+      FileRewrite.removeFiles(store, update, metadata, request);
+    } else if (target.mode() == WriteMode.OVERWRITE
         || target.mode() == WriteMode.REPLACE
-        || (replacesPartitions
-            && metadata.spec().isUnpartitioned()
-            && !request.files().isEmpty())) {
-      OverwriteFiles overwrite =
-          table.newOverwrite().overwriteByRowFilter(Expressions.alwaysTrue());
-      files.forEach(overwrite::addFile);
-      return overwrite;
-    }
-    if (replacesPartitions && !target.clearedPartitions().isEmpty()) {
+        || (replacesPartitions && metadata.spec().isUnpartitioned())) {
+      update.overwriteByRowFilter(Expressions.alwaysTrue());
+    } else if (replacesPartitions) {
       checkSinglePartitioning(metadata);
-      Expression filter =
-          ReplacedPartitions.createFilter(
-              target, request.files().stream().map(DataFile::partitionValues));
-      OverwriteFiles overwrite = table.newOverwrite().overwriteByRowFilter(filter);
-      files.forEach(overwrite::addFile);
-      return overwrite;
+      if (!target.clearedPartitions().isEmpty()) {
+        update.overwriteByRowFilter(ReplacedPartitions.createFilter(target));
+      }
+      update.replacePartitions(
+          StagedFiles.readManifests(target, () -> readPartitions(metadata, manifests)));
     }
-    if (replacesPartitions && !request.files().isEmpty()) {
-      checkSinglePartitioning(metadata);
-      ReplacePartitions replace = table.newReplacePartitions();
-      files.forEach(replace::addFile);
-      return replace;
-    }
-    AppendFiles append = table.newAppend();
-    files.forEach(append::appendFile);
-    return append;
+    return update;
+  }
+
+  private Set<StructLike> readPartitions(TableMetadata table, List<OutputManifest> manifests) {
+    return OutputManifests.mapFiles(store, manifests, file -> StructLikeUtil.copy(file.partition()))
+        .collect(Collectors.toCollection(() -> StructLikeSet.create(table.spec().partitionType())));
   }
 
   /** Returns metadata that configures Iceberg's manifest writers and is never published. */
@@ -266,22 +266,6 @@ public final class SnapshotWriter {
         throw IcebergErrors.createUnsupportedException(
             target.name(),
             "has files of an earlier partitioning, so partitions cannot be overwritten; rewrite the table first");
-      }
-    }
-  }
-
-  /** Someone may have deleted the table's directory while the job ran. */
-  private void checkFilesExist() {
-    Map<String, Long> sizesByUri = new HashMap<>();
-    String directoryUri = JobLayout.getDataDirectory(target, request.jobId());
-    StoreErrors.fetchResult(directoryUri, () -> store.listObjects(directoryUri))
-        .forEach(object -> sizesByUri.put(object.uri(), object.size()));
-    for (DataFile file : request.files()) {
-      if (!Objects.equals(sizesByUri.remove(file.uri()), file.size())) {
-        throw ConflictChecker.createConflictException(
-            target,
-            "its staged file %s of %d bytes is missing, changed or listed twice"
-                .formatted(file.uri(), file.size()));
       }
     }
   }

@@ -23,8 +23,7 @@ public final class StagingOperations implements TableOperations {
   private final String outputDirectory;
   private final long snapshotId;
 
-  private StagingOperations(
-      Store store, TableMetadata metadata, String outputDirectory, long snapshotId) {
+  StagingOperations(Store store, TableMetadata metadata, String outputDirectory, long snapshotId) {
     this.metadata = metadata;
     this.io = new StoreFileIO(store);
     this.outputDirectory = outputDirectory;

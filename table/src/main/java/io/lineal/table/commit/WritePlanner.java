@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SortOrder;
@@ -97,7 +98,8 @@ public final class WritePlanner {
         properties.createOrder(),
         properties.createFileOptions(),
         newProperties,
-        properties.listIgnoredProperties());
+        properties.listIgnoredProperties(),
+        kept == null ? null : PartitionSpecParser.toJson(kept.spec()));
   }
 
   /** Returns the properties to store, which exclude the format version. */

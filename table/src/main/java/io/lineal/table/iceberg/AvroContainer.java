@@ -3,6 +3,7 @@ package io.lineal.table.iceberg;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -17,7 +18,7 @@ import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
 
 /** Checks the blocks of an Avro file. Avro's own reader takes a truncated block for the end. */
-final class AvroContainer {
+public final class AvroContainer {
   private record Layout(long recordCount, List<Integer> markerOffsets) {}
 
   /** Starts a sync marker that ends with the CRC32C of all bytes outside the markers. */
@@ -47,10 +48,31 @@ final class AvroContainer {
    * Replaces the random sync marker with one that holds the file's checksum. Avro allows any
    * marker, whereas not every engine reads the codecs with a checksum, which also omit the header.
    */
-  static void embedChecksum(String location, byte[] content) {
+  public static void embedChecksum(String location, byte[] content) {
     Layout layout = parseLayout(location, content);
     byte[] marker = computeMarker(content, layout);
     layout.markerOffsets().forEach(offset -> ByteBuffer.wrap(content).put(offset, marker));
+  }
+
+  /**
+   * Returns a file with the header of {@code template} and the blocks of {@code files}, which are
+   * not decoded. All must have the same codec and binary encoding.
+   */
+  public static byte[] concatenateBlocks(String location, byte[] template, List<byte[]> files) {
+    int headerLength = parseLayout(location, template).markerOffsets().getFirst();
+    byte[] marker = new byte[DataFileConstants.SYNC_SIZE];
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    output.write(template, 0, headerLength);
+    output.writeBytes(marker);
+    for (byte[] file : files) {
+      List<Integer> offsets = parseLayout(location, file).markerOffsets();
+      for (int block = 1; block < offsets.size(); block++) {
+        int start = offsets.get(block - 1) + marker.length;
+        output.write(file, start, offsets.get(block) - start);
+        output.writeBytes(marker);
+      }
+    }
+    return output.toByteArray();
   }
 
   private static byte[] computeMarker(byte[] content, Layout layout) {

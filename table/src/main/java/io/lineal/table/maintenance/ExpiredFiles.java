@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 
@@ -84,6 +85,10 @@ final class ExpiredFiles {
     // Compared by name, so that another spelling of a retained file's directory is safe (F34).
     Set<String> retainedNames =
         retainedUris.stream().map(ExpiredFiles::getShortName).collect(Collectors.toSet());
+    Set<String> retainedGroupNames =
+        groupFiles(retainedUris).keySet().stream()
+            .map(FileGroup::getShortName)
+            .collect(Collectors.toSet());
     List<Set<String>> levels = manifests.collectRemainingUris(expired);
     Set<String> expiredUris =
         levels.stream()
@@ -96,12 +101,17 @@ final class ExpiredFiles {
     expiredUris.stream()
         .filter(uri -> uri.startsWith(tablePrefix))
         .forEach(uri -> ownUrisByNamedUri.put(uri, uri));
+    Map<FileGroup, List<String>> expiredUrisByGroup = groupFiles(expiredUris);
     Set<String> recordUris = new LinkedHashSet<>();
     Map<String, ConsistencyRecord> records = JobRecords.readRecords(store, table, expiredUris);
     records.forEach(
         (recordUri, record) -> {
+          FileGroup group = FileGroup.findForRecord(record);
           List<String> recordedUris =
-              record.listUris().stream().filter(expiredUris::contains).toList();
+              Stream.concat(
+                      record.listUris().stream().filter(expiredUris::contains),
+                      expiredUrisByGroup.getOrDefault(group, List.of()).stream())
+                  .toList();
           // An earlier release named files by a link, which may now lead to a backup.
           String listUri = record.metadataUris().getFirst();
           String writtenPrefix = listUri.substring(0, listUri.lastIndexOf("/metadata/") + 1);
@@ -112,6 +122,9 @@ final class ExpiredFiles {
               uri -> ownUrisByNamedUri.putIfAbsent(uri, relocation.resolveUri(uri)));
           // A record that names no expired file may belong to a commit in progress.
           if (!recordedUris.isEmpty()
+              && (group == null
+                  || (!retainedGroupNames.contains(group.getShortName())
+                      && isDecided(table, record)))
               && record.listUris().stream()
                   .map(ExpiredFiles::getShortName)
                   .noneMatch(retainedNames::contains)) {
@@ -153,6 +166,23 @@ final class ExpiredFiles {
                     expiredRecordUris.contains(recordUri) ? expiredUris::add : retainedUris::add));
     expiredUris.removeAll(retainedUris);
     return List.copyOf(expiredUris);
+  }
+
+  /** A job's later commit to the table shares the file group of its earlier one. */
+  private static boolean isDecided(TableMetadata table, ConsistencyRecord record) {
+    return Objects.requireNonNull(record.publication()).sequenceNumber()
+        <= table.lastSequenceNumber();
+  }
+
+  private static Map<FileGroup, List<String>> groupFiles(Set<String> uris) {
+    Map<FileGroup, List<String>> urisByGroup = new HashMap<>();
+    for (String uri : uris) {
+      FileGroup group = FileGroup.findForFile(uri);
+      if (group != null) {
+        urisByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(uri);
+      }
+    }
+    return urisByGroup;
   }
 
   /** A deletion below an empty mount point succeeds, after which nothing would name the file. */

@@ -1,7 +1,9 @@
 package io.lineal.table.maintenance;
 
 import io.lineal.core.Digests;
+import io.lineal.core.table.DataFileName;
 import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.OutputManifest;
 import io.lineal.storage.Store;
 import io.lineal.table.commit.ConsistencyRecord;
 import io.lineal.table.commit.ConsistencyRecord.OutputFile;
@@ -10,9 +12,11 @@ import io.lineal.table.iceberg.Relocation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -29,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads every data file of a snapshot and compares it with the record of the job that wrote it. */
 final class SnapshotVerifier {
-  private record LiveFile(String uri, long size, long rowCount) {}
+  private record LiveFile(String uri, long size, long rowCount, @Nullable Long sequenceNumber) {}
 
   private static final int CONCURRENT_FILE_COUNT = 16;
   private static final int READ_BYTES = 4 << 20;
@@ -55,19 +59,21 @@ final class SnapshotVerifier {
                 new LiveFile(
                     relocation.resolveUri(file.location()),
                     file.fileSizeInBytes(),
-                    file.recordCount()));
+                    file.recordCount(),
+                    file.fileSequenceNumber()));
     Set<String> liveUris = files.stream().map(LiveFile::uri).collect(Collectors.toSet());
-    Map<String, OutputFile> recordedFiles = new HashMap<>();
-    JobRecords.readRecords(store, table, liveUris)
-        .values()
-        .forEach(
-            record ->
-                record
-                    .files()
-                    .forEach(file -> recordedFiles.put(relocation.resolveUri(file.uri()), file)));
+    Map<String, OutputFile> recordedFiles = findRecordedFiles(files, liveUris);
 
     SnapshotInfo info = SnapshotInfo.create(snapshot, table.currentSnapshot());
-    List<String> problems = new ArrayList<>(checkRecord(info, liveUris));
+    List<String> problems =
+        new ArrayList<>(
+            checkRecord(
+                info,
+                liveUris,
+                files.stream()
+                    .filter(
+                        file -> Objects.equals(file.sequenceNumber(), snapshot.sequenceNumber()))
+                    .toList()));
     dataManifests.stream()
         .gather(Gatherers.mapConcurrent(CONCURRENT_FILE_COUNT, this::checkFieldIds))
         .distinct()
@@ -96,7 +102,30 @@ final class SnapshotVerifier {
         problems);
   }
 
-  private List<String> checkRecord(SnapshotInfo snapshot, Set<String> liveUris) {
+  /** A record lists its files, or else gives the group whose names have their checksums. */
+  private Map<String, OutputFile> findRecordedFiles(List<LiveFile> files, Set<String> uris) {
+    Map<String, OutputFile> recordedFiles = new HashMap<>();
+    Set<String> groupNames = new HashSet<>();
+    for (ConsistencyRecord record : JobRecords.readRecords(store, table, uris).values()) {
+      record.files().forEach(file -> recordedFiles.put(relocation.resolveUri(file.uri()), file));
+      Optional.ofNullable(FileGroup.findForRecord(record))
+          .ifPresent(group -> groupNames.add(group.getShortName()));
+    }
+    for (LiveFile file : files) {
+      FileGroup group = FileGroup.findForFile(file.uri());
+      if (group != null && groupNames.contains(group.getShortName())) {
+        int checksum = Objects.requireNonNull(DataFileName.parseUri(file.uri())).checksum();
+        recordedFiles.put(
+            file.uri(),
+            new OutputFile(
+                file.uri(), file.size(), file.rowCount(), HexFormat.of().toHexDigits(checksum)));
+      }
+    }
+    return recordedFiles;
+  }
+
+  private List<String> checkRecord(
+      SnapshotInfo snapshot, Set<String> liveUris, List<LiveFile> addedFiles) {
     String location = snapshot.summary().get(ConsistencyRecord.URI_PROPERTY);
     if (location == null) {
       return List.of();
@@ -113,11 +142,33 @@ final class SnapshotVerifier {
             .equals(snapshot.summary().get(ConsistencyRecord.DIGEST_PROPERTY))) {
       return List.of(uri + " is missing or does not match the SHA-256 in the snapshot summary");
     }
-    return ConsistencyRecord.decodeRecord(uri, content).files().stream()
+    ConsistencyRecord record = ConsistencyRecord.decodeRecord(uri, content);
+    if (record.output() != null) {
+      return checkTotals(record.output().manifests(), addedFiles);
+    }
+    return record.files().stream()
         .map(file -> relocation.resolveUri(file.uri()))
         .filter(fileUri -> !liveUris.contains(fileUri))
         .map(fileUri -> fileUri + " was committed but is not in the manifests")
         .toList();
+  }
+
+  private static List<String> checkTotals(List<OutputManifest> committed, List<LiveFile> added) {
+    String format = "%d files with %d rows and %d bytes";
+    String expected =
+        format.formatted(
+            committed.stream().mapToLong(OutputManifest::fileCount).sum(),
+            committed.stream().mapToLong(OutputManifest::rowCount).sum(),
+            committed.stream().mapToLong(OutputManifest::fileBytes).sum());
+    String actual =
+        format.formatted(
+            added.size(),
+            added.stream().mapToLong(LiveFile::rowCount).sum(),
+            added.stream().mapToLong(LiveFile::size).sum());
+    return actual.equals(expected)
+        ? List.of()
+        : List.of(
+            "The commit added %s, but the manifests have %s from it".formatted(expected, actual));
   }
 
   /** A schema never changes, and a job's manifest has a copy of the schema of its snapshot. */

@@ -10,6 +10,7 @@ import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.OutputFiles;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
@@ -279,7 +280,8 @@ class SerializableWriteTest {
             0,
             "",
             List.of(
-                new TableUpdate.DataChange(target, TableUpdate.MAIN_BRANCH, List.of(), Map.of())),
+                new TableUpdate.DataChange(
+                    target, TableUpdate.MAIN_BRANCH, OutputFiles.NONE, Map.of())),
             List.of(),
             commits);
     commits.addAll(
