@@ -71,11 +71,13 @@ final class PlannedTables implements Metastore.Tables {
     for (String name :
         Stream.concat(changedNames.stream(), resolver.getDeclaredNames().stream()).toList()) {
       String lastPart = names.qualifyName(name).getLast();
-      if (names.isInNamespace(name, levels)) {
-        var _ =
-            resolver.isDeclared(name) || isIcebergTable(name)
-                ? addedNames.add(lastPart)
-                : tableNames.removeIf(lastPart::equalsIgnoreCase);
+            if (!names.isInNamespace(name, levels)) {
+        continue;
+      }
+      if (resolver.isDeclared(name) || isIcebergTable(name)) {
+        addedNames.add(lastPart);
+      } else {
+        tableNames.removeIf(lastPart::equalsIgnoreCase);
       }
     }
     tableNames.forEach(addedNames::remove);

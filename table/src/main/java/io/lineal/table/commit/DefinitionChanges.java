@@ -1,5 +1,7 @@
 package io.lineal.table.commit;
 
+import java.util.Objects;
+
 import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.DefinitionChange.Structure;
 import io.lineal.core.table.TableTarget;
@@ -74,20 +76,29 @@ public final class DefinitionChanges {
   /** Applies the parts of {@code change} that follow the definition of the commit's write. */
   static TableMetadata applyChange(TableMetadata table, DefinitionChange change) {
     TableMetadata.Builder builder = TableChanges.startChange(table);
-    Structure structure = change.structure();
-    if (structure != null) {
-      Schema schema = SchemaParser.fromJson(structure.schema());
-      builder
-          .setCurrentSchema(schema, Math.max(structure.lastColumnId(), table.lastColumnId()))
-          .setDefaultPartitionSpec(PartitionSpecParser.fromJson(schema, structure.partitionSpec()))
-          .setDefaultSortOrder(SortOrderParser.fromJson(schema, structure.sortOrder()));
+    if (change.structure() != null) {
+      setStructure(builder, change.structure(), table.lastColumnId());
     }
-    TableMetadata changed =
-        builder
-            .removeProperties(Set.copyOf(change.properties().removals()))
-            .setProperties(change.properties().updates())
-            .build();
+    TableMetadata changed = builder.removeProperties(Set.copyOf(change.properties().removals())).setProperties(change.properties().updates()).build();
     return change.discardsHistory() ? removeEarlierDefinitions(changed) : changed;
+  }
+
+  /**
+   * A REST catalog gets only the current schema and spec of a new table, and gives them the first
+   * ids. The commit's manifests must have those ids, so the result has no intermediate ones.
+   */
+  static TableMetadata applyToNewTable(TableMetadata table, DefinitionChange change) {
+    TableMetadata.Builder builder = TableMetadata.buildFromEmpty(table.formatVersion()).assignUUID(table.uuid()).setLocation(table.location());
+    setStructure(builder, Objects.requireNonNullElseGet(change.structure(), () -> describeStructure(table)), table.lastColumnId());
+    return builder.setProperties(change.properties().applyTo(table.properties())).build();
+  }
+
+  private static void setStructure(TableMetadata.Builder builder, Structure structure, int lastColumnId) {
+    Schema schema = SchemaParser.fromJson(structure.schema());
+    builder
+        .setCurrentSchema(schema, Math.max(structure.lastColumnId(), lastColumnId))
+        .setDefaultPartitionSpec(PartitionSpecParser.fromJson(schema, structure.partitionSpec()))
+        .setDefaultSortOrder(SortOrderParser.fromJson(schema, structure.sortOrder()));
   }
 
   /** Returns why the commit of {@code target} cannot follow {@code table}, or null if it can. */

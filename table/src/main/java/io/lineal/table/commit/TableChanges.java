@@ -32,8 +32,10 @@ public final class TableChanges {
     if (change == null) {
       return applyWriteMode(base, target);
     }
-    TableMetadata kept =
-        base != null && change.discardsHistory() ? DefinitionChanges.discardHistory(base) : base;
+        if (base == null) {
+      return DefinitionChanges.applyToNewTable(applyWriteMode(null, target), change);
+    }
+    TableMetadata kept = change.discardsHistory() ? DefinitionChanges.discardHistory(base) : base;
     return DefinitionChanges.applyChange(applyWriteMode(kept, target), change);
   }
 

@@ -520,7 +520,7 @@ final class StatementSequence implements Sequence {
         .orElseThrow();
   }
 
-  private static void checkEqual(String subject, Object expected, @Nullable Object actual) {
+  static void checkEqual(String subject, Object expected, @Nullable Object actual) {
     if (!Objects.equals(expected, actual)) {
       throw new AssertionError(
           "%s:%n  expected %s%n  actual   %s".formatted(subject, expected, actual));

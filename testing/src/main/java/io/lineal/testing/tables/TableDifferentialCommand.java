@@ -33,6 +33,9 @@ public final class TableDifferentialCommand implements Callable<Integer> {
   @Option(names = "--reads", description = "Compares reads of tables that only Spark changes.")
   boolean comparesReads;
 
+  @Option(names = "--ddl", description = "Compares ALTER, DROP and TRUNCATE TABLE, and with --rest views.")
+  boolean comparesDefinitions;
+
   @Option(
       names = "--rest",
       description = "Uses a REST catalog, and lets Spark commit during some of Lineal's commits.")
@@ -63,7 +66,7 @@ public final class TableDifferentialCommand implements Callable<Integer> {
         Sequence sequence =
             comparesReads
                 ? new ReadSequence(lineal, spark, seed, counts)
-                : new StatementSequence(lineal, spark, catalog, seed, counts);
+                : comparesDefinitions ? new DefinitionSequence(lineal, spark, usesRestCatalog, seed, counts) : new StatementSequence(lineal, spark, catalog, seed, counts);
         try {
           sequence.runSteps(stepCount);
         } catch (AssertionError | RuntimeException e) {
