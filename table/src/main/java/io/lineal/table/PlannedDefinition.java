@@ -32,6 +32,10 @@ final class PlannedDefinition {
 
   private final Set<String> changedKeys = new TreeSet<>();
   private boolean changesStructure;
+
+  /** Stays set in later groups, whose commits cannot expect the pinned schema. */
+  private boolean checksStructure;
+
   private boolean discardsHistory;
   private boolean isDropped;
   private boolean isDropCommitted;
@@ -91,6 +95,7 @@ final class PlannedDefinition {
     changedKeys.addAll(properties.updates().keySet());
     changedKeys.addAll(properties.removals());
     changesStructure |= !(alteration instanceof TableAlteration.ChangeProperties);
+    checksStructure |= changesStructure;
     current = after;
     if (!hasNewRows) {
       readable = after;
@@ -121,24 +126,19 @@ final class PlannedDefinition {
   }
 
   private @Nullable DefinitionChange describeChange() {
-    if (current == null
-        || isDropCommitted
-        || !(discardsHistory || changesStructure || !changedKeys.isEmpty())) {
+    if (current == null || isDropCommitted || !(discardsHistory || checksStructure || !changedKeys.isEmpty())) {
       return null;
     }
+    DefinitionChange.Structure baseStructure = checksStructure && groupBase != null ? DefinitionChanges.describeStructure(groupBase) : null;
     if (isDropped) {
-      return new DefinitionChange(
-          false, null, null, new PropertyChange(Map.of(DroppedTables.PROPERTY, "true"), List.of()));
+      return new DefinitionChange(false, baseStructure, null, new PropertyChange(Map.of(DroppedTables.PROPERTY, "true"), List.of()));
     }
     Map<String, String> updates = new TreeMap<>(current.properties());
     updates.keySet().retainAll(changedKeys);
     return new DefinitionChange(
         discardsHistory,
-        changesStructure && groupBase != null
-            ? DefinitionChanges.describeStructure(groupBase)
-            : null,
+        baseStructure,
         changesStructure ? DefinitionChanges.describeStructure(current) : null,
-        new PropertyChange(
-            updates, changedKeys.stream().filter(key -> !updates.containsKey(key)).toList()));
+        new PropertyChange(updates, changedKeys.stream().filter(key -> !updates.containsKey(key)).toList()));
   }
 }

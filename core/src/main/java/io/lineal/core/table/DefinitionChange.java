@@ -16,6 +16,11 @@ public record DefinitionChange(
     @Nullable Structure baseStructure,
     @Nullable Structure structure,
     PropertyChange properties) {
+  /** Returns whether it only checks {@code baseStructure}, and so needs no commit of its own. */
+  public boolean changesNothing() {
+    return !discardsHistory && structure == null && properties.updates().isEmpty() && properties.removals().isEmpty();
+  }
+
   /** The parts of a definition that assign or use field ids, in Iceberg's JSON. */
   public record Structure(
       String schema,

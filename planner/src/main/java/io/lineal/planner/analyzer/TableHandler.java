@@ -50,8 +50,9 @@ final class TableHandler {
 
   /** Returns whether the group alters or drops a table. */
   boolean finishGroup(Metastore.Tables tables, int commitGroup) {
-    return alterations.addAll(
-        Lists.map(tables.finishGroup(), target -> new Alteration(commitGroup, target)));
+    List<TableTarget> targets = tables.finishGroup();
+    targets.forEach(target -> alterations.add(new Alteration(commitGroup, target)));
+    return targets.stream().anyMatch(TableHandler::needsCommit);
   }
 
   /**
@@ -60,7 +61,7 @@ final class TableHandler {
   List<QueryOutput> addAlterations(List<QueryOutput> writeOutputs) {
     List<QueryOutput> outputs = new ArrayList<>(writeOutputs);
     for (Alteration alteration : alterations) {
-      if (!tryAddToWrite(alteration, outputs)) {
+      if (!tryAddToWrite(alteration, outputs) && needsCommit(alteration.target())) {
         ColumnReference column = context.registry().createColumn("none", DataType.INT, List.of());
         outputs.add(
             new QueryOutput(
@@ -71,6 +72,10 @@ final class TableHandler {
       }
     }
     return outputs;
+  }
+
+  private static boolean needsCommit(TableTarget target) {
+    return !Objects.requireNonNull(target.change()).changesNothing();
   }
 
   private static boolean tryAddToWrite(Alteration alteration, List<QueryOutput> outputs) {

@@ -108,7 +108,7 @@ public final class DefinitionChanges {
       return "another job has dropped it";
     }
     return change != null
-            && change.structure() != null
+            && (change.structure() != null || change.baseStructure() != null)
             && !hasStructure(table, change.baseStructure())
         ? "another writer has changed its schema, partitioning or sort order"
         : null;

@@ -1,5 +1,7 @@
 package io.lineal.table.commit;
 
+import io.lineal.table.iceberg.ExpiryIntents;
+
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.OutputFiles;
@@ -112,8 +114,8 @@ final class IcebergVersion implements LoadedTable {
       throw CommitBlockedException.createForMissingTable(catalog.getAddress());
     }
     return base.lastSequenceNumber() < commit.sequenceNumber()
-        || base.snapshots().stream()
-            .anyMatch(other -> other.sequenceNumber() == commit.sequenceNumber());
+        || (commit.addsSnapshot() && base.snapshots().stream()
+            .anyMatch(other -> other.sequenceNumber() == commit.sequenceNumber()));
   }
 
   @Override
@@ -137,6 +139,9 @@ final class IcebergVersion implements LoadedTable {
                 });
     if (base == null) {
       announceCreation(record, change.table());
+    } else if (target.change() != null && target.change().discardsHistory()) {
+      // Running jobs may still read the dropped table's files, so the next expiry deletes them.
+      ExpiryIntents.writeIntent(store, base, base.snapshots());
     }
     Marker marker =
         record.createMarker(Marker.State.PUBLISHED, change.table().uuid(), change.commit());

@@ -79,7 +79,8 @@ public final class DirectoryCatalog implements MetadataCatalog {
 
   /** Returns the object whose creation commits the version after {@code base}. */
   public String getCommitUri(@Nullable TableMetadata base) {
-    return formatVersionUri(base == null ? 1 : parseVersion(base.metadataFileLocation()) + 1);
+    long lastVersion = base == null ? DroppedTables.findLastVersion(store.listDirectory(getMetadataDirectory())) : parseVersion(base.metadataFileLocation());
+    return formatVersionUri(lastVersion + 1);
   }
 
   @Override
@@ -96,6 +97,11 @@ public final class DirectoryCatalog implements MetadataCatalog {
           // The table was dropped or restored, and this version would hide its replacement.
           store.deleteObjects(List.of(uri));
           throw CommitBlockedException.createForMissingTable(base.metadataFileLocation());
+        }
+        if (base == null && !getCommitUri(null).equals(uri)) {
+          // A table was created and dropped meanwhile, and a later one would hide this version.
+          store.deleteObjects(List.of(uri));
+          throw CommitBlockedException.createForMissingTable(location);
         }
         tryUpdateVersionHint();
         return true;

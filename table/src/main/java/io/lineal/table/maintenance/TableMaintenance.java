@@ -1,5 +1,6 @@
 package io.lineal.table.maintenance;
 
+import io.lineal.table.iceberg.ExpiryIntents;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableTarget;

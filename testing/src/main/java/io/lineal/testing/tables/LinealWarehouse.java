@@ -124,7 +124,7 @@ public final class LinealWarehouse implements AutoCloseable {
     return loadMetadata(table);
   }
 
-  TableMaintenance openMaintenance(String table) {
+  public TableMaintenance openMaintenance(String table) {
     return new TableMaintenance(store, table, Map.of(), uri);
   }
 

@@ -114,6 +114,7 @@ class AlterTableTest extends CatalogFixture {
     runJob("ALTER TABLE t WRITE DISTRIBUTED BY PARTITION LOCALLY ORDERED BY (a)");
     assertThat(readRows("SHOW TBLPROPERTIES t"))
         .contains("sort-order|a ASC NULLS FIRST", "write.distribution-mode|hash");
+    assertThat(loadMetadata("t").snapshots()).hasSize(1);
     runJob("ALTER TABLE t WRITE UNORDERED; COMMENT ON TABLE t IS NULL");
     assertThat(loadMetadata("t").sortOrder().isUnsorted()).isTrue();
     assertThat(loadMetadata("t").properties()).doesNotContainKey("comment");

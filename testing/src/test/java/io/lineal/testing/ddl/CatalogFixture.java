@@ -1,5 +1,9 @@
 package io.lineal.testing.ddl;
 
+import io.lineal.table.iceberg.DroppedTables;
+import java.util.Map;
+import io.lineal.table.iceberg.MetadataCatalog;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -74,6 +78,14 @@ abstract class CatalogFixture {
 
   TableMetadata loadMetadata(String table) {
     return warehouse.openCatalog(namespace + "." + table).loadMetadata();
+  }
+
+  /** Leaves a table as a job does that is lost between the commit of its drop and the removal. */
+  void commitDrop(String table) {
+    MetadataCatalog catalog = warehouse.openCatalog(namespace + "." + table);
+    TableMetadata base = catalog.loadMetadata();
+    TableMetadata dropped = TableMetadata.buildFrom(base).setProperties(Map.of(DroppedTables.PROPERTY, "true")).build();
+    assertThat(catalog.tryCommit(base, dropped, DroppedTables::isDropped)).isTrue();
   }
 
   void assertFailure(String sql, ErrorCode code, String message) {

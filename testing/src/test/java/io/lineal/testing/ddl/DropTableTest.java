@@ -1,5 +1,8 @@
 package io.lineal.testing.ddl;
 
+import java.time.Instant;
+import io.lineal.storage.Uris;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -63,6 +66,19 @@ class DropTableTest extends CatalogFixture {
     assertThat(readRows("TABLE t")).containsExactly("new");
     assertThat(loadMetadata("t").snapshots()).hasSize(1);
     assertThat(readRows("SHOW TABLES")).containsExactly("$N|t|false");
+  }
+
+  @Test
+  void nextExpiryDeletesTheFilesOfATableThatWasCreatedAgain() throws IOException {
+    runJob("CREATE TABLE t PARTITIONED BY (a) AS SELECT 1 a");
+    runJob("DROP TABLE t; CREATE TABLE t AS SELECT 'new' b");
+
+    warehouse.openMaintenance(namespace + ".t").expireSnapshots(Instant.EPOCH, 1);
+
+    try (Stream<Path> files = Files.walk(Uris.convertToPath(loadMetadata("t").location()).resolve("data"))) {
+      assertThat(files.filter(file -> file.toString().endsWith(".parquet"))).hasSize(1);
+    }
+    assertThat(readRows("TABLE t")).containsExactly("new");
   }
 
   @Test

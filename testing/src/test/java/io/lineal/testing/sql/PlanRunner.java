@@ -327,10 +327,10 @@ final class PlanRunner {
       return new PageSink() {
         @Override
         public void addPage(Page page, int[] partitions) {
-          if (partitions == null) {
-            addResultRows(page);
-          } else {
+          if (partitions != null) {
             addShuffledRows(page, partitions);
+          } else if (!(stage.output() instanceof StageOutput.Discard)) {
+            addResultRows(page);
           }
         }
 

@@ -1,10 +1,9 @@
-package io.lineal.table.maintenance;
+package io.lineal.table.iceberg;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.lineal.core.Serialization;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.table.iceberg.IcebergErrors;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -23,12 +22,12 @@ import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores the snapshots that an expiry is about to remove, so that a later one can delete their
- * files if it is killed. An intent proves nothing: the table decides which files are unreachable.
+ * Stores the snapshots that an expiry or DROP TABLE is about to remove, so that a later expiry can delete their
+ * files. An intent proves nothing: the table decides which files are unreachable.
  */
-final class ExpiryIntents {
+public final class ExpiryIntents {
   /** Snapshots that are about to expire, and the URIs of their statistics files. */
-  record Removal(List<Snapshot> snapshots, List<String> statisticsUris) {}
+  public record Removal(List<Snapshot> snapshots, List<String> statisticsUris) {}
 
   /** {@code snapshots} are in Iceberg's JSON form. */
   private record Intent(
@@ -45,7 +44,7 @@ final class ExpiryIntents {
 
   private ExpiryIntents() {}
 
-  static void writeIntent(Store store, TableMetadata table, List<Snapshot> snapshots) {
+  public static void writeIntent(Store store, TableMetadata table, List<Snapshot> snapshots) {
     String uri = getDirectoryUri(table) + "/" + NAME_PREFIX + UUID.randomUUID() + ".json";
     Intent intent =
         new Intent(
@@ -60,7 +59,7 @@ final class ExpiryIntents {
     store.putIfAbsent(uri, content);
   }
 
-  static List<String> listStatisticsUris(TableMetadata table, List<Snapshot> snapshots) {
+  public static List<String> listStatisticsUris(TableMetadata table, List<Snapshot> snapshots) {
     Set<Long> ids = snapshots.stream().map(Snapshot::snapshotId).collect(Collectors.toSet());
     return Stream.concat(
             table.statisticsFiles().stream()
@@ -74,7 +73,7 @@ final class ExpiryIntents {
   }
 
   /** Returns each intent, by URI, of which {@code table} is a later version. */
-  static Map<String, Removal> readIntents(Store store, TableMetadata table) {
+  public static Map<String, Removal> readIntents(Store store, TableMetadata table) {
     Map<String, Removal> removalsByUri = new TreeMap<>();
     for (Store.ObjectInfo object : store.listDirectory(getDirectoryUri(table)).objects()) {
       String uri = object.uri();
