@@ -1,34 +1,41 @@
 package io.lineal.planner;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lineal.core.Serialization;
-import io.lineal.functions.FunctionRegistry;
-import org.junit.jupiter.api.Test;
-import java.io.IOException;
-import io.lineal.planner.session.SessionState;
 import io.lineal.core.plan.Origin;
-import java.util.Map;
-import java.util.List;
 import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.SqlSettings;
+import io.lineal.functions.FunctionRegistry;
 import io.lineal.planner.parser.ScriptParser;
 import io.lineal.planner.parser.SourceText;
-import io.lineal.core.settings.SqlSettings;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import io.lineal.planner.parser.Statement;
+import io.lineal.planner.session.SessionState;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
 class SessionStateTest {
   @Test
   void laterJobHasTheViewsAndSettingsOfAStoredSession() throws IOException {
     SessionState empty = new SessionState(Settings.DEFAULT);
     SessionState session =
-        planScript("SET TIME ZONE 'Asia/Tokyo'; CREATE TEMP VIEW v (x) AS SELECT rand() FROM range(9); CREATE TEMP VIEW w AS SELECT rand() y, x FROM v", empty).session();
-    SessionState stored = Serialization.JSON.readValue(Serialization.JSON.writeValueAsString(session), SessionState.class);
+        planScript(
+                "SET TIME ZONE 'Asia/Tokyo'; CREATE TEMP VIEW v (x) AS SELECT rand() FROM range(9); CREATE TEMP VIEW w AS SELECT rand() y, x FROM v",
+                empty)
+            .session();
+    SessionState stored =
+        Serialization.JSON.readValue(
+            Serialization.JSON.writeValueAsString(session), SessionState.class);
 
     Planner.PlannedStatements next = planScript("SELECT rand(), x, y FROM w; DROP VIEW w", stored);
 
-    assertThat(next.plan().stages().getLast().origins()).extracting(Origin::expression).containsExactly("rand()", "rand()", "rand()");
-    assertThat(next.plan().settings().getValue(SqlSettings.TIME_ZONE).getId()).isEqualTo("Asia/Tokyo");
+    assertThat(next.plan().stages().getLast().origins())
+        .extracting(Origin::expression)
+        .containsExactly("rand()", "rand()", "rand()");
+    assertThat(next.plan().settings().getValue(SqlSettings.TIME_ZONE).getId())
+        .isEqualTo("Asia/Tokyo");
     assertThat(next.session().temporaryViews()).containsOnlyKeys("v");
     assertThat(stored).isEqualTo(session);
     assertThat(empty.temporaryViews()).isEmpty();
@@ -38,7 +45,14 @@ class SessionStateTest {
     return planStatements(ScriptParser.parseScript(sql, Map.of()), sql, session);
   }
 
-  private static Planner.PlannedStatements planStatements(List<Statement> statements, String sql, SessionState session) {
-    return Planner.planStatements(statements, new SourceText(sql), session, new TestCatalog(), FunctionRegistry.create(List.of()), new PlanningContext(Map.of(), 1, 0, List.of()));
+  private static Planner.PlannedStatements planStatements(
+      List<Statement> statements, String sql, SessionState session) {
+    return Planner.planStatements(
+        statements,
+        new SourceText(sql),
+        session,
+        new TestCatalog(),
+        FunctionRegistry.create(List.of()),
+        new PlanningContext(Map.of(), 1, 0, List.of()));
   }
 }

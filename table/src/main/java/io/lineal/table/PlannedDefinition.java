@@ -126,12 +126,21 @@ final class PlannedDefinition {
   }
 
   private @Nullable DefinitionChange describeChange() {
-    if (current == null || isDropCommitted || !(discardsHistory || checksStructure || !changedKeys.isEmpty())) {
+    if (current == null
+        || isDropCommitted
+        || !(discardsHistory || checksStructure || !changedKeys.isEmpty())) {
       return null;
     }
-    DefinitionChange.Structure baseStructure = checksStructure && groupBase != null ? DefinitionChanges.describeStructure(groupBase) : null;
+    DefinitionChange.Structure baseStructure =
+        checksStructure && groupBase != null
+            ? DefinitionChanges.describeStructure(groupBase)
+            : null;
     if (isDropped) {
-      return new DefinitionChange(false, baseStructure, null, new PropertyChange(Map.of(DroppedTables.PROPERTY, "true"), List.of()));
+      return new DefinitionChange(
+          false,
+          baseStructure,
+          null,
+          new PropertyChange(Map.of(DroppedTables.PROPERTY, "true"), List.of()));
     }
     Map<String, String> updates = new TreeMap<>(current.properties());
     updates.keySet().retainAll(changedKeys);
@@ -139,6 +148,7 @@ final class PlannedDefinition {
         discardsHistory,
         baseStructure,
         changesStructure ? DefinitionChanges.describeStructure(current) : null,
-        new PropertyChange(updates, changedKeys.stream().filter(key -> !updates.containsKey(key)).toList()));
+        new PropertyChange(
+            updates, changedKeys.stream().filter(key -> !updates.containsKey(key)).toList()));
   }
 }

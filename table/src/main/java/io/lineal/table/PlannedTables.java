@@ -71,7 +71,7 @@ final class PlannedTables implements Metastore.Tables {
     for (String name :
         Stream.concat(changedNames.stream(), resolver.getDeclaredNames().stream()).toList()) {
       String lastPart = names.qualifyName(name).getLast();
-            if (!names.isInNamespace(name, levels)) {
+      if (!names.isInNamespace(name, levels)) {
         continue;
       }
       if (resolver.isDeclared(name) || isIcebergTable(name)) {

@@ -279,7 +279,12 @@ class DirectoryCommitTest extends RestoredStateContract {
 
   @ParameterizedTest
   @ValueSource(strings = {"Sales.daily sales", "Sales.eu.daily sales", "sales Sales.daily"})
-  void tableAndNamespaceInTwoLetterCasesAreNotBothCreated(String names) {
+  void tableAndNamespaceInTwoLetterCasesAreNotBothCreated(String names) throws IOException {
+    if (names.startsWith("Sales.eu")) {
+      // A nested namespace needs its first level, and each spelling must keep its own directory.
+      Files.createDirectories(directory.resolve("Sales"));
+      Files.createDirectories(directory.resolve("sales"));
+    }
     List<TableTarget> targets =
         Stream.of(names.split(" ", -1))
             .map(

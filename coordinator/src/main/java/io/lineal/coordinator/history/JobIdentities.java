@@ -2,6 +2,8 @@ package io.lineal.coordinator.history;
 
 import io.lineal.client.SubmissionKeys;
 import io.lineal.core.Digests;
+import io.lineal.core.table.CatalogChange;
+import io.lineal.core.table.CatalogUpdate;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.transaction.JobIdentity;
 import java.util.List;
@@ -12,12 +14,16 @@ public final class JobIdentities {
   private JobIdentities() {}
 
   public static JobIdentity identifyJob(JobSubmission job, String stateUri) {
+    CatalogUpdate update = job.plan().catalogUpdate();
     return new JobIdentity(
         job.jobId(),
         digestKey(job.submissionKey()),
         JobAttachment.decodeText(job.attachment()).requestDigest(),
         stateUri,
-        List.copyOf(job.listTransactionUris().values()));
+        List.copyOf(job.listTransactionUris().values()),
+        update == null
+            ? List.of()
+            : update.changes().stream().map(CatalogChange::describeChange).toList());
   }
 
   /**

@@ -3,6 +3,7 @@ package io.lineal.coordinator.history;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
@@ -15,6 +16,7 @@ import io.lineal.transaction.TransactionRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the outcome of a job whose log is lost from its transactions. */
 public final class RecoveredJobs {
@@ -41,16 +43,18 @@ public final class RecoveredJobs {
       }
       committedCount++;
     }
-    boolean isComplete = committedCount > 0 && committedCount == job.transactionUris().size();
+    String problem =
+        committedCount > 0 && committedCount == job.transactionUris().size()
+            ? findCatalogProblem(context, job)
+            : "The job was interrupted after %s of its %s commit groups. Submit the remaining statements with a new key."
+                .formatted(committedCount, job.transactionUris().size());
+    boolean isComplete = problem == null;
     JobStatus status =
         new JobStatus(
             job.jobId(),
             isComplete ? JobState.SUCCEEDED : JobState.FAILED,
             isComplete ? null : ErrorCode.TRANSACTION_RECOVERED,
-            isComplete
-                ? null
-                : "The job was interrupted after %s of its %s commit groups. Submit the remaining statements with a new key."
-                    .formatted(committedCount, job.transactionUris().size()),
+            problem,
             "",
             submissionKey,
             timeMillis,
@@ -64,6 +68,18 @@ public final class RecoveredJobs {
             false);
     return new JobRecord(
         status, JobAttachment.describeRequest(job.requestDigest()).encodeText(), List.of());
+  }
+
+  /** The changes are not applied now, because other jobs may have reused their names since. */
+  private static @Nullable String findCatalogProblem(TransactionContext context, JobIdentity job) {
+    return job.catalogChanges().isEmpty()
+            || context
+                    .store()
+                    .findObject(JobLayout.getCatalogMarkerUri(job.transactionUris().getLast()))
+                != null
+        ? null
+        : "The job has published its tables, but was interrupted before it had finished %s. Submit those that are missing with a new key."
+            .formatted(String.join(", ", job.catalogChanges()));
   }
 
   private static JobStatus.Output describeCommit(TransactionRecord record, TableCommit commit) {

@@ -3,12 +3,15 @@ package io.lineal.coordinator.leader;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogUpdate;
+import io.lineal.core.table.JobLayout;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;
 import io.lineal.storage.Store;
 import io.lineal.table.Warehouse;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogUpdater;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** Carries out the scheduler's commands on namespaces, views and table names. Every call blocks. */
@@ -19,6 +22,10 @@ record CatalogTasks(Store store) {
     try {
       CatalogClient client = Warehouse.open(store, update.warehouse()).getClient();
       new CatalogUpdater(client, jobId, command.commits()).applyChanges(update.changes());
+      Map.Entry<Integer, String> lastTransaction = command.job().listTransactionUris().lastEntry();
+      if (lastTransaction != null) {
+        store.putObject(JobLayout.getCatalogMarkerUri(lastTransaction.getValue()), List.of());
+      }
       return new Event.CatalogUpdateFinished(jobId, command.requestId(), null, "");
     } catch (RuntimeException e) {
       JobLogger.logFailure(jobId, "catalog update", e);

@@ -18,7 +18,10 @@ public record DefinitionChange(
     PropertyChange properties) {
   /** Returns whether it only checks {@code baseStructure}, and so needs no commit of its own. */
   public boolean changesNothing() {
-    return !discardsHistory && structure == null && properties.updates().isEmpty() && properties.removals().isEmpty();
+    return !discardsHistory
+        && structure == null
+        && properties.updates().isEmpty()
+        && properties.removals().isEmpty();
   }
 
   /** The parts of a definition that assign or use field ids, in Iceberg's JSON. */

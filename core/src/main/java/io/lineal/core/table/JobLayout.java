@@ -96,6 +96,11 @@ public final class JobLayout {
     return rootUri + CHECKPOINTS + "/" + checkJobId(jobId);
   }
 
+  /** Returns the object in a job's last transaction that shows its catalog update to be applied. */
+  public static String getCatalogMarkerUri(String transactionUri) {
+    return transactionUri + "/catalog-updated";
+  }
+
   public static String getResultDirectory(String rootUri, String jobId) {
     return rootUri + RESULTS + "/" + checkJobId(jobId);
   }

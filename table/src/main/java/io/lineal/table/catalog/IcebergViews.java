@@ -51,6 +51,7 @@ public final class IcebergViews {
             .sql();
     List<ColumnDescription> columns = IcebergColumns.describeColumns(name, view.schema());
     Map<String, String> properties = new TreeMap<>(view.properties());
+    properties.remove(JOB_ID);
     // Spark does not escape the commas in a name such as "coalesce(a, b)".
     List<String> queryNames =
         List.of(
@@ -81,6 +82,8 @@ public final class IcebergViews {
             .build();
     Map<String, String> properties = new TreeMap<>(view.properties());
     properties.put(QUERY_COLUMN_NAMES, String.join(",", view.queryColumnNames()));
+    // The reference REST server discards the summary of a new view.
+    properties.put(JOB_ID, jobId);
     Set<String> removals = new TreeSet<>(base == null ? Set.of() : base.properties().keySet());
     removals.removeAll(properties.keySet());
     // The catalog chooses the location of a new view.
@@ -93,7 +96,8 @@ public final class IcebergViews {
 
   static boolean hasVersionOfJob(@Nullable ViewMetadata view, String jobId) {
     return view != null
-        && view.versions().stream()
-            .anyMatch(version -> jobId.equals(version.summary().get(JOB_ID)));
+        && (jobId.equals(view.properties().get(JOB_ID))
+            || view.versions().stream()
+                .anyMatch(version -> jobId.equals(version.summary().get(JOB_ID))));
   }
 }

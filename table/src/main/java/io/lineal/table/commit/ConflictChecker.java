@@ -103,7 +103,10 @@ final class ConflictChecker {
             : target.base() == null ? null : Integer.valueOf(target.base().schemaId());
     // After the script's own ALTER TABLE, the base structure replaces this check.
     boolean isAltered = target.change() != null && target.change().baseStructure() != null;
-    if (table != null && !isAltered && expectedSchemaId != null && table.currentSchemaId() != expectedSchemaId) {
+    if (table != null
+        && !isAltered
+        && expectedSchemaId != null
+        && table.currentSchemaId() != expectedSchemaId) {
       throw createConflictException(
           target, "the job read it, and another writer has since changed its schema");
     }

@@ -1,11 +1,10 @@
 package io.lineal.table.commit;
 
-import java.util.Objects;
-
 import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.DefinitionChange.Structure;
 import io.lineal.core.table.TableTarget;
 import io.lineal.table.iceberg.DroppedTables;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -79,7 +78,11 @@ public final class DefinitionChanges {
     if (change.structure() != null) {
       setStructure(builder, change.structure(), table.lastColumnId());
     }
-    TableMetadata changed = builder.removeProperties(Set.copyOf(change.properties().removals())).setProperties(change.properties().updates()).build();
+    TableMetadata changed =
+        builder
+            .removeProperties(Set.copyOf(change.properties().removals()))
+            .setProperties(change.properties().updates())
+            .build();
     return change.discardsHistory() ? removeEarlierDefinitions(changed) : changed;
   }
 
@@ -88,12 +91,19 @@ public final class DefinitionChanges {
    * ids. The commit's manifests must have those ids, so the result has no intermediate ones.
    */
   static TableMetadata applyToNewTable(TableMetadata table, DefinitionChange change) {
-    TableMetadata.Builder builder = TableMetadata.buildFromEmpty(table.formatVersion()).assignUUID(table.uuid()).setLocation(table.location());
-    setStructure(builder, Objects.requireNonNullElseGet(change.structure(), () -> describeStructure(table)), table.lastColumnId());
+    TableMetadata.Builder builder =
+        TableMetadata.buildFromEmpty(table.formatVersion())
+            .assignUUID(table.uuid())
+            .setLocation(table.location());
+    setStructure(
+        builder,
+        Objects.requireNonNullElseGet(change.structure(), () -> describeStructure(table)),
+        table.lastColumnId());
     return builder.setProperties(change.properties().applyTo(table.properties())).build();
   }
 
-  private static void setStructure(TableMetadata.Builder builder, Structure structure, int lastColumnId) {
+  private static void setStructure(
+      TableMetadata.Builder builder, Structure structure, int lastColumnId) {
     Schema schema = SchemaParser.fromJson(structure.schema());
     builder
         .setCurrentSchema(schema, Math.max(structure.lastColumnId(), lastColumnId))

@@ -1,7 +1,5 @@
 package io.lineal.table.commit;
 
-import io.lineal.table.iceberg.ExpiryIntents;
-
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.OutputFiles;
@@ -13,6 +11,7 @@ import io.lineal.storage.Store;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.TableResolver;
 import io.lineal.table.iceberg.DirectoryCatalog;
+import io.lineal.table.iceberg.ExpiryIntents;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.RestCatalog;
@@ -114,8 +113,9 @@ final class IcebergVersion implements LoadedTable {
       throw CommitBlockedException.createForMissingTable(catalog.getAddress());
     }
     return base.lastSequenceNumber() < commit.sequenceNumber()
-        || (commit.addsSnapshot() && base.snapshots().stream()
-            .anyMatch(other -> other.sequenceNumber() == commit.sequenceNumber()));
+        || (commit.addsSnapshot()
+            && base.snapshots().stream()
+                .anyMatch(other -> other.sequenceNumber() == commit.sequenceNumber()));
   }
 
   @Override

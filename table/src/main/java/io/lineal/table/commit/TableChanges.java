@@ -32,7 +32,7 @@ public final class TableChanges {
     if (change == null) {
       return applyWriteMode(base, target);
     }
-        if (base == null) {
+    if (base == null) {
       return DefinitionChanges.applyToNewTable(applyWriteMode(null, target), change);
     }
     TableMetadata kept = change.discardsHistory() ? DefinitionChanges.discardHistory(base) : base;

@@ -79,7 +79,10 @@ public final class DirectoryCatalog implements MetadataCatalog {
 
   /** Returns the object whose creation commits the version after {@code base}. */
   public String getCommitUri(@Nullable TableMetadata base) {
-    long lastVersion = base == null ? DroppedTables.findLastVersion(store.listDirectory(getMetadataDirectory())) : parseVersion(base.metadataFileLocation());
+    long lastVersion =
+        base == null
+            ? DroppedTables.findLastVersion(store.listDirectory(getMetadataDirectory()))
+            : parseVersion(base.metadataFileLocation());
     return formatVersionUri(lastVersion + 1);
   }
 

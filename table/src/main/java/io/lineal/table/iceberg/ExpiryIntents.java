@@ -22,8 +22,8 @@ import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores the snapshots that an expiry or DROP TABLE is about to remove, so that a later expiry can delete their
- * files. An intent proves nothing: the table decides which files are unreachable.
+ * Stores the snapshots that an expiry or DROP TABLE is about to remove, so that a later expiry can
+ * delete their files. An intent proves nothing: the table decides which files are unreachable.
  */
 public final class ExpiryIntents {
   /** Snapshots that are about to expire, and the URIs of their statistics files. */

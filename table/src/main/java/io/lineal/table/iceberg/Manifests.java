@@ -219,14 +219,11 @@ public final class Manifests {
         mapManifests(
             List.copyOf(manifestsByPath.values()),
             manifest ->
-                // Another engine's expiry can remove a partition spec that no snapshot uses.
-                skipsMissing && !specsById.containsKey(manifest.partitionSpecId())
-                    ? List.of()
-                    : readUnlessMissing(
-                        skipsMissing,
-                        () ->
-                            IcebergErrors.translateErrors(
-                                manifest.path(), () -> readLocations(manifest))));
+                readUnlessMissing(
+                    skipsMissing,
+                    () ->
+                        IcebergErrors.translateErrors(
+                            manifest.path(), () -> readLocations(manifest))));
     List<String> listLocations =
         snapshots.stream().map(Snapshot::manifestListLocation).filter(Objects::nonNull).toList();
     return Stream.of(fileLocations, manifestsByPath.keySet(), listLocations)
@@ -246,13 +243,17 @@ public final class Manifests {
   }
 
   private List<String> readLocations(ManifestFile manifest) throws IOException {
+    // An expiry or DROP TABLE can have removed the manifest's spec, and paths do not depend on it.
+    Map<Integer, PartitionSpec> specs =
+        Map.of(
+            manifest.partitionSpecId(),
+            specsById.getOrDefault(manifest.partitionSpecId(), PartitionSpec.unpartitioned()));
     List<String> locations = new ArrayList<>();
     try (CloseableIterable<String> paths =
         manifest.content() == ManifestContent.DATA
-            ? ManifestFiles.readPaths(manifest, io, specsById)
+            ? ManifestFiles.readPaths(manifest, io, specs)
             : CloseableIterable.transform(
-                ManifestFiles.readDeleteManifest(manifest, io, specsById),
-                file -> file.location())) {
+                ManifestFiles.readDeleteManifest(manifest, io, specs), file -> file.location())) {
       paths.forEach(locations::add);
     }
     return locations;

@@ -1,6 +1,5 @@
 package io.lineal.table.maintenance;
 
-import io.lineal.table.iceberg.ExpiryIntents;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.DirectoryIdentity;
@@ -8,6 +7,7 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.ConsistencyRecord;
 import io.lineal.table.commit.RecordCopies;
+import io.lineal.table.iceberg.ExpiryIntents;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.Relocation;
 import java.util.ArrayList;

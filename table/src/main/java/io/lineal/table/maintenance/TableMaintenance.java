@@ -1,6 +1,5 @@
 package io.lineal.table.maintenance;
 
-import io.lineal.table.iceberg.ExpiryIntents;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableTarget;
@@ -11,6 +10,7 @@ import io.lineal.table.commit.ConsistencyRecord;
 import io.lineal.table.commit.StagingOperations;
 import io.lineal.table.commit.TableChanges;
 import io.lineal.table.iceberg.DirectoryCatalog;
+import io.lineal.table.iceberg.ExpiryIntents;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.IcebergTable;
 import io.lineal.table.iceberg.MetadataCatalog;

@@ -1,15 +1,15 @@
 package io.lineal.testing.tables;
 
-import java.util.List;
-import java.util.ArrayList;
-import io.lineal.core.error.LinealException;
-import org.apache.iceberg.TableMetadata;
+import static io.lineal.testing.tables.StatementSequence.checkEqual;
+
 import io.lineal.core.error.ErrorCode;
-import java.util.SplittableRandom;
+import io.lineal.core.error.LinealException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
-
-import static io.lineal.testing.tables.StatementSequence.checkEqual;
+import java.util.SplittableRandom;
+import org.apache.iceberg.TableMetadata;
 
 /**
  * Applies random DDL and insertions to two tables. Spark runs the statements one at a time on the
@@ -32,7 +32,12 @@ final class DefinitionSequence implements Sequence {
   /** What Spark has run, and Lineal has yet to. */
   private final List<String> script = new ArrayList<>();
 
-  DefinitionSequence(LinealWarehouse lineal, SparkWarehouse spark, boolean hasViews, long seed, Map<String, Integer> counts) {
+  DefinitionSequence(
+      LinealWarehouse lineal,
+      SparkWarehouse spark,
+      boolean hasViews,
+      long seed,
+      Map<String, Integer> counts) {
     this.lineal = lineal;
     this.spark = spark;
     this.hasViews = hasViews;
@@ -58,11 +63,21 @@ final class DefinitionSequence implements Sequence {
           addStatement("DROP TABLE $T");
           if (random.nextBoolean()) {
             runScript();
-            checkEqual("Spark finds the dropped table", false, spark.runStatement("DESCRIBE " + actualName).error() == null);
+            checkEqual(
+                "Spark finds the dropped table",
+                false,
+                spark.runStatement("DESCRIBE " + actualName).error() == null);
           }
-          addStatement(statements.createDefinition(random.nextBoolean() ? null : table).replace("OR REPLACE ", ""));
+          addStatement(
+              statements
+                  .createDefinition(random.nextBoolean() ? null : table)
+                  .replace("OR REPLACE ", ""));
         }
-        case 1 -> addStatement(random.nextBoolean() ? "TRUNCATE TABLE $T" : "COMMENT ON TABLE $T IS 'step %d'".formatted(i));
+        case 1 ->
+            addStatement(
+                random.nextBoolean()
+                    ? "TRUNCATE TABLE $T"
+                    : "COMMENT ON TABLE $T IS 'step %d'".formatted(i));
         case 2, 3, 4, 5 -> addStatement("INSERT INTO $T " + statements.createRows(table));
         default -> addStatement(statements.createAlteration(table));
       }
@@ -105,7 +120,8 @@ final class DefinitionSequence implements Sequence {
     script.clear();
     SparkWarehouse.Result expected = spark.runStatement(QUERY + expectedName);
     if (expected.error() == null) {
-      checkEqual("the script's result", expected.rows(), lineal.readRows(sql + ";" + QUERY + actualName));
+      checkEqual(
+          "the script's result", expected.rows(), lineal.readRows(sql + ";" + QUERY + actualName));
     } else {
       lineal.runJob(sql);
     }
@@ -123,7 +139,9 @@ final class DefinitionSequence implements Sequence {
   }
 
   private void compareViews() {
-    String creation = "CREATE OR REPLACE VIEW $T_$V AS SELECT *, 1 + 1, coalesce(1, 2) FROM $T".replace("$T", actualName);
+    String creation =
+        "CREATE OR REPLACE VIEW $T_$V AS SELECT *, 1 + 1, coalesce(1, 2) FROM $T"
+            .replace("$T", actualName);
     List<?> expected = spark.readRows(QUERY + "(SELECT *, 2 x, 1 y FROM " + expectedName + ")");
     spark.readRows(creation.replace("$V", "spark"));
     spark.readRows("CREATE VIEW %s_replaced AS SELECT 1 a".formatted(actualName));
@@ -133,16 +151,27 @@ final class DefinitionSequence implements Sequence {
       lineal.runJob("DROP VIEW " + actualName + suffix);
       addCount("views read by both");
     }
-    compareResults(List.of(), "SHOW VIEWS IN actual LIKE '%s_*'".formatted(actualName.replace("actual.", "")));
+    compareResults(
+        List.of(), "SHOW VIEWS IN actual LIKE '%s_*'".formatted(actualName.replace("actual.", "")));
   }
 
   private void compareResults(List<?> expected, String sql) {
-    checkEqual("Spark's " + sql, removeUniqueProperties(expected), removeUniqueProperties(spark.readRows(sql)));
-    checkEqual("Lineal's " + sql, removeUniqueProperties(expected), removeUniqueProperties(lineal.readRows(sql)));
+    checkEqual(
+        "Spark's " + sql,
+        removeUniqueProperties(expected),
+        removeUniqueProperties(spark.readRows(sql)));
+    checkEqual(
+        "Lineal's " + sql,
+        removeUniqueProperties(expected),
+        removeUniqueProperties(lineal.readRows(sql)));
   }
 
   private static List<?> removeUniqueProperties(List<?> rows) {
-    return rows.stream().filter(row -> !row.toString().matches("(?s)(current-snapshot-id\\||created-at\\||lineal\\.).*")).toList();
+    return rows.stream()
+        .filter(
+            row ->
+                !row.toString().matches("(?s)(current-snapshot-id\\||created-at\\||lineal\\.).*"))
+        .toList();
   }
 
   private void addCount(String event) {

@@ -275,25 +275,55 @@ final class RandomStatements {
     NestedField column = values.choose(table.schema().columns());
     String name = column.name();
     String other = values.choose(table.schema().columns()).name();
-    String path = column.type().isStructType() ? name + "." + values.choose(List.of("x", "y")) : name;
+    String path =
+        column.type().isStructType() ? name + "." + values.choose(List.of("x", "y")) : name;
     String position = values.choose(List.of("FIRST", "AFTER " + other));
-    String transform = values.choose(List.of("%s", "bucket(3, %s)", "truncate(2, %s)", "months(%s)")).formatted(name.startsWith("p") ? name : other.startsWith("p") ? other : "missing");
-    String fieldName = table.spec().isUnpartitioned() ? name : values.choose(table.spec().fields()).name();
-    String clause = switch (random.nextInt(16)) {
-      case 0, 1 -> "ADD COLUMNS (%s %s COMMENT 'added' %s, %s %s)".formatted(createName("c"), values.choose(TYPES), position, createName("p"), values.choose(PARTITION_TYPES));
-      case 2 -> "DROP COLUMN " + (table.schema().columns().size() > 1 ? name : "IF EXISTS missing");
-      case 3 -> "RENAME COLUMN %s TO %s".formatted(name, createName(name.substring(0, 1)));
-      case 4 -> "ALTER COLUMN %s TYPE %s".formatted(name, PROMOTIONS.getOrDefault(formatType(column.type()), "STRING"));
-      case 5 -> "ALTER COLUMN %s COMMENT 'new'".formatted(path);
-      case 6 -> "ALTER COLUMN %s %s".formatted(name, position);
-      case 7 -> "ALTER COLUMN %s %s NOT NULL".formatted(path, values.choose(List.of("SET", "DROP")));
-      case 8, 9, 10 -> "ADD PARTITION FIELD " + transform + (random.nextBoolean() ? "" : " AS " + createName("f"));
-      case 11 -> "DROP PARTITION FIELD " + (random.nextBoolean() ? transform : fieldName);
-      case 12 -> "REPLACE PARTITION FIELD %s WITH %s".formatted(fieldName, transform);
-      case 13 -> "WRITE %s ORDERED BY %s DESC, %s NULLS LAST".formatted(values.choose(List.of("", "LOCALLY", "DISTRIBUTED BY PARTITION")), transform, other);
-      case 14 -> "WRITE " + values.choose(List.of("UNORDERED", "DISTRIBUTED BY PARTITION"));
-      default -> values.choose(List.of("SET TBLPROPERTIES (team = 'ads', 'write.metadata.metrics.column.%s' = 'none')".formatted(name), "UNSET TBLPROPERTIES (team)"));
-    };
+    String transform =
+        values
+            .choose(List.of("%s", "bucket(3, %s)", "truncate(2, %s)", "months(%s)"))
+            .formatted(name.startsWith("p") ? name : other.startsWith("p") ? other : "missing");
+    String fieldName =
+        table.spec().isUnpartitioned() ? name : values.choose(table.spec().fields()).name();
+    String clause =
+        switch (random.nextInt(16)) {
+          case 0, 1 ->
+              "ADD COLUMNS (%s %s COMMENT 'added' %s, %s %s)"
+                  .formatted(
+                      createName("c"),
+                      values.choose(TYPES),
+                      position,
+                      createName("p"),
+                      values.choose(PARTITION_TYPES));
+          case 2 ->
+              "DROP COLUMN " + (table.schema().columns().size() > 1 ? name : "IF EXISTS missing");
+          case 3 -> "RENAME COLUMN %s TO %s".formatted(name, createName(name.substring(0, 1)));
+          case 4 ->
+              "ALTER COLUMN %s TYPE %s"
+                  .formatted(name, PROMOTIONS.getOrDefault(formatType(column.type()), "STRING"));
+          case 5 -> "ALTER COLUMN %s COMMENT 'new'".formatted(path);
+          case 6 -> "ALTER COLUMN %s %s".formatted(name, position);
+          case 7 ->
+              "ALTER COLUMN %s %s NOT NULL".formatted(path, values.choose(List.of("SET", "DROP")));
+          case 8, 9, 10 ->
+              "ADD PARTITION FIELD "
+                  + transform
+                  + (random.nextBoolean() ? "" : " AS " + createName("f"));
+          case 11 -> "DROP PARTITION FIELD " + (random.nextBoolean() ? transform : fieldName);
+          case 12 -> "REPLACE PARTITION FIELD %s WITH %s".formatted(fieldName, transform);
+          case 13 ->
+              "WRITE %s ORDERED BY %s DESC, %s NULLS LAST"
+                  .formatted(
+                      values.choose(List.of("", "LOCALLY", "DISTRIBUTED BY PARTITION")),
+                      transform,
+                      other);
+          case 14 -> "WRITE " + values.choose(List.of("UNORDERED", "DISTRIBUTED BY PARTITION"));
+          default ->
+              values.choose(
+                  List.of(
+                      "SET TBLPROPERTIES (team = 'ads', 'write.metadata.metrics.column.%s' = 'none')"
+                          .formatted(name),
+                      "UNSET TBLPROPERTIES (team)"));
+        };
     return "ALTER TABLE $T " + clause;
   }
 

@@ -33,7 +33,9 @@ public final class TableDifferentialCommand implements Callable<Integer> {
   @Option(names = "--reads", description = "Compares reads of tables that only Spark changes.")
   boolean comparesReads;
 
-  @Option(names = "--ddl", description = "Compares ALTER, DROP and TRUNCATE TABLE, and with --rest views.")
+  @Option(
+      names = "--ddl",
+      description = "Compares ALTER, DROP and TRUNCATE TABLE, and with --rest views.")
   boolean comparesDefinitions;
 
   @Option(
@@ -66,7 +68,9 @@ public final class TableDifferentialCommand implements Callable<Integer> {
         Sequence sequence =
             comparesReads
                 ? new ReadSequence(lineal, spark, seed, counts)
-                : comparesDefinitions ? new DefinitionSequence(lineal, spark, usesRestCatalog, seed, counts) : new StatementSequence(lineal, spark, catalog, seed, counts);
+                : comparesDefinitions
+                    ? new DefinitionSequence(lineal, spark, usesRestCatalog, seed, counts)
+                    : new StatementSequence(lineal, spark, catalog, seed, counts);
         try {
           sequence.runSteps(stepCount);
         } catch (AssertionError | RuntimeException e) {

@@ -1,9 +1,5 @@
 package io.lineal.testing.ddl;
 
-import io.lineal.table.iceberg.DroppedTables;
-import java.util.Map;
-import io.lineal.table.iceberg.MetadataCatalog;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,9 +7,12 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Uris;
+import io.lineal.table.iceberg.DroppedTables;
+import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.testing.tables.LinealWarehouse;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.apache.iceberg.TableMetadata;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -84,7 +83,8 @@ abstract class CatalogFixture {
   void commitDrop(String table) {
     MetadataCatalog catalog = warehouse.openCatalog(namespace + "." + table);
     TableMetadata base = catalog.loadMetadata();
-    TableMetadata dropped = TableMetadata.buildFrom(base).setProperties(Map.of(DroppedTables.PROPERTY, "true")).build();
+    TableMetadata dropped =
+        TableMetadata.buildFrom(base).setProperties(Map.of(DroppedTables.PROPERTY, "true")).build();
     assertThat(catalog.tryCommit(base, dropped, DroppedTables::isDropped)).isTrue();
   }
 

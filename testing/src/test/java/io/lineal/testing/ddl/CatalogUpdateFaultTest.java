@@ -1,16 +1,22 @@
 package io.lineal.testing.ddl;
 
-import io.lineal.core.error.ErrorCode;
-import org.junit.jupiter.api.Test;
-import io.lineal.client.JobRequest;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Map;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.lineal.core.error.LinealException;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.lineal.client.JobRequest;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.testing.tables.LinealWarehouse;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new leader repeats a catalog update from its start, as a leader does after an outage. */
 class CatalogUpdateFaultTest extends CatalogFixture {
@@ -22,15 +28,20 @@ class CatalogUpdateFaultTest extends CatalogFixture {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
   void updateThatIsRepeatedAfterAnyChangeAppliesOnce(int failingChange) {
-    runJob("CREATE TABLE a AS SELECT 1 x; CREATE TABLE b AS SELECT 2 x; CREATE TABLE c AS SELECT 3 x; CREATE VIEW old AS SELECT 1; CREATE NAMESPACE $N.sub");
+    runJob(
+        "CREATE TABLE a AS SELECT 1 x; CREATE TABLE b AS SELECT 2 x; CREATE TABLE c AS SELECT 3 x; CREATE VIEW old AS SELECT 1; CREATE NAMESPACE $N.sub");
     AtomicInteger changeCount = new AtomicInteger();
     server.setGate(
         request -> {
-          boolean isChange = request.method().equals("DELETE") || (request.method().equals("POST") && request.path().matches(".*/(rename|views)"));
+          boolean isChange =
+              request.method().equals("DELETE")
+                  || (request.method().equals("POST")
+                      && request.path().matches(".*/(rename|views)"));
           return isChange && changeCount.incrementAndGet() == failingChange ? 503 : 0;
         });
 
-    runJob("""
+    runJob(
+        """
         ALTER TABLE a RENAME TO tmp; ALTER TABLE b RENAME TO a; ALTER TABLE tmp RENAME TO b;
         CREATE TABLE d AS SELECT 4 x; DROP TABLE c; ALTER TABLE d RENAME TO c;
         DROP VIEW old; CREATE VIEW v AS SELECT a.x a, b.x b, c.x c FROM a, b, c; DROP NAMESPACE $N.sub""");
@@ -45,15 +56,49 @@ class CatalogUpdateFaultTest extends CatalogFixture {
     runJob("CREATE VIEW old AS SELECT 1");
     server.setGate(request -> request.method().equals("POST") ? 403 : 0);
 
-    assertFailure("DROP VIEW old; CREATE VIEW v AS SELECT 1", ErrorCode.ACCESS_DENIED, "Already applied: DROP VIEW");
+    assertFailure(
+        "DROP VIEW old; CREATE VIEW v AS SELECT 1",
+        ErrorCode.ACCESS_DENIED,
+        "Already applied: DROP VIEW");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rerunWithoutTheLogSucceedsOnlyIfTheUpdateWasApplied(
+      boolean isApplied, @TempDir Path otherDirectory) throws IOException {
+    JobRequest request =
+        new JobRequest(
+                expandScript("INSERT INTO t SELECT 1 a; CREATE VIEW v AS TABLE t"),
+                Map.of(),
+                warehouse.getUri())
+            .withSubmissionKey(UUID.randomUUID().toString());
+    server.setGate(
+        call ->
+            !isApplied && call.method().equals("POST") && call.path().endsWith("/views") ? 403 : 0);
+    assertThat(catchThrowable(() -> warehouse.runJob(request)) == null).isEqualTo(isApplied);
+    server.setGate(_ -> 0);
+
+    try (LinealWarehouse otherEngine = new LinealWarehouse(otherDirectory)) {
+      if (isApplied) {
+        otherEngine.runJob(request);
+      } else {
+        assertThatThrownBy(() -> otherEngine.runJob(request))
+            .hasMessageContaining("before it had finished CREATE VIEW");
+      }
+    }
+    assertThat(readRows("TABLE t")).containsExactly("1");
   }
 
   @Test
   void outageUntilTheTimeoutLeavesTheOutcomeUnknown() {
     server.setGate(request -> request.method().equals("POST") ? 503 : 0);
-    JobRequest request = new JobRequest(expandScript("CREATE VIEW v AS SELECT 1"), Map.of(), warehouse.getUri()).withSettings(Map.of("progress.timeout_seconds", "1"));
+    JobRequest request =
+        new JobRequest(expandScript("CREATE VIEW v AS SELECT 1"), Map.of(), warehouse.getUri())
+            .withSettings(Map.of("progress.timeout_seconds", "1"));
 
     assertThatThrownBy(() -> warehouse.runJob(request))
-        .isInstanceOfSatisfying(LinealException.class, error -> assertThat(error.getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN));
+        .isInstanceOfSatisfying(
+            LinealException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN));
   }
 }

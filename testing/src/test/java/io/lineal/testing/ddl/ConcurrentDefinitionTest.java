@@ -1,21 +1,24 @@
 package io.lineal.testing.ddl;
 
-import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import java.time.Duration;
-import java.util.Map;
-import io.lineal.core.error.LinealException;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Another job commits between the planning of a script and its commit. */
 class ConcurrentDefinitionTest extends CatalogFixture {
   @ParameterizedTest
-  @CsvSource(delimiterString = "=>", textBlock = """
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
       ALTER TABLE t ADD COLUMN b INT                      => INSERT INTO t VALUES (2)       => 1|null 2|null
       ALTER TABLE t ADD COLUMN b INT; INSERT INTO t VALUES (3, 4) => INSERT INTO t VALUES (2) => 1|null 2|null 3|4
       ALTER TABLE t SET TBLPROPERTIES (k = 1)             => ALTER TABLE t ADD COLUMN b INT => 1|null
@@ -30,7 +33,10 @@ class ConcurrentDefinitionTest extends CatalogFixture {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiterString = "=>", textBlock = """
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
       ALTER TABLE t ADD COLUMN b INT                      => ALTER TABLE t ADD COLUMN c INT; UPDATE t SET c = 2 => 1|2
       ALTER TABLE t ADD PARTITION FIELD a                 => ALTER TABLE t ADD PARTITION FIELD bucket(2, a) => 1
       ALTER TABLE t RENAME COLUMN a TO b                  => DROP TABLE t; CREATE TABLE t AS SELECT 3 a => 3
@@ -43,7 +49,10 @@ class ConcurrentDefinitionTest extends CatalogFixture {
       """)
   void dependentChangeConflicts(String script, String otherScript, String expectedRows) {
     assertThatThrownBy(() -> runAroundOtherJob(script, otherScript))
-        .isInstanceOfSatisfying(LinealException.class, error -> assertThat(error.getCode()).as("%s", error).isEqualTo(ErrorCode.COMMIT_CONFLICT));
+        .isInstanceOfSatisfying(
+            LinealException.class,
+            error ->
+                assertThat(error.getCode()).as("%s", error).isEqualTo(ErrorCode.COMMIT_CONFLICT));
 
     assertThat(readRows("TABLE t")).containsExactlyInAnyOrder(expectedRows.split(" ", -1));
   }
@@ -52,7 +61,8 @@ class ConcurrentDefinitionTest extends CatalogFixture {
   void noCommitFollowsThatOfADropWhoseJobWasLost() {
     runJob("CREATE TABLE t AS SELECT 1 a");
 
-    assertThatThrownBy(() -> runAroundAction("INSERT INTO t VALUES (2)", () -> commitDrop("t"))).hasMessageContaining("has dropped it");
+    assertThatThrownBy(() -> runAroundAction("INSERT INTO t VALUES (2)", () -> commitDrop("t")))
+        .hasMessageContaining("has dropped it");
 
     assertFailure("TABLE t", ErrorCode.TABLE_NOT_FOUND, "does not exist");
     assertFailure("INSERT INTO t VALUES (2)", ErrorCode.SQL_UNSUPPORTED, "DROP TABLE IF EXISTS");

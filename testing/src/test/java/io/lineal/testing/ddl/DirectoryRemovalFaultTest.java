@@ -1,18 +1,16 @@
 package io.lineal.testing.ddl;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lineal.core.error.ErrorCode;
-import io.lineal.table.iceberg.DroppedTables;
+import io.lineal.storage.Store;
+import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.file.FileStore;
+import io.lineal.table.iceberg.DroppedTables;
+import java.lang.reflect.Proxy;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.lineal.storage.StoreMetrics;
-import io.lineal.storage.Store;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import java.lang.reflect.Proxy;
 
 class DirectoryRemovalFaultTest extends CatalogFixture {
   private final Store store = new FileStore(new StoreMetrics());
@@ -25,18 +23,20 @@ class DirectoryRemovalFaultTest extends CatalogFixture {
     commitDrop("t");
     AtomicInteger writeCount = new AtomicInteger();
     Store pausingStore =
-        (Store) Proxy.newProxyInstance(
-            Store.class.getClassLoader(),
-            new Class<?>[] {Store.class},
-            (_, method, arguments) -> {
-              if (method.getName().matches("(put|delete).*") && writeCount.incrementAndGet() == pausedWrite) {
-                assertFailure("TABLE t", ErrorCode.TABLE_NOT_FOUND, "does not exist");
-                runJob("DROP TABLE IF EXISTS t");
-                runJob("CREATE TABLE t AS SELECT 2 b");
-                runJob("INSERT INTO t VALUES (3)");
-              }
-              return method.invoke(store, arguments);
-            });
+        (Store)
+            Proxy.newProxyInstance(
+                Store.class.getClassLoader(),
+                new Class<?>[] {Store.class},
+                (_, method, arguments) -> {
+                  if (method.getName().matches("(put|delete).*")
+                      && writeCount.incrementAndGet() == pausedWrite) {
+                    assertFailure("TABLE t", ErrorCode.TABLE_NOT_FOUND, "does not exist");
+                    runJob("DROP TABLE IF EXISTS t");
+                    runJob("CREATE TABLE t AS SELECT 2 b");
+                    runJob("INSERT INTO t VALUES (3)");
+                  }
+                  return method.invoke(store, arguments);
+                });
 
     DroppedTables.deleteDirectory(pausingStore, location);
 

@@ -1,16 +1,15 @@
 package io.lineal.testing.ddl;
 
-import java.time.Instant;
-import io.lineal.storage.Uris;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.ErrorCode;
+import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.MetadataCatalog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
@@ -75,7 +74,8 @@ class DropTableTest extends CatalogFixture {
 
     warehouse.openMaintenance(namespace + ".t").expireSnapshots(Instant.EPOCH, 1);
 
-    try (Stream<Path> files = Files.walk(Uris.convertToPath(loadMetadata("t").location()).resolve("data"))) {
+    try (Stream<Path> files =
+        Files.walk(Uris.convertToPath(loadMetadata("t").location()).resolve("data"))) {
       assertThat(files.filter(file -> file.toString().endsWith(".parquet"))).hasSize(1);
     }
     assertThat(readRows("TABLE t")).containsExactly("new");
