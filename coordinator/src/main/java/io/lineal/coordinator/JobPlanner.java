@@ -1,5 +1,6 @@
 package io.lineal.coordinator;
 
+import io.lineal.storage.HedgedStore;
 import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
 import io.lineal.coordinator.service.UserJars;
@@ -49,7 +50,7 @@ public final class JobPlanner {
 
   public JobPlanner(Store store, @Nullable String defaultWarehouse, boolean hasRemoteWorkers) {
     this.hasRemoteWorkers = hasRemoteWorkers;
-    this.store = store;
+    this.store = new HedgedStore(store);
     this.defaultWarehouse = defaultWarehouse;
   }
 

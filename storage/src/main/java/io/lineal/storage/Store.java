@@ -18,7 +18,10 @@ public interface Store extends RangeReader {
   /** The direct children of a directory, each list in URI order. */
   record DirectoryListing(List<ObjectInfo> objects, List<String> directoryUris) {}
 
-  /** Returns the whole object, or null if it does not exist. */
+  /** A part of a recursive listing; {@code nextToken} is null after the last one. */
+ record ObjectPage(List<ObjectInfo> objects, @Nullable String nextToken) {}
+
+ /** Returns the whole object, or null if it does not exist. */
   byte @Nullable [] readObject(String uri);
 
   /**
@@ -61,7 +64,14 @@ public interface Store extends RangeReader {
    */
   List<ObjectInfo> listObjects(String directoryUri);
 
-  /** Deletes objects; a missing one is not an error. */
+  /**
+ * Returns the next objects of {@link #listObjects}, about 1,000 where the store can divide them.
+ *
+ * @param token null for the first page, and then the previous page's {@code nextToken}
+ */
+ default ObjectPage listPage(String directoryUri, @Nullable String token) { return new ObjectPage(listObjects(directoryUri), null); }
+
+ /** Deletes objects; a missing one is not an error. */
   void deleteObjects(List<String> uris);
 
   /** Returns the number of servers over which the bucket of {@code uri} is sharded. */

@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import io.lineal.table.files.TableListing;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
@@ -413,14 +414,14 @@ public final class WarehouseCatalog implements Catalog {
           snapshot,
           ExcludedColumns.findFieldIds(name, definition, snapshot.schema(), metadata.schema()));
     }
-    List<ListedFile> files =
-        catalog instanceof RestCatalog ? List.of() : listFiles(name, definition);
-    if (files.isEmpty()
-        || (catalog != null && files.stream().anyMatch(WarehouseCatalog::isOwnMetadata))) {
+    if (catalog instanceof RestCatalog) { return null; }
+ TableListing files = listFiles(name, definition);
+ List<ListedFile> metadataFiles = files.findFiles(".metadata.json");
+ if (files.isEmpty() || (catalog != null && metadataFiles.stream().anyMatch(WarehouseCatalog::isOwnMetadata))) {
       // Such metadata is of a first commit that came after the table was pinned as missing.
       return null;
     }
-    checkPlainFiles(name, files);
+    checkPlainFiles(name, metadataFiles);
     if (version != null) {
       throw new LinealException(
           ErrorCode.TABLE_UNSUPPORTED,
@@ -450,19 +451,13 @@ public final class WarehouseCatalog implements Catalog {
     }
   }
 
-  private List<ListedFile> listFiles(String name, TableDefinition definition) {
-    List<ListedFile> allFiles = new ArrayList<>();
-    for (String uri : definition.getUris()) {
-      List<ListedFile> files = new FileLister(store).listFiles(uri);
-      if (files.isEmpty() && resolver.isDeclared(name)) {
+  private TableListing listFiles(String name, TableDefinition definition) { return TableListing.listPatterns(store, definition.getUris(), uri -> { if (resolver.isDeclared(name)) {
         throw new LinealException(
             ErrorCode.TABLE_NOT_FOUND,
             "Table %s: no data file or Iceberg table is at %s; names that start with . or _ are skipped"
                 .formatted(name, uri));
       }
-      allFiles.addAll(files);
-    }
-    return LinkedFiles.removeDuplicates(allFiles);
+      });
   }
 
   private static Map<String, String> checkIcebergOptions(String name, TableDefinition definition) {

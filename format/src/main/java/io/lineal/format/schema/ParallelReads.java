@@ -1,5 +1,6 @@
 package io.lineal.format.schema;
 
+import io.lineal.format.scan.ParallelTasks;
 import io.lineal.core.table.InputFile;
 import io.lineal.format.scan.BackgroundTasks;
 import io.lineal.format.scan.PinnedFile;
@@ -13,7 +14,7 @@ import java.util.function.Function;
 
 /** Reads several files at once, because each read mostly waits for the store. */
 public final class ParallelReads {
-  private static final int MAX_CONCURRENT_READS = 16;
+  private static final int MAX_CONCURRENT_READS = 32;
 
   private ParallelReads() {}
 
@@ -23,15 +24,6 @@ public final class ParallelReads {
    */
   public static <T> List<T> readFiles(
       Store store, List<InputFile> files, Function<PinnedFile, T> reader) {
-    List<T> results = new ArrayList<>();
-    Deque<CompletableFuture<T>> pending = new ArrayDeque<>();
-    for (InputFile file : files) {
-      if (pending.size() == MAX_CONCURRENT_READS) {
-        results.add(BackgroundTasks.awaitResult(pending.removeFirst()));
-      }
-      pending.add(BackgroundTasks.startTask(() -> reader.apply(new PinnedFile(store, file))));
-    }
-    pending.forEach(task -> results.add(BackgroundTasks.awaitResult(task)));
-    return results;
+    return ParallelTasks.mapAll(files, MAX_CONCURRENT_READS, file -> reader.apply(new PinnedFile(store, file)));
   }
 }

@@ -1,5 +1,6 @@
 package io.lineal.planner.logical;
 
+import java.time.ZoneId;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.Page;
@@ -63,7 +64,9 @@ public final class ExpressionFactory {
     return new ExpressionFactory(functions, environment, constants::contains);
   }
 
-  public Functions getFunctions() {
+  public ZoneId getTimeZone() { return environment.timeZone(); }
+
+ public Functions getFunctions() {
     return functions;
   }
 

@@ -1,5 +1,6 @@
 package io.lineal.storage.s3;
 
+import java.util.Objects;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.StoreMetrics.Operation;
@@ -178,8 +179,14 @@ public final class S3Store implements Store, AutoCloseable {
     return listPrefix(directoryUri, null).objects();
   }
 
-  @Override
-  public DirectoryListing listDirectory(String directoryUri) {
+  /** The servers of a sharded bucket are listed concurrently, as one page. */
+ @Override public ObjectPage listPage(String directoryUri, @Nullable String token) {
+  S3Location prefix = S3Location.parseUri(Uris.resolveUri(directoryUri, ""));
+  if (endpoints.getEndpoints(prefix.bucket()).size() > 1) { return new ObjectPage(listObjects(directoryUri), null); }
+  ListObjectsV2Response page = requestPage(0, prefix, null, token);
+  return new ObjectPage(convertPages(prefix, List.of(page)).objects(), page.isTruncated() ? Objects.requireNonNull(page.nextContinuationToken()) : null); }
+
+ @Override public DirectoryListing listDirectory(String directoryUri) {
     return listPrefix(directoryUri, "/");
   }
 
@@ -223,7 +230,10 @@ public final class S3Store implements Store, AutoCloseable {
                     CONCURRENT_LISTING_COUNT, index -> listPages(index, prefix, delimiter)))
             .flatMap(List::stream)
             .toList();
-    String bucketUri = new S3Location(prefix.bucket(), "").toString();
+    return convertPages(prefix, pages); }
+
+ private static DirectoryListing convertPages(S3Location prefix, List<ListObjectsV2Response> pages) {
+ String bucketUri = new S3Location(prefix.bucket(), "").toString();
     return new DirectoryListing(
         pages.stream()
             .flatMap(page -> page.contents().stream())
@@ -249,10 +259,15 @@ public final class S3Store implements Store, AutoCloseable {
 
   private List<ListObjectsV2Response> listPages(
       int serverIndex, S3Location prefix, @Nullable String delimiter) {
-    markers.verifyServer(prefix.bucket(), serverIndex);
-    URI endpoint = endpoints.getEndpoints(prefix.bucket()).get(serverIndex);
     List<ListObjectsV2Response> pages = new ArrayList<>();
-    do {
+ do { String token = pages.isEmpty() ? null : pages.getLast().nextContinuationToken();
+  pages.add(requestPage(serverIndex, prefix, delimiter, token));
+ } while (pages.getLast().isTruncated());
+ return pages; }
+
+ private ListObjectsV2Response requestPage(int serverIndex, S3Location prefix, @Nullable String delimiter, @Nullable String token) {
+ markers.verifyServer(prefix.bucket(), serverIndex);
+ URI endpoint = endpoints.getEndpoints(prefix.bucket()).get(serverIndex);
       ListObjectsV2Request request =
           ListObjectsV2Request.builder()
               .bucket(prefix.bucket())
@@ -260,13 +275,8 @@ public final class S3Store implements Store, AutoCloseable {
               .delimiter(delimiter)
               // XML cannot represent every character of a key. The SDK decodes the reply.
               .encodingType(EncodingType.URL)
-              .continuationToken(pages.isEmpty() ? null : pages.getLast().nextContinuationToken())
-              .build();
-      pages.add(
-          retrier.runRequest(
-              Operation.LIST, prefix, () -> clients.getClient(endpoint).listObjectsV2(request)));
-    } while (pages.getLast().isTruncated());
-    return pages;
+              .continuationToken(token).build();
+ return retrier.runRequest(Operation.LIST, prefix, () -> clients.getClient(endpoint).listObjectsV2(request));
   }
 
   /** The locations share a bucket and an endpoint. HTTP 200 can carry an error for each key. */

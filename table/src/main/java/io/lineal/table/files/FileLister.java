@@ -1,5 +1,8 @@
 package io.lineal.table.files;
 
+import java.util.HashMap;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
@@ -23,9 +26,11 @@ import java.util.stream.Stream;
 /** Expands a file, directory or glob to the data files that it denotes. */
 public final class FileLister {
   /** A file, with its path below the directory or the glob's literal prefix. */
-  public record ListedFile(Store.ObjectInfo object, String relativePath) {}
+  public record ListedFile(Store.ObjectInfo object, String relativePath) {
+ /** Returns {@code relativePath} up to and including its last slash. */
+ String getDirectoryPath() { return relativePath.substring(0, relativePath.lastIndexOf('/') + 1); } }
 
-  private static final int CONCURRENT_LISTING_COUNT = 16;
+  
   private static final Pattern JOB_DIRECTORY =
       Pattern.compile(
           "(?<parent>/data|/metadata)?/"
@@ -35,7 +40,7 @@ public final class FileLister {
   private static final List<String> TABLE_LOG_DIRECTORIES =
       List.of("/_delta_log/", "/.hoodie/", "/_spark_metadata/");
 
-  private final Store store;
+  private final Store store; private final RecursiveLister recursiveLister; private final Map<String, Optional<Store.ObjectInfo>> filesByLiteralUri = new HashMap<>();
   private final KnownMounts mounts;
 
   public FileLister(Store store) {
@@ -43,19 +48,55 @@ public final class FileLister {
   }
 
   FileLister(Store store, KnownMounts mounts) {
-    this.store = store;
+    this.store = store; this.recursiveLister = new RecursiveLister(store);
     this.mounts = mounts;
   }
 
-  /** Returns the files in URI order, without hidden ones. */
-  public List<ListedFile> listFiles(String pattern) {
-    String literalUri = Globs.unescapeText(pattern);
-    Store.ObjectInfo file = store.findObject(literalUri);
-    // Some tools write an empty object with the name of each S3 directory.
-    if (file != null && (file.size() > 0 || store.listObjects(literalUri).isEmpty())) {
-      return List.of(new ListedFile(file, Uris.getFileName(literalUri)));
-    }
-    List<String> segments = List.of(pattern.split("/", -1));
+  RecursiveLister getRecursiveLister() { return recursiveLister; }
+
+ /**
+ * Lists a directory of more than one page without holding an object per file. Returns null if
+ * {@code pattern} needs {@link #listFiles}, which then repeats no request.
+ */
+ @Nullable TableListing listLargeDirectory(String pattern) {
+  if (Globs.hasWildcard(pattern) || findFile(Globs.unescapeText(pattern)) != null) { return null; }
+  String rootUri = Globs.unescapeText(pattern) + "/";
+  Store.ObjectPage page = recursiveLister.peekFirstPage(rootUri);
+  List<ListedFile> firstFiles = page.nextToken() == null ? List.of() : selectDataFiles(rootUri, page.objects());
+  if (firstFiles.isEmpty()) { return null; }
+  PartitionTree tree = PartitionTree.listLeaves(this, rootUri, firstFiles);
+  if (tree != null) { return new TableListing(DirectoryFiles.groupFiles(firstFiles), tree); }
+  // Local files must be compared with each other, because links can repeat them.
+  return rootUri.startsWith(Uris.FILE_PREFIX) ? null : new TableListing(listRemoteDirectory(rootUri, ""), null); }
+
+ List<DirectoryFiles> listRemoteDirectory(String rootUri, String relativePath) {
+  return recursiveLister.mapPages(rootUri + relativePath, objects -> DirectoryFiles.groupFiles(selectDataFiles(rootUri, objects))); }
+
+ void checkExists(String uri) {
+  if (store.findObject(uri) == null) { throw ObjectChangedException.createForMissingObject(uri); } }
+
+ private Store.@Nullable ObjectInfo findFile(String uri) {
+  return filesByLiteralUri.computeIfAbsent(uri, _ -> Optional.ofNullable(requestFile(uri))).orElse(null); }
+
+ private Store.@Nullable ObjectInfo requestFile(String uri) {
+  try {
+   Store.ObjectInfo file = store.findObject(uri);
+   // Some tools write an empty object with the name of each S3 directory.
+   return file != null && file.size() == 0 && hasObjects(uri) ? null : file;
+  } catch (LinealException e) {
+   // A policy that grants logs/clicks/* denies the HEAD request for the key logs/clicks.
+   if (e.getCode() == ErrorCode.ACCESS_DENIED && hasObjects(uri)) { return null; }
+   throw e;
+  } }
+
+ private boolean hasObjects(String uri) { return !recursiveLister.peekFirstPage(uri + "/").objects().isEmpty(); }
+
+ /** Returns the files in URI order, without hidden ones. */
+ public List<ListedFile> listFiles(String pattern) {
+  String literalUri = Globs.unescapeText(pattern);
+  Store.ObjectInfo file = findFile(literalUri);
+  if (file != null) { return List.of(new ListedFile(file, Uris.getFileName(literalUri))); }
+  List<String> segments = List.of(pattern.split("/", -1));
     int literalCount =
         (int) segments.stream().takeWhile(segment -> !Globs.hasWildcard(segment)).count();
     String rootUri = Globs.unescapeText(String.join("/", segments.subList(0, literalCount))) + "/";
@@ -64,10 +105,7 @@ public final class FileLister {
     if (!rootUri.startsWith(Uris.FILE_PREFIX)) {
       return files;
     }
-    Set<String> missingMountPoints = mounts.findMissingMountPoints();
-    if (!missingMountPoints.isEmpty()) {
-      checkMounts(rootUri, globSegments, missingMountPoints);
-    }
+    checkMounts(rootUri, globSegments);
     if (files.isEmpty()) {
       return files;
     }
@@ -84,6 +122,10 @@ public final class FileLister {
   }
 
   /** Throws STORE_UNAVAILABLE if the listing enters a directory that has lost its mount. */
+ void checkMounts(String rootUri, List<String> globSegments) {
+  Set<String> missingMountPoints = rootUri.startsWith(Uris.FILE_PREFIX) ? mounts.findMissingMountPoints() : Set.of();
+  if (!missingMountPoints.isEmpty()) { checkMounts(rootUri, globSegments, missingMountPoints); } }
+
   private void checkMounts(
       String directoryUri, List<String> segments, Set<String> missingMountPoints) {
     mounts.checkMounted(directoryUri, missingMountPoints);
@@ -102,8 +144,9 @@ public final class FileLister {
   }
 
   private List<ListedFile> listDataFiles(String rootUri, List<String> segments) {
-    return expandSegments(rootUri, segments).stream()
-        .distinct()
+    return selectDataFiles(rootUri, expandSegments(rootUri, segments).stream().distinct().toList()); }
+
+ static List<ListedFile> selectDataFiles(String rootUri, List<Store.ObjectInfo> objects) { return objects.stream()
         .sorted(Comparator.comparing(Store.ObjectInfo::uri))
         .map(object -> new ListedFile(object, object.uri().substring(rootUri.length())))
         .filter(FileLister::isDataFile)
@@ -112,14 +155,14 @@ public final class FileLister {
 
   private List<Store.ObjectInfo> expandSegments(String directoryUri, List<String> segments) {
     if (segments.isEmpty()) {
-      return store.listObjects(directoryUri);
+      return recursiveLister.listObjects(directoryUri);
     }
     List<String> remainder = segments.subList(1, segments.size());
     boolean isRecursive = segments.getFirst().equals("**");
     if (isRecursive && remainder.isEmpty()) {
-      return store.listObjects(directoryUri);
+      return recursiveLister.listObjects(directoryUri);
     }
-    Store.DirectoryListing listing = store.listDirectory(directoryUri);
+    Store.DirectoryListing listing = recursiveLister.listDirectory(directoryUri);
     Predicate<String> matcher = Globs.compileSegment(segments.getFirst());
     List<Store.ObjectInfo> objects = new ArrayList<>();
     if (isRecursive) {
@@ -140,14 +183,10 @@ public final class FileLister {
     listing.directoryUris().stream()
         .filter(uri -> uri.endsWith("/"))
         .forEach(uri -> objects.addAll(expandSegments(uri + "/", segments)));
-    listing.directoryUris().stream()
-        .filter(uri -> !uri.endsWith("/"))
+    List<String> childUris = listing.directoryUris().stream().filter(uri -> !uri.endsWith("/"))
         .filter(uri -> matcher.test(Uris.getFileName(uri)) && !isHiddenName(Uris.getFileName(uri)))
-        .gather(
-            Gatherers.mapConcurrent(
-                CONCURRENT_LISTING_COUNT,
-                uri -> expandSegments(uri, isRecursive ? segments : remainder)))
-        .forEach(objects::addAll);
+        .toList();
+ objects.addAll(RecursiveLister.mapConcurrently(childUris, uri -> expandSegments(uri, isRecursive ? segments : remainder)));
     return objects;
   }
 
@@ -177,7 +216,10 @@ public final class FileLister {
     return false;
   }
 
-  /** Follows Spark, which also skips the destination of an unfinished {@code hadoop fs -put}. */
+  /** Returns whether nothing in a directory of this name is read or refused. */
+ static boolean isIgnoredDirectory(String name) { return isHiddenName(name) && !TABLE_LOG_DIRECTORIES.contains("/" + name + "/"); }
+
+ /** Follows Spark, which also skips the destination of an unfinished {@code hadoop fs -put}. */
   private static boolean isHiddenName(String name) {
     return name.startsWith(".")
         || name.endsWith("._COPYING_")

@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Determines the format of a table of plain files. */
+/** Determines the format of a table of plain files, and checks the names of those listed later. */
 final class FormatDetector {
   private static final byte[] PARQUET_MAGIC = {'P', 'A', 'R', '1'};
 
@@ -34,12 +34,27 @@ final class FormatDetector {
           ".bak",
           "~");
 
-  private FormatDetector() {}
+  private final @Nullable String option;
+ private final Set<String> suffixes = new HashSet<>();
+ private final Map<FileFormat, String> examplesByFormat = new EnumMap<>(FileFormat.class);
+ private final List<String> unrecognizedUris = new ArrayList<>();
+ private @Nullable String temporaryUri;
+ private boolean hasFinishedFile; private boolean allowsAnyExtension;
 
-  /** {@code option} is the table option {@code format}, or null to use the file names. */
-  static FileFormat detectFormat(Store store, List<InputFile> files, @Nullable String option) {
-    checkTemporaryFiles(files);
-    if (option != null) {
+ /** {@code option} is the table option {@code format}, or null to use the file names. */
+ FormatDetector(@Nullable String option) { this.option = option; }
+
+ void addName(String uri) {
+  if (!isTemporary(uri)) { hasFinishedFile = true; } else if (temporaryUri == null) { temporaryUri = uri; }
+  if (option == null && suffixes.add(getLastTwoExtensions(uri))) {
+   FileFormat format = FileSample.detectFormat(uri);
+   if (format != null) { examplesByFormat.putIfAbsent(format, uri); } else if (Uris.getFileName(uri).contains(".")) { unrecognizedUris.add(uri); }
+  } }
+
+ /** Decides by the names that were added so far, which include that of {@code firstFile}. */
+ FileFormat detectFormat(Store store, InputFile firstFile) {
+ checkNames();
+ if (option != null) {
       FileFormat format = FileSample.detectFormat("." + option);
       if (format == null) {
         throw new LinealException(
@@ -48,53 +63,39 @@ final class FormatDetector {
       }
       return format;
     }
-    Map<FileFormat, String> examplesByFormat = new EnumMap<>(FileFormat.class);
-    Set<String> suffixes = new HashSet<>();
-    List<String> unrecognizedUris = new ArrayList<>();
-    for (InputFile file : files) {
-      if (suffixes.add(getLastTwoExtensions(file.uri()))) {
-        FileFormat format = FileSample.detectFormat(file.uri());
-        if (format != null) {
-          examplesByFormat.putIfAbsent(format, file.uri());
-        } else if (Uris.getFileName(file.uri()).contains(".")) {
-          unrecognizedUris.add(file.uri());
-        }
-      }
-    }
-    if (examplesByFormat.size() > 1) {
+    if (examplesByFormat.isEmpty()) {
+ if (!hasParquetMagic(store, firstFile)) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The name of %s does not tell its format; append ?format=csv or ?format=json to the table's path"
+              .formatted(firstFile.uri())); }
+ examplesByFormat.put(FileFormat.PARQUET, firstFile.uri());
+ allowsAnyExtension = true; }
+ return examplesByFormat.keySet().iterator().next(); }
+
+ /** Throws if the names so far do not fit into one table. */
+ void checkNames() {
+ // Reading such a file may repeat rows, and skipping it may lose some.
+ if (temporaryUri != null && hasFinishedFile) {
+      throw new LinealException(
+          ErrorCode.TABLE_UNSUPPORTED,
+          "%s has the name of an unfinished file or a backup copy. Rename it, or exclude it with a glob"
+              .formatted(temporaryUri)); }
+ if (examplesByFormat.size() > 1) {
       throw new LinealException(
           ErrorCode.TABLE_UNSUPPORTED,
           "The files of one table have different formats, such as %s; select some with a glob like DIRECTORY/*.parquet"
               .formatted(examplesByFormat.values()));
     }
-    if (!examplesByFormat.isEmpty() && !unrecognizedUris.isEmpty()) {
+    if (!allowsAnyExtension && !examplesByFormat.isEmpty() && !unrecognizedUris.isEmpty()) {
       throw new LinealException(
           ErrorCode.TABLE_UNSUPPORTED,
           "%s lacks the extension of the table's other files, such as %s. Exclude it with a glob, or set the option format to read it too"
               .formatted(unrecognizedUris.getFirst(), examplesByFormat.values()));
     }
-    if (examplesByFormat.isEmpty() && !hasParquetMagic(store, files.getFirst())) {
-      throw new LinealException(
-          ErrorCode.INVALID_ARGUMENT,
-          "The name of %s does not tell its format; append ?format=csv or ?format=json to the table's path"
-              .formatted(files.getFirst().uri()));
     }
-    return examplesByFormat.keySet().stream().findFirst().orElse(FileFormat.PARQUET);
-  }
 
-  /** Reading such a file may repeat rows, and skipping it may lose some. */
-  private static void checkTemporaryFiles(List<InputFile> files) {
-    List<String> uris =
-        files.stream()
-            .map(InputFile::uri)
-            .filter(uri -> TEMPORARY_SUFFIXES.stream().anyMatch(uri::endsWith))
-            .toList();
-    if (!uris.isEmpty() && uris.size() < files.size()) {
-      throw new LinealException(
-          ErrorCode.TABLE_UNSUPPORTED,
-          "%s has the name of an unfinished file or a backup copy. Rename it, or exclude it with a glob"
-              .formatted(uris.getFirst()));
-    }
+ private static boolean isTemporary(String uri) { for (String suffix : TEMPORARY_SUFFIXES) { if (uri.endsWith(suffix)) { return true; } } return false;
   }
 
   private static String getLastTwoExtensions(String uri) {

@@ -50,7 +50,7 @@ final class HivePartitions {
           .toFormatter(Locale.ROOT)
           .withResolverStyle(ResolverStyle.STRICT);
 
-  private final Mode mode;
+  private final ListedFile firstFile; private final Mode mode;
   private final ZoneId timeZone;
   private final List<String> names = new ArrayList<>();
   private final Map<String, List<String>> textsByDirectory = new LinkedHashMap<>();
@@ -59,11 +59,10 @@ final class HivePartitions {
   HivePartitions(List<ListedFile> files, Mode mode, ZoneId timeZone) {
     this.mode = mode;
     this.timeZone = timeZone;
-    for (ListedFile file : files) {
-      if (!textsByDirectory.containsKey(getDirectory(file))) {
-        addDirectory(file, files.getFirst());
-      }
-    }
+    this.firstFile = files.getFirst(); files.forEach(this::addFile); }
+
+ /** Throws unless the file's path has the same partition columns as the first file's. */
+ void addFile(ListedFile file) { if (!textsByDirectory.containsKey(getDirectory(file))) { addDirectory(file); }
   }
 
   /**
@@ -128,7 +127,7 @@ final class HivePartitions {
         });
   }
 
-  private void addDirectory(ListedFile file, ListedFile firstFile) {
+  private void addDirectory(ListedFile file) {
     List<String> directoryNames = new ArrayList<>();
     List<String> texts = new ArrayList<>();
     for (String segment : getDirectory(file).split("/", -1)) {

@@ -1,5 +1,9 @@
 package io.lineal.table.iceberg;
 
+import io.lineal.core.table.FileDeletes;
+import java.util.function.Predicate;
+import io.lineal.table.files.ReadableSample;
+import io.lineal.format.schema.Samples;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
@@ -42,7 +46,10 @@ import org.jspecify.annotations.Nullable;
 public final class IcebergTable implements Catalog.Table {
   private static final FileSample EMPTY_SAMPLE = new FileSample(List.of(), Map.of(), 0, List.of());
 
-  private final Store store;
+  private static final int MAX_SAMPLED_MANIFEST_COUNT = 16;
+ private static final int SAMPLED_MANIFEST_BYTES = 256 << 10;
+
+ private final Store store;
   private final String name;
   private final TableMetadata metadata;
   private final @Nullable Snapshot snapshot;
@@ -52,7 +59,7 @@ public final class IcebergTable implements Catalog.Table {
   private final Map<String, String> scanOptions;
   private final Manifests manifests;
   private final List<ManifestFile> liveManifests;
-  private final DeleteIndex deleteIndex;
+  private final List<ManifestFile> deleteManifests;
   private final FilePruner pruner;
 
   /** The planner compares several plans, whose scans would each read the manifests again. */
@@ -88,11 +95,9 @@ public final class IcebergTable implements Catalog.Table {
     this.schema = IcebergSchemas.convertSchema(name, visibleSchema);
     this.fieldIds = IcebergSchemas.getFieldIds(visibleSchema);
     this.scanOptions = createScanOptions(visibleSchema);
-    this.manifests = new Manifests(store, metadata, fullSchema);
+    this.manifests = new Manifests(store, metadata, fullSchema, true);
     this.liveManifests = manifests.listLiveManifests(snapshot, ManifestContent.DATA);
-    this.deleteIndex =
-        new DeleteIndex(
-            name, manifests, manifests.listLiveManifests(snapshot, ManifestContent.DELETES));
+    this.deleteManifests = manifests.listLiveManifests(snapshot, ManifestContent.DELETES);
     this.pruner = new FilePruner(schema, visibleSchema.columns(), metadata);
     checkNameMapping();
   }
@@ -164,14 +169,7 @@ public final class IcebergTable implements Catalog.Table {
   }
 
   private FileList listFiles(@Nullable Expression pruningPredicate) {
-    FileList files = FileList.encodeFiles(listDataFiles(pruningPredicate));
-    return files.withDeleteGroups(deleteIndex.selectGroups(files));
-  }
-
-  private List<InputFile> listDataFiles(@Nullable Expression pruningPredicate) {
-    if (pruningPredicate == null) {
-      return manifests.mapDataFiles(liveManifests, this::convertFile);
-    }
+    if (pruningPredicate == null) { return selectFiles(_ -> true, null); }
     Map<Integer, TransformPruner> prunersBySpec = new ConcurrentHashMap<>();
     IntFunction<TransformPruner> getPruner =
         specId ->
@@ -183,20 +181,16 @@ public final class IcebergTable implements Catalog.Table {
                         visibleSchema.columns(),
                         Objects.requireNonNull(manifests.getSpecsById().get(specId)),
                         pruningPredicate));
-    List<ManifestFile> matchingManifests =
-        liveManifests.stream()
-            .filter(manifest -> pruner.mayMatchManifest(pruningPredicate, manifest))
-            .filter(
-                manifest -> getPruner.apply(manifest.partitionSpecId()).mayMatchManifest(manifest))
-            .toList();
-    return manifests.mapDataFiles(
-        matchingManifests,
-        file ->
-            pruner.mayMatchFile(pruningPredicate, file)
-                    && getPruner.apply(file.specId()).mayMatchFile(file)
-                ? convertFile(file)
-                : null);
-  }
+    return selectFiles(
+ manifest -> pruner.mayMatchManifest(pruningPredicate, manifest) && getPruner.apply(manifest.partitionSpecId()).mayMatchManifest(manifest),
+ file -> pruner.mayMatchFile(pruningPredicate, file) && getPruner.apply(file.specId()).mayMatchFile(file)); }
+
+ /** A partitioned delete file applies only to its partition, so one filter prunes both kinds of manifest. */
+ private FileList selectFiles(Predicate<ManifestFile> manifestFilter, @Nullable Predicate<DataFile> fileFilter) {
+  DeleteIndex deleteIndex = new DeleteIndex(name, manifests, deleteManifests.stream().filter(manifestFilter).toList());
+  FileList files = manifests.listDataFiles(liveManifests.stream().filter(manifestFilter).toList(), fileFilter != null,
+    file -> fileFilter == null || fileFilter.test(file) ? convertFile(file, deleteIndex.findDeletes(file)) : null);
+  return files.withDeleteGroups(deleteIndex.selectGroups(files)); }
 
   private static Map<String, String> createScanOptions(Schema schema) {
     String requiredIds =
@@ -223,27 +217,31 @@ public final class IcebergTable implements Catalog.Table {
       // Samples match columns by name, so after a schema change only the newest file is used.
       boolean hasOneSchema = metadata.schemas().size() == 1;
       List<ManifestFile> sampledManifests =
-          hasOneSchema ? liveManifests : liveManifests.stream().limit(1).toList();
-      List<InputFile> files = manifests.mapDataFiles(sampledManifests, this::convertFile);
+          hasOneSchema ? Samples.selectEvenly(liveManifests, countSampledManifests()) : liveManifests.stream().limit(1).toList();
+      List<InputFile> files = manifests.mapDataFiles(sampledManifests, file -> convertFile(file, null));
       sample =
           files.isEmpty() ? EMPTY_SAMPLE : sampleFiles(hasOneSchema ? files : files.subList(0, 1));
     }
     return sample;
   }
 
-  /** A corrupt file fails only a scan that reads it. */
+  private int countSampledManifests() {
+ double meanLength = liveManifests.stream().mapToLong(ManifestFile::length).average().orElse(1);
+ return Math.clamp((long) (SAMPLED_MANIFEST_BYTES / meanLength), 2, MAX_SAMPLED_MANIFEST_COUNT); }
+
+ /** A corrupt, archived or inaccessible file fails only a scan that reads it. */
   private FileSample sampleFiles(List<InputFile> files) {
     try {
-      return FileSample.read(store, FileFormat.PARQUET, Map.of(), files, ZoneOffset.UTC);
+      return ReadableSample.readSample(store, files, 0, readable -> FileSample.read(store, FileFormat.PARQUET, Map.of(), readable, ZoneOffset.UTC)).sample();
     } catch (LinealException e) {
-      if (e.getCode() != ErrorCode.CORRUPT_INPUT) {
+      if (e.getCode() != ErrorCode.CORRUPT_INPUT && e.getCode() != ErrorCode.ACCESS_DENIED) {
         throw e;
       }
       return EMPTY_SAMPLE;
     }
   }
 
-  private InputFile convertFile(DataFile file) {
+  private InputFile convertFile(DataFile file, @Nullable FileDeletes deletes) {
     if (file.format() != org.apache.iceberg.FileFormat.PARQUET || file.keyMetadata() != null) {
       throw IcebergErrors.createUnsupportedException(
           name,
@@ -258,8 +256,7 @@ public final class IcebergTable implements Catalog.Table {
         uri,
         file.fileSizeInBytes(),
         null,
-        pruner.getPartitionValues(file),
-        deleteIndex.findDeletes(file));
+        pruner.getPartitionValues(file), deletes);
   }
 
   /** Returns the ids of the fields that have a sibling's name in another letter case. */

@@ -51,7 +51,7 @@ public final class MetadataTable implements Catalog.Table {
         MetadataTableUtils.createMetadataTableInstance(
             new BaseTable(
                 new StaticTableOperations(
-                    metadata, new StoreFileIO(store, Relocation.create(metadata))),
+                    metadata, new StoreFileIO(store, Relocation.create(metadata), false)),
                 name,
                 _ -> {}),
             type);

@@ -23,13 +23,13 @@ public final class StoreFileIO implements FileIO {
   }
 
   private final Store store;
-  private final Relocation relocation;
+  private final Relocation relocation; private final boolean cachesManifests;
 
   public StoreFileIO(Store store) {
-    this(store, Relocation.NONE);
+    this(store, Relocation.NONE, false);
   }
 
-  StoreFileIO(Store store, Relocation relocation) {
+  StoreFileIO(Store store, Relocation relocation, boolean cachesManifests) { this.cachesManifests = cachesManifests;
     this.store = store;
     this.relocation = relocation;
   }
@@ -45,14 +45,17 @@ public final class StoreFileIO implements FileIO {
     return new InMemoryInputFile(location, content);
   }
 
-  /** Finds a truncation between blocks. Tools that rewrite paths leave a wrong length only. */
   @Override
   public InputFile newInputFile(ManifestFile manifest) {
     if (manifest.keyMetadata() != null) {
       throw IcebergErrors.createUnsupportedException(manifest.path(), "is encrypted");
     }
     String uri = relocation.resolveUri(manifest.path());
-    byte[] content = readFile(manifest.path());
+    return new InMemoryInputFile(manifest.path(), cachesManifests ? ManifestCache.readManifest(uri, manifest, () -> readManifest(uri, manifest)) : readManifest(uri, manifest)); }
+
+ /** Finds a truncation between blocks. Tools that rewrite paths leave a wrong length only. */
+ private byte[] readManifest(String uri, ManifestFile manifest) {
+ byte[] content = readFile(manifest.path());
     long entryCount = AvroContainer.countRecords(uri, content);
     Integer added = manifest.addedFilesCount();
     Integer existing = manifest.existingFilesCount();
@@ -67,7 +70,7 @@ public final class StoreFileIO implements FileIO {
           "has %d entries in %d bytes, but its manifest list gives %s added, %s existing and %s deleted entries in %d bytes"
               .formatted(entryCount, content.length, added, existing, deleted, manifest.length()));
     }
-    return new InMemoryInputFile(manifest.path(), content);
+    return content;
   }
 
   byte[] readFile(String location) {

@@ -1,0 +1,49 @@
+package io.lineal.table.files;
+
+import java.nio.ByteBuffer;
+import io.lineal.format.FileSample;
+import java.util.function.Function;
+import io.lineal.core.table.InputFile;
+import io.lineal.core.error.LinealException;
+import java.util.List;
+import io.lineal.storage.ObjectArchivedException;
+import io.lineal.format.schema.Samples;
+import io.lineal.storage.Store;
+/**
+ * A sample that omits archived files, so that they fail only a scan that reads them.
+ *
+ * @param byteCount the size of the files to which {@code sample} is extrapolated
+ */
+public record ReadableSample(FileSample sample, long byteCount) {
+  private static final int PROBED_FILE_COUNT = 64;
+
+  /** Applies {@code sampler} to {@code files}, or to evenly spaced ones that are not archived. */
+  public static ReadableSample readSample(Store store, List<InputFile> files, int minFileCount, Function<List<InputFile>, FileSample> sampler) {
+    try {
+      return new ReadableSample(sampler.apply(files), sumBytes(files));
+    } catch (ObjectArchivedException archived) {
+      List<InputFile> candidates =
+          Samples.selectEvenly(files.stream().filter(file -> file.size() > 0).toList(), Math.max(minFileCount, PROBED_FILE_COUNT));
+      List<InputFile> readableFiles =
+          RecursiveLister.mapConcurrently(candidates, file -> isArchived(store, file) ? List.of() : List.of(file));
+      try {
+        return new ReadableSample(sampler.apply(readableFiles), sumBytes(readableFiles));
+      } catch (LinealException e) {
+        throw readableFiles.isEmpty() ? archived : e;
+      }
+    }
+  }
+
+  private static boolean isArchived(Store store, InputFile file) {
+    try {
+      store.readRange(file.uri(), file.version(), 0, ByteBuffer.allocate(1));
+      return false;
+    } catch (ObjectArchivedException _) {
+      return true;
+    }
+  }
+
+  private static long sumBytes(List<InputFile> files) {
+    return files.stream().mapToLong(InputFile::size).sum();
+  }
+}
