@@ -1,5 +1,6 @@
 package io.lineal.simulator;
 
+import io.lineal.simulator.timed.MessageStudy;
 import io.lineal.simulator.engine.EventLoop;
 import io.lineal.simulator.model.Counter;
 import io.lineal.simulator.model.RemovedProtection;
@@ -19,6 +20,7 @@ public final class SimulatorMain {
              protections SEED_COUNT THREAD_COUNT
              preemption SEED_COUNT [SETTING VALUE]
              calibration
+             messages
              leader""";
 
   private static final int MAX_PRINTED_FAILURE_COUNT = 30;
@@ -49,7 +51,8 @@ public final class SimulatorMain {
             Calibration.printComparison();
             yield true;
           }
-          case "leader/0" -> {
+          case "messages/0" -> { MessageStudy.printMeasurements(); yield true; }
+ case "leader/0" -> {
             LeaderBenchmark.printMeasurements();
             yield true;
           }

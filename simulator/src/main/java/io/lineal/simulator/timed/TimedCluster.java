@@ -1,5 +1,6 @@
 package io.lineal.simulator.timed;
 
+import java.util.function.Consumer;
 import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.CoordinatorMessage;
@@ -56,7 +57,7 @@ public final class TimedCluster {
   private final List<TimedWorker> liveWorkers = new ArrayList<>();
   private final List<GrayFailure> pendingFailures = new ArrayList<>();
   private Runnable commitListener = () -> {};
-  private int killCount;
+  private Consumer<List<Command>> commandListener = _ -> {}; private int killCount;
   private long recordCount;
   private long batchCount;
   private long deliveryCount;
@@ -77,7 +78,10 @@ public final class TimedCluster {
     commitListener = listener;
   }
 
-  /** Adds faults to the coming run, each on another worker. Those workers are never killed. */
+  /** Passes the commands of each event to {@code listener}. */
+ void setCommandListener(Consumer<List<Command>> listener) { commandListener = listener; }
+
+ /** Adds faults to the coming run, each on another worker. Those workers are never killed. */
   public TimedCluster addGrayFailures(List<GrayFailure> failures) {
     pendingFailures.addAll(failures);
     return this;
@@ -166,7 +170,7 @@ public final class TimedCluster {
       recordCount += records.size();
       postEvent(new Event.LogDurable(recordCount));
     }
-    commands.forEach(this::executeCommand);
+    commandListener.accept(commands); commands.forEach(this::executeCommand);
   }
 
   /** Delivers an event after one write to the store. */
