@@ -115,7 +115,7 @@ class LargeListingTest {
   void archivedPartitionsFailNoPlanning() {
     requestCheck =
         (method, uri) -> {
-          if (method.equals("readRange") && !uri.contains("day=7/")) {
+          if (method.equals("readRange") && !uri.contains("day=7")) {
             throw new ObjectArchivedException(uri, new IOException());
           }
         };

@@ -1,5 +1,6 @@
 package io.lineal.table.files;
 
+import io.lineal.core.error.ErrorCode;
 import java.nio.ByteBuffer;
 import io.lineal.format.FileSample;
 import java.util.function.Function;
@@ -29,7 +30,8 @@ public record ReadableSample(FileSample sample, long byteCount) {
       try {
         return new ReadableSample(sampler.apply(readableFiles), sumBytes(readableFiles));
       } catch (LinealException e) {
-        throw readableFiles.isEmpty() ? archived : e;
+        if (!readableFiles.isEmpty()) { throw e; }
+ throw new LinealException(ErrorCode.ACCESS_DENIED, "All %d sampled files, such as %s, are archived; restore one, or declare the table option schema".formatted(candidates.size(), candidates.getLast().uri()), archived);
       }
     }
   }

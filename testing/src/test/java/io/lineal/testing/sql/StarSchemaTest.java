@@ -1,5 +1,6 @@
 package io.lineal.testing.sql;
 
+import io.lineal.core.plan.PlanScans;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.plan.JobPlan;
@@ -131,10 +132,7 @@ class StarSchemaTest {
 
   /** Returns the partition value of each scanned file of daily, in the order of the plan. */
   private static String listPeriods(JobPlan plan) {
-    return Pattern.compile("/daily/period=(\\d)")
-        .matcher(plan.stages().toString())
-        .results()
-        .map(match -> match.group(1))
+    return PlanScans.listScans(plan).stream().filter(scan -> scan.tableName().equals("daily")).flatMap(scan -> scan.getFileList().streamFiles()).map(file -> file.partitionValues().get("period").value())
         .collect(Collectors.joining());
   }
 
