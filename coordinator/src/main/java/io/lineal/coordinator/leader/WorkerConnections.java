@@ -96,7 +96,7 @@ final class WorkerConnections implements ControlServer.Handler {
     }
     boolean large =
         message instanceof CoordinatorMessage.StartJob
-            || (message instanceof CoordinatorMessage.UpdateSegments update && update.complete());
+            || message instanceof CoordinatorMessage.UpdateSegments;
     return large
         ? encodings.computeIfAbsent(message, SharedEncoding::new)
         : new SharedEncoding(message);

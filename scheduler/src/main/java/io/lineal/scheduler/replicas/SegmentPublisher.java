@@ -1,5 +1,7 @@
 package io.lineal.scheduler.replicas;
 
+import java.util.function.Predicate;
+import java.util.TreeMap;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.SegmentSource;
 import io.lineal.scheduler.effects.Timers;
@@ -20,112 +22,109 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends an attempt's segment list once to each worker that reads it, and then its changes. Changes
- * are coalesced, because each one goes to every reader.
+ * Sends a {@link SegmentDirectory} once to each worker that reads it, and then its changes. A worker
+ * is brought up to date before its own batch, and otherwise in turn, with a limit for each tick.
  */
 public final class SegmentPublisher {
+  /** The version that a worker was last sent, and when. */
+  private record Subscription(long version, long timeMillis) {}
+
   private static final long LAZY_INTERVAL_MILLIS = 1000;
 
-  /** Bounds the leader's messages while every accepted batch changes the owners' lists. */
-  private static final int MESSAGES_PER_MILLI = 2;
+  /** The limit while every accepted batch changes the list, and its readers only prefetch. */
+  private static final int UNSEALED_MESSAGES_PER_TICK = 100;
+
+  /** After the seal, running batches may wait for a change. */
+  private static final int SEALED_MESSAGES_PER_TICK = 500;
 
   private final Timers timers;
   private final JobRun job;
   private final AttemptState attempt;
-  private final Function<Segment, @Nullable Worker> holders;
-  private final Set<Worker> subscribers = new LinkedHashSet<>();
+  private final SegmentDirectory directory;
 
-  /** The first task of each segment that has changed since the last publication. */
-  private final Set<Integer> changedSegments = new TreeSet<>();
+  /** The least recently updated worker is first. */
+  private final LinkedHashMap<Worker, Subscription> subscriptions = new LinkedHashMap<>();
 
   private CoordinatorMessage.@Nullable UpdateSegments completeList;
-  private boolean urgent;
-  private long publishTimeMillis;
+  private long completeListVersion;
 
-  SegmentPublisher(
-      Timers timers,
-      JobRun job,
-      AttemptState attempt,
-      Function<Segment, @Nullable Worker> holders) {
+  /** The version of the last change that a batch must know before it starts. */
+  private long urgentVersion;
+
+  /** No subscriber is below this version. */
+  private long publishedVersion;
+
+  SegmentPublisher(Timers timers, JobRun job, AttemptState attempt, Function<Segment, @Nullable Worker> holders) {
     this.timers = timers;
     this.job = job;
     this.attempt = attempt;
-    this.holders = holders;
+    this.directory = new SegmentDirectory(attempt, holders);
   }
 
   public void markChanged(int firstTask, boolean urgentChange) {
-    if (completeList != null || !subscribers.isEmpty()) {
-      changedSegments.add(firstTask);
-      urgent |= urgentChange;
+    if (completeList != null) {
+      directory.recordChange(firstTask);
+      if (urgentChange) {
+        urgentVersion = directory.getVersion();
+      }
     }
   }
 
   /** Brings a worker's list up to date, before it prefetches or reads the attempt. */
   public void subscribeWorker(Worker worker) {
-    publishUrgentChanges();
-    if (subscribers.add(worker)) {
-      if (completeList == null) {
-
-        completeList = createUpdate(attempt.getSegments(), true);
+    Subscription subscription = subscriptions.get(worker);
+    if (subscription == null) {
+      if (completeList == null || completeListVersion < Math.max(urgentVersion, publishedVersion)) {
+        completeList = directory.createCompleteList();
+        completeListVersion = directory.getVersion();
       }
       job.channel.sendMessage(worker, completeList);
+      recordVersion(worker, completeListVersion);
+    } else if (subscription.version() < urgentVersion) {
+      job.channel.sendMessage(worker, directory.getChangesSince(subscription.version()));
+      recordVersion(worker, directory.getVersion());
     }
   }
 
   /** Stops the changes. A worker that reads the attempt again gets the complete list again. */
   public void removeSubscribers() {
-    subscribers.clear();
-    changedSegments.clear();
+    subscriptions.clear();
     completeList = null;
-    urgent = false;
   }
 
+  /** Updates all readers at once, because one of the listed copies is about to be deleted. */
   void publishUrgentChanges() {
-    if (urgent) {
-      publishChanges();
+    if (publishedVersion < urgentVersion) {
+      publishChanges(subscription -> subscription.version() < urgentVersion, Integer.MAX_VALUE);
     }
   }
 
   void publishDueChanges() {
-    long urgentIntervalMillis = attempt.isSealed() ? 0 : subscribers.size() / MESSAGES_PER_MILLI;
-    if (timers.getNowMillis() - publishTimeMillis
-        >= (urgent ? urgentIntervalMillis : LAZY_INTERVAL_MILLIS)) {
-      publishChanges();
+    long version = directory.getVersion();
+    long lazyDeadlineMillis = timers.getNowMillis() - LAZY_INTERVAL_MILLIS;
+    if (publishedVersion < version) {
+      publishChanges(
+          subscription -> subscription.version() < (subscription.timeMillis() <= lazyDeadlineMillis ? version : urgentVersion),
+          attempt.isSealed() ? SEALED_MESSAGES_PER_TICK : UNSEALED_MESSAGES_PER_TICK);
     }
   }
 
-  private void publishChanges() {
-    if (changedSegments.isEmpty()) {
-      return;
-    }
-    List<Segment> segments =
-        changedSegments.stream()
-            .map(firstTask -> Objects.requireNonNull(attempt.findSegment(firstTask)))
-            .toList();
-
-    job.channel.multicastMessage(subscribers, createUpdate(segments, false));
-    changedSegments.clear();
-    completeList = null;
-    urgent = false;
-    publishTimeMillis = timers.getNowMillis();
+  private void publishChanges(Predicate<Subscription> isDue, int maxWorkerCount) {
+    subscriptions.keySet().removeIf(worker -> worker.hasCondition(Worker.Condition.DISCONNECTED));
+    Map<Long, Set<Worker>> workersByVersion = new TreeMap<>();
+    subscriptions.entrySet().stream()
+        .filter(entry -> isDue.test(entry.getValue()))
+        .limit(maxWorkerCount)
+        .forEach(entry -> workersByVersion.computeIfAbsent(entry.getValue().version(), _ -> new LinkedHashSet<>()).add(entry.getKey()));
+    workersByVersion.forEach(
+        (version, workers) -> {
+          job.channel.multicastMessage(workers, directory.getChangesSince(version));
+          workers.forEach(worker -> recordVersion(worker, directory.getVersion()));
+        });
+    publishedVersion = subscriptions.values().stream().mapToLong(Subscription::version).min().orElse(directory.getVersion());
   }
 
-  private CoordinatorMessage.UpdateSegments createUpdate(
-      Collection<Segment> segments, boolean complete) {
-    Map<@Nullable Worker, List<SegmentSource.Segment>> entriesByHolder = new LinkedHashMap<>();
-    for (Segment segment : segments) {
-      Worker holder = holders.apply(segment);
-      entriesByHolder
-          .computeIfAbsent(holder, _ -> new ArrayList<>())
-          .add(
-              new SegmentSource.Segment(
-                  segment.id().executionId(), segment.getTasks(), segment.checkpointed()));
-    }
-    List<SegmentSource> sources = new ArrayList<>();
-    entriesByHolder.forEach(
-        (holder, entries) ->
-            sources.add(new SegmentSource(holder == null ? null : holder.getAddress(), entries)));
-    return new CoordinatorMessage.UpdateSegments(
-        attempt.getId(), attempt.getTaskCount(), complete, sources);
+  private void recordVersion(Worker worker, long version) {
+    subscriptions.putLast(worker, new Subscription(version, timers.getNowMillis()));
   }
 }

@@ -70,7 +70,7 @@ final class SharedSegmentLists {
   private final Set<String> impairedWorkerIds = new HashSet<>();
 
   void applyUpdate(CoordinatorMessage.UpdateSegments update) {
-    if (update.complete() && !appliedLists.add(update)) {
+    if (!appliedLists.add(update)) {
       return;
     }
     StageList stage = lists.computeIfAbsent(update.stage(), _ -> new StageList());
