@@ -1,6 +1,5 @@
 package io.lineal.coordinator;
 
-import io.lineal.storage.HedgedStore;
 import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
 import io.lineal.coordinator.service.UserJars;
@@ -19,6 +18,7 @@ import io.lineal.planner.explain.Explainer;
 import io.lineal.planner.parser.ScriptSettings;
 import io.lineal.planner.stage.PlanLimits;
 import io.lineal.storage.ExpectedMount;
+import io.lineal.storage.HedgedStore;
 import io.lineal.storage.KnownMounts;
 import io.lineal.storage.PinnedObjects;
 import io.lineal.storage.Store;

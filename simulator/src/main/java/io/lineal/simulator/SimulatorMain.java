@@ -1,11 +1,11 @@
 package io.lineal.simulator;
 
-import io.lineal.simulator.timed.MessageStudy;
 import io.lineal.simulator.engine.EventLoop;
 import io.lineal.simulator.model.Counter;
 import io.lineal.simulator.model.RemovedProtection;
 import io.lineal.simulator.timed.Calibration;
 import io.lineal.simulator.timed.LeaderBenchmark;
+import io.lineal.simulator.timed.MessageStudy;
 import io.lineal.simulator.timed.PreemptionStudy;
 import java.util.EnumSet;
 import java.util.Map;
@@ -51,8 +51,11 @@ public final class SimulatorMain {
             Calibration.printComparison();
             yield true;
           }
-          case "messages/0" -> { MessageStudy.printMeasurements(); yield true; }
- case "leader/0" -> {
+          case "messages/0" -> {
+            MessageStudy.printMeasurements();
+            yield true;
+          }
+          case "leader/0" -> {
             LeaderBenchmark.printMeasurements();
             yield true;
           }

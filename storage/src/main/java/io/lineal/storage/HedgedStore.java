@@ -1,21 +1,22 @@
 package io.lineal.storage;
 
-import java.util.ArrayDeque;
-import java.nio.ByteBuffer;
-import java.util.concurrent.CompletionService;
-import java.util.Deque;
-import java.time.Duration;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.storage.Store.ObjectInfo;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
-import io.lineal.core.error.LinealException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.lineal.storage.Store.ObjectInfo;
-import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Sends a second copy of a remote read that takes far longer than recent ones, and uses the first
  * reply. Planning waits for the slowest of hundreds of small requests, several times in a row, so
@@ -46,7 +47,8 @@ public final class HedgedStore implements Store {
   }
 
   @Override
-  public void readRange(String uri, @Nullable String expectedVersion, long offset, ByteBuffer target) {
+  public void readRange(
+      String uri, @Nullable String expectedVersion, long offset, ByteBuffer target) {
     int length = target.remaining();
     if (length > MAX_RANGE_BYTES || uri.startsWith(Uris.FILE_PREFIX)) {
       delegate.readRange(uri, expectedVersion, offset, target);

@@ -126,9 +126,13 @@ public final class MountedStore implements Store {
     return runRequest(List.of(uri), () -> delegate.listObjects(uri));
   }
 
-  @Override public ObjectPage listPage(String uri, @Nullable String token) { return runRequest(List.of(uri), () -> delegate.listPage(uri, token)); }
+  @Override
+  public ObjectPage listPage(String uri, @Nullable String token) {
+    return runRequest(List.of(uri), () -> delegate.listPage(uri, token));
+  }
 
-@Override public DirectoryListing listDirectory(String uri) {
+  @Override
+  public DirectoryListing listDirectory(String uri) {
     return runRequest(List.of(uri), () -> delegate.listDirectory(uri));
   }
 

@@ -19,9 +19,9 @@ public interface Store extends RangeReader {
   record DirectoryListing(List<ObjectInfo> objects, List<String> directoryUris) {}
 
   /** A part of a recursive listing; {@code nextToken} is null after the last one. */
- record ObjectPage(List<ObjectInfo> objects, @Nullable String nextToken) {}
+  record ObjectPage(List<ObjectInfo> objects, @Nullable String nextToken) {}
 
- /** Returns the whole object, or null if it does not exist. */
+  /** Returns the whole object, or null if it does not exist. */
   byte @Nullable [] readObject(String uri);
 
   /**
@@ -65,13 +65,15 @@ public interface Store extends RangeReader {
   List<ObjectInfo> listObjects(String directoryUri);
 
   /**
- * Returns the next objects of {@link #listObjects}, about 1,000 where the store can divide them.
- *
- * @param token null for the first page, and then the previous page's {@code nextToken}
- */
- default ObjectPage listPage(String directoryUri, @Nullable String token) { return new ObjectPage(listObjects(directoryUri), null); }
+   * Returns the next objects of {@link #listObjects}, about 1,000 where the store can divide them.
+   *
+   * @param token null for the first page, and then the previous page's {@code nextToken}
+   */
+  default ObjectPage listPage(String directoryUri, @Nullable String token) {
+    return new ObjectPage(listObjects(directoryUri), null);
+  }
 
- /** Deletes objects; a missing one is not an error. */
+  /** Deletes objects; a missing one is not an error. */
   void deleteObjects(List<String> uris);
 
   /** Returns the number of servers over which the bucket of {@code uri} is sharded. */

@@ -77,9 +77,13 @@ public final class Stores implements Store, AutoCloseable {
     return selectStore(directoryUri).listObjects(directoryUri);
   }
 
-  @Override public ObjectPage listPage(String directoryUri, @Nullable String token) { return selectStore(directoryUri).listPage(directoryUri, token); }
+  @Override
+  public ObjectPage listPage(String directoryUri, @Nullable String token) {
+    return selectStore(directoryUri).listPage(directoryUri, token);
+  }
 
-@Override public DirectoryListing listDirectory(String directoryUri) {
+  @Override
+  public DirectoryListing listDirectory(String directoryUri) {
     return selectStore(directoryUri).listDirectory(directoryUri);
   }
 

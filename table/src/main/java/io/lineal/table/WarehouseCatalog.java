@@ -1,6 +1,5 @@
 package io.lineal.table;
 
-import io.lineal.table.files.TableListing;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
@@ -18,10 +17,9 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.PinnedTables.PinnedTable;
 import io.lineal.table.commit.WritePlanner;
-import io.lineal.table.files.FileLister;
 import io.lineal.table.files.FileLister.ListedFile;
 import io.lineal.table.files.FileTable;
-import io.lineal.table.files.LinkedFiles;
+import io.lineal.table.files.TableListing;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.IcebergTable;
 import io.lineal.table.iceberg.MetadataCatalog;
@@ -33,7 +31,6 @@ import io.lineal.table.iceberg.TableLocations;
 import io.lineal.transaction.Marker;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -414,10 +411,13 @@ public final class WarehouseCatalog implements Catalog {
           snapshot,
           ExcludedColumns.findFieldIds(name, definition, snapshot.schema(), metadata.schema()));
     }
-    if (catalog instanceof RestCatalog) { return null; }
- TableListing files = listFiles(name, definition);
- List<ListedFile> metadataFiles = files.findFiles(".metadata.json");
- if (files.isEmpty() || (catalog != null && metadataFiles.stream().anyMatch(WarehouseCatalog::isOwnMetadata))) {
+    if (catalog instanceof RestCatalog) {
+      return null;
+    }
+    TableListing files = listFiles(name, definition);
+    List<ListedFile> metadataFiles = files.findFiles(".metadata.json");
+    if (files.isEmpty()
+        || (catalog != null && metadataFiles.stream().anyMatch(WarehouseCatalog::isOwnMetadata))) {
       // Such metadata is of a first commit that came after the table was pinned as missing.
       return null;
     }
@@ -451,13 +451,18 @@ public final class WarehouseCatalog implements Catalog {
     }
   }
 
-  private TableListing listFiles(String name, TableDefinition definition) { return TableListing.listPatterns(store, definition.getUris(), uri -> { if (resolver.isDeclared(name)) {
-        throw new LinealException(
-            ErrorCode.TABLE_NOT_FOUND,
-            "Table %s: no data file or Iceberg table is at %s; names that start with . or _ are skipped"
-                .formatted(name, uri));
-      }
-      });
+  private TableListing listFiles(String name, TableDefinition definition) {
+    return TableListing.listPatterns(
+        store,
+        definition.getUris(),
+        uri -> {
+          if (resolver.isDeclared(name)) {
+            throw new LinealException(
+                ErrorCode.TABLE_NOT_FOUND,
+                "Table %s: no data file or Iceberg table is at %s; names that start with . or _ are skipped"
+                    .formatted(name, uri));
+          }
+        });
   }
 
   private static Map<String, String> checkIcebergOptions(String name, TableDefinition definition) {

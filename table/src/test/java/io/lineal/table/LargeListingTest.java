@@ -1,37 +1,38 @@
 package io.lineal.table;
 
-import org.junit.jupiter.api.BeforeEach;
-import java.util.function.BiConsumer;
-import io.lineal.core.table.Catalog;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.lineal.core.type.DataType;
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.plan.Expression;
-import io.lineal.storage.file.FileStore;
-import java.nio.file.Files;
-import java.io.IOException;
-import io.lineal.core.table.InputFile;
-import io.lineal.core.error.LinealException;
-import java.util.List;
-import java.util.Map;
-import io.lineal.storage.ObjectArchivedException;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.lang.reflect.Proxy;
-import java.util.Queue;
-import io.lineal.core.plan.Settings;
-import io.lineal.storage.Store;
-import io.lineal.storage.StoreMetrics;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.lineal.core.type.TypeKind;
-import io.lineal.storage.Uris;
-import org.junit.jupiter.params.provider.ValueSource;
+import static io.lineal.table.TestWarehouse.createComparison;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static io.lineal.table.TestWarehouse.createComparison;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Settings;
+import io.lineal.core.table.Catalog;
+import io.lineal.core.table.InputFile;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.TypeKind;
+import io.lineal.storage.ObjectArchivedException;
+import io.lineal.storage.Store;
+import io.lineal.storage.StoreMetrics;
+import io.lineal.storage.Uris;
+import io.lineal.storage.file.FileStore;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tables of more than one listing page, whose files are listed by partition. */
 class LargeListingTest {
@@ -47,7 +48,9 @@ class LargeListingTest {
   @BeforeEach
   void writeTable() throws IOException {
     for (int index = 0; index < FILE_COUNT; index++) {
-      writeFile("day=%d/hour=%d/%d.jsonl".formatted(index / 2 / HOUR_COUNT, index / 2 % HOUR_COUNT, index));
+      writeFile(
+          "day=%d/hour=%d/%d.jsonl"
+              .formatted(index / 2 / HOUR_COUNT, index / 2 % HOUR_COUNT, index));
     }
   }
 
@@ -58,7 +61,9 @@ class LargeListingTest {
     assertThat(table.estimateRowCount()).isEqualTo(FILE_COUNT);
     listedUris.clear();
 
-    assertThat(listUris(table, ONE_DAY)).hasSize(2 * HOUR_COUNT).allMatch(uri -> uri.contains("day=7/"));
+    assertThat(listUris(table, ONE_DAY))
+        .hasSize(2 * HOUR_COUNT)
+        .allMatch(uri -> uri.contains("day=7/"));
     assertThat(listedUris).isNotEmpty().allMatch(uri -> uri.endsWith("day=7/"));
     assertThat(listUris(table, null)).hasSize(FILE_COUNT).doesNotHaveDuplicates().isSorted();
   }
@@ -74,7 +79,8 @@ class LargeListingTest {
 
   @ParameterizedTest
   @CsvSource({"a.jsonl, BIGINT", "_SUCCESS, INT"})
-  void everyDirectoryWithADataFileDecidesTheType(String fileName, TypeKind expected) throws IOException {
+  void everyDirectoryWithADataFileDecidesTheType(String fileName, TypeKind expected)
+      throws IOException {
     writeFile("day=5/hour=30000000000/" + fileName);
 
     assertThat(openTable().getSchema().getLast().type().kind()).isEqualTo(expected);
@@ -95,7 +101,8 @@ class LargeListingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"day=7/hour=3/batch/a.jsonl", "old/day=7/hour=3/a.jsonl", "day=7/Hour=3/a.jsonl"})
+  @ValueSource(
+      strings = {"day=7/hour=3/batch/a.jsonl", "old/day=7/hour=3/a.jsonl", "day=7/Hour=3/a.jsonl"})
   void findsAFileInAnIrregularDirectory(String path) throws IOException {
     writeFile(path);
 
@@ -108,7 +115,8 @@ class LargeListingTest {
     assertThat(listUris(openTable(), null)).hasSize(FILE_COUNT);
 
     Files.createSymbolicLink(directory.resolve("day=999"), Path.of("day=9"));
-    assertThatThrownBy(() -> listUris(openTable(), null)).hasMessageContaining("one file in two partitions");
+    assertThatThrownBy(() -> listUris(openTable(), null))
+        .hasMessageContaining("one file in two partitions");
   }
 
   @Test
@@ -149,7 +157,8 @@ class LargeListingTest {
     Store.ObjectPage last = store.listPage(uri, first.nextToken());
 
     assertThat(last.nextToken()).isNull();
-    assertThat(Stream.concat(first.objects().stream(), last.objects().stream()).toList()).isEqualTo(store.listObjects(uri));
+    assertThat(Stream.concat(first.objects().stream(), last.objects().stream()).toList())
+        .isEqualTo(store.listObjects(uri));
   }
 
   private Catalog.Table openTable() {
@@ -166,11 +175,17 @@ class LargeListingTest {
                   }
                   return method.invoke(files, arguments);
                 });
-    return new WarehouseCatalog(store, Map.of("t", directory.toString()), null, Settings.DEFAULT).findTable("t", null);
+    return new WarehouseCatalog(store, Map.of("t", directory.toString()), null, Settings.DEFAULT)
+        .findTable("t", null);
   }
 
   private static List<String> listUris(Catalog.Table table, Expression predicate) {
-    return table.planScan(List.of(0), predicate).getFileList().streamFiles().map(InputFile::uri).toList();
+    return table
+        .planScan(List.of(0), predicate)
+        .getFileList()
+        .streamFiles()
+        .map(InputFile::uri)
+        .toList();
   }
 
   private void writeFile(String path) throws IOException {

@@ -118,7 +118,8 @@ class LocalListingTest {
                         uri.endsWith("day=2")
                             ? !hasUnmounted.getAndSet(true)
                             : uri.endsWith("/t/") && hasUnmounted.get() && !isBrief;
-                    arguments[0] = isUnmounted ? uri + "missing" : uri; return method.invoke(files, arguments);
+                    arguments[0] = isUnmounted ? uri + "missing" : uri;
+                    return method.invoke(files, arguments);
                   });
       String pattern = "file://" + directory + "/t/day=*";
 

@@ -85,7 +85,7 @@ final class JobAdmission {
     if (size > Math.min(maxBytes, MAX_JOB_BYTES)) {
       throw new LinealException(
           ErrorCode.SQL_UNSUPPORTED,
-          "The job's plan, with its list of files, has %d MiB. The limit is %d MiB: an eighth of the coordinator's heap and of the smallest worker's, and at most 500 MiB. Read fewer files, split the script, or raise those heaps"
+          "The job's plan has %d MiB. The limit is %d MiB: an eighth of the coordinator's heap and of the smallest worker's, and at most 500 MiB. Split the script, or raise those heaps"
               .formatted(Math.ceilDiv(size, 1 << 20), Math.min(maxBytes, MAX_JOB_BYTES) >> 20));
     }
     Map<String, Long> sizes = new HashMap<>(pendingSizes);

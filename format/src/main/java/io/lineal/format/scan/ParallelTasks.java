@@ -1,18 +1,20 @@
 package io.lineal.format.scan;
 
 import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+
 /** Maps a list on virtual threads. */
 public final class ParallelTasks {
   private ParallelTasks() {}
 
   /**
-   * Returns the results in order, or throws the failure of the first input that has one. With {@code
-   * Gatherers.mapConcurrent}, one slow task would keep all tasks beyond its window from starting.
+   * Returns the results in order, or throws the failure of the first input that has one. With
+   * {@code Gatherers.mapConcurrent}, one slow task would keep all tasks beyond its window from
+   * starting.
    */
   public static <I, T> List<T> mapAll(List<I> inputs, int maxConcurrency, Function<I, T> mapper) {
     Semaphore permits = new Semaphore(maxConcurrency);

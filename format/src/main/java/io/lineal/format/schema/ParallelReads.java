@@ -1,15 +1,10 @@
 package io.lineal.format.schema;
 
-import io.lineal.format.scan.ParallelTasks;
 import io.lineal.core.table.InputFile;
-import io.lineal.format.scan.BackgroundTasks;
+import io.lineal.format.scan.ParallelTasks;
 import io.lineal.format.scan.PinnedFile;
 import io.lineal.storage.Store;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Reads several files at once, because each read mostly waits for the store. */
@@ -24,6 +19,7 @@ public final class ParallelReads {
    */
   public static <T> List<T> readFiles(
       Store store, List<InputFile> files, Function<PinnedFile, T> reader) {
-    return ParallelTasks.mapAll(files, MAX_CONCURRENT_READS, file -> reader.apply(new PinnedFile(store, file)));
+    return ParallelTasks.mapAll(
+        files, MAX_CONCURRENT_READS, file -> reader.apply(new PinnedFile(store, file)));
   }
 }

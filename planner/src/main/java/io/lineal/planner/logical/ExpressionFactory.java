@@ -1,6 +1,5 @@
 package io.lineal.planner.logical;
 
-import java.time.ZoneId;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.Page;
@@ -15,6 +14,7 @@ import io.lineal.core.plan.Lambdas;
 import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.Functions;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -64,9 +64,11 @@ public final class ExpressionFactory {
     return new ExpressionFactory(functions, environment, constants::contains);
   }
 
-  public ZoneId getTimeZone() { return environment.timeZone(); }
+  public ZoneId getTimeZone() {
+    return environment.timeZone();
+  }
 
- public Functions getFunctions() {
+  public Functions getFunctions() {
     return functions;
   }
 

@@ -79,7 +79,10 @@ final class ScanPlanner {
                 Lists.filter(scan.fields(), field -> field != Scan.ROW_ID_FIELD),
                 pruning.isEmpty()
                     ? null
-                    : new PruningRanges(context.factory().getTimeZone()).addRanges(Expressions.substituteColumns(Expressions.combineConjuncts(pruning), fields)));
+                    : new PruningRanges(context.factory().getTimeZone())
+                        .addRanges(
+                            Expressions.substituteColumns(
+                                Expressions.combineConjuncts(pruning), fields)));
     TaskCount taskCount = TaskCount.createForScan(0);
     taskCount.raiseEstimate(
         context.sizing().countForInput((double) tableScan.splits().byteCount()));

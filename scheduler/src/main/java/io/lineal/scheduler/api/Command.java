@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Command {
   /**
    * Sends a message to each connection that is still open, in the order of the commands. A large
-   * message (StartJob, UpdateSegments) is the same instance in every command that sends
-   * it, so its encoding can be cached by identity.
+   * message (StartJob, UpdateSegments) is the same instance in every command that sends it, so its
+   * encoding can be cached by identity.
    */
   record SendMessage(List<Long> connectionIds, CoordinatorMessage message) implements Command {}
 

@@ -1,24 +1,23 @@
 package io.lineal.scheduler.replicas;
 
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.SegmentSource;
+import io.lineal.scheduler.state.AttemptState;
+import io.lineal.scheduler.state.Segment;
+import io.lineal.scheduler.workers.Worker;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.function.Function;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.lineal.core.message.CoordinatorMessage;
-import io.lineal.core.message.SegmentSource;
-import io.lineal.scheduler.effects.Timers;
-import io.lineal.scheduler.jobs.JobRun;
-import io.lineal.scheduler.state.AttemptState;
-import io.lineal.scheduler.state.Segment;
-import io.lineal.scheduler.workers.Worker;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The segment list of a stage attempt, with a version that each change raises. It keeps only the last
- * version of each segment, so a reader at any version gets each changed segment once.
+ * The segment list of a stage attempt, with a version that each change raises. It keeps only the
+ * last version of each segment, so a reader at any version gets each changed segment once.
  */
 final class SegmentDirectory {
   private final AttemptState attempt;

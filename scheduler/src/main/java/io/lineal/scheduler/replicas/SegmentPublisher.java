@@ -1,29 +1,24 @@
 package io.lineal.scheduler.replicas;
 
-import java.util.function.Predicate;
-import java.util.TreeMap;
 import io.lineal.core.message.CoordinatorMessage;
-import io.lineal.core.message.SegmentSource;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.state.AttemptState;
 import io.lineal.scheduler.state.Segment;
 import io.lineal.scheduler.workers.Worker;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a {@link SegmentDirectory} once to each worker that reads it, and then its changes. A worker
- * is brought up to date before its own batch, and otherwise in turn, with a limit for each tick.
+ * Sends a {@link SegmentDirectory} once to each worker that reads it, and then its changes. A
+ * worker is brought up to date before its own batch, and otherwise in turn, with a limit for each
+ * tick.
  */
 public final class SegmentPublisher {
   /** The version that a worker was last sent, and when. */
@@ -54,7 +49,11 @@ public final class SegmentPublisher {
   /** No subscriber is below this version. */
   private long publishedVersion;
 
-  SegmentPublisher(Timers timers, JobRun job, AttemptState attempt, Function<Segment, @Nullable Worker> holders) {
+  SegmentPublisher(
+      Timers timers,
+      JobRun job,
+      AttemptState attempt,
+      Function<Segment, @Nullable Worker> holders) {
     this.timers = timers;
     this.job = job;
     this.attempt = attempt;
@@ -104,7 +103,9 @@ public final class SegmentPublisher {
     long lazyDeadlineMillis = timers.getNowMillis() - LAZY_INTERVAL_MILLIS;
     if (publishedVersion < version) {
       publishChanges(
-          subscription -> subscription.version() < (subscription.timeMillis() <= lazyDeadlineMillis ? version : urgentVersion),
+          subscription ->
+              subscription.version()
+                  < (subscription.timeMillis() <= lazyDeadlineMillis ? version : urgentVersion),
           attempt.isSealed() ? SEALED_MESSAGES_PER_TICK : UNSEALED_MESSAGES_PER_TICK);
     }
   }
@@ -115,13 +116,21 @@ public final class SegmentPublisher {
     subscriptions.entrySet().stream()
         .filter(entry -> isDue.test(entry.getValue()))
         .limit(maxWorkerCount)
-        .forEach(entry -> workersByVersion.computeIfAbsent(entry.getValue().version(), _ -> new LinkedHashSet<>()).add(entry.getKey()));
+        .forEach(
+            entry ->
+                workersByVersion
+                    .computeIfAbsent(entry.getValue().version(), _ -> new LinkedHashSet<>())
+                    .add(entry.getKey()));
     workersByVersion.forEach(
         (version, workers) -> {
           job.channel.multicastMessage(workers, directory.getChangesSince(version));
           workers.forEach(worker -> recordVersion(worker, directory.getVersion()));
         });
-    publishedVersion = subscriptions.values().stream().mapToLong(Subscription::version).min().orElse(directory.getVersion());
+    publishedVersion =
+        subscriptions.values().stream()
+            .mapToLong(Subscription::version)
+            .min()
+            .orElse(directory.getVersion());
   }
 
   private void recordVersion(Worker worker, long version) {

@@ -1,6 +1,5 @@
 package io.lineal.simulator.timed;
 
-import java.util.function.Consumer;
 import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.CoordinatorMessage;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Runs one job on the production scheduler in virtual time, to predict how long it takes. */
@@ -57,7 +57,8 @@ public final class TimedCluster {
   private final List<TimedWorker> liveWorkers = new ArrayList<>();
   private final List<GrayFailure> pendingFailures = new ArrayList<>();
   private Runnable commitListener = () -> {};
-  private Consumer<List<Command>> commandListener = _ -> {}; private int killCount;
+  private Consumer<List<Command>> commandListener = _ -> {};
+  private int killCount;
   private long recordCount;
   private long batchCount;
   private long deliveryCount;
@@ -79,9 +80,11 @@ public final class TimedCluster {
   }
 
   /** Passes the commands of each event to {@code listener}. */
- void setCommandListener(Consumer<List<Command>> listener) { commandListener = listener; }
+  void setCommandListener(Consumer<List<Command>> listener) {
+    commandListener = listener;
+  }
 
- /** Adds faults to the coming run, each on another worker. Those workers are never killed. */
+  /** Adds faults to the coming run, each on another worker. Those workers are never killed. */
   public TimedCluster addGrayFailures(List<GrayFailure> failures) {
     pendingFailures.addAll(failures);
     return this;
@@ -170,7 +173,8 @@ public final class TimedCluster {
       recordCount += records.size();
       postEvent(new Event.LogDurable(recordCount));
     }
-    commandListener.accept(commands); commands.forEach(this::executeCommand);
+    commandListener.accept(commands);
+    commands.forEach(this::executeCommand);
   }
 
   /** Delivers an event after one write to the store. */

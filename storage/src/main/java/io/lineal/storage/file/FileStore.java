@@ -35,7 +35,7 @@ public final class FileStore implements Store {
 
   private static final int PAGE_OBJECT_COUNT = 1000;
 
- private final StoreMetrics metrics;
+  private final StoreMetrics metrics;
   private final long reservedBytes;
   private final Set<Path> privateDirectories = new CopyOnWriteArraySet<>();
 
@@ -122,26 +122,35 @@ public final class FileStore implements Store {
   }
 
   /** A page ends before a subdirectory, whose URI and a slash are the token. */
- @Override public ObjectPage listPage(String directoryUri, @Nullable String token) {
-  List<ObjectInfo> objects = new ArrayList<>();
-  return new ObjectPage(objects, fillPage(directoryUri, token == null ? "" : token, objects)); }
-
- /** Adds the objects from {@code startUri} on, and returns the next token if the page is full. */
- private @Nullable String fillPage(String directoryUri, String startUri, List<ObjectInfo> page) {
-  DirectoryListing listing = listDirectory(directoryUri);
-  Deque<ObjectInfo> objects = new ArrayDeque<>(listing.objects());
-  objects.removeIf(object -> object.uri().compareTo(startUri) < 0);
-  for (String prefix : listing.directoryUris().stream().map(uri -> uri + "/").sorted().toList()) {
-   while (!objects.isEmpty() && objects.getFirst().uri().compareTo(prefix) < 0) { page.add(objects.removeFirst()); }
-   if (prefix.compareTo(startUri) >= 0 || startUri.startsWith(prefix)) {
-    String nextToken = page.size() >= PAGE_OBJECT_COUNT ? prefix : fillPage(prefix, startUri, page);
-    if (nextToken != null) { return nextToken; }
-   }
+  @Override
+  public ObjectPage listPage(String directoryUri, @Nullable String token) {
+    List<ObjectInfo> objects = new ArrayList<>();
+    return new ObjectPage(objects, fillPage(directoryUri, token == null ? "" : token, objects));
   }
-  page.addAll(objects);
-  return null; }
 
- @Override public DirectoryListing listDirectory(String directoryUri) {
+  /** Adds the objects from {@code startUri} on, and returns the next token if the page is full. */
+  private @Nullable String fillPage(String directoryUri, String startUri, List<ObjectInfo> page) {
+    DirectoryListing listing = listDirectory(directoryUri);
+    Deque<ObjectInfo> objects = new ArrayDeque<>(listing.objects());
+    objects.removeIf(object -> object.uri().compareTo(startUri) < 0);
+    for (String prefix : listing.directoryUris().stream().map(uri -> uri + "/").sorted().toList()) {
+      while (!objects.isEmpty() && objects.getFirst().uri().compareTo(prefix) < 0) {
+        page.add(objects.removeFirst());
+      }
+      if (prefix.compareTo(startUri) >= 0 || startUri.startsWith(prefix)) {
+        String nextToken =
+            page.size() >= PAGE_OBJECT_COUNT ? prefix : fillPage(prefix, startUri, page);
+        if (nextToken != null) {
+          return nextToken;
+        }
+      }
+    }
+    page.addAll(objects);
+    return null;
+  }
+
+  @Override
+  public DirectoryListing listDirectory(String directoryUri) {
     metrics.recordRequest(Operation.LIST);
     List<ObjectInfo> objects = new ArrayList<>();
     List<String> directoryUris = new ArrayList<>();

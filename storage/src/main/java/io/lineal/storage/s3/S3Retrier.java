@@ -1,8 +1,8 @@
 package io.lineal.storage.s3;
 
-import io.lineal.storage.ObjectArchivedException;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.storage.ObjectArchivedException;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.StoreMetrics.Operation;
 import java.io.IOException;
@@ -73,8 +73,11 @@ final class S3Retrier {
             "S3 %s of %s failed: %s".formatted(operation, location, e.getMessage()),
             e);
       } catch (SdkException | IOException | UncheckedIOException e) {
-        if (e instanceof S3Exception response && getErrorCode(response).equals("InvalidObjectState")) { throw new ObjectArchivedException(location.toString(), e); }
- ErrorCode code = classifyFailure(e);
+        if (e instanceof S3Exception response
+            && getErrorCode(response).equals("InvalidObjectState")) {
+          throw new ObjectArchivedException(location.toString(), e);
+        }
+        ErrorCode code = classifyFailure(e);
         if (code != ErrorCode.STORE_UNAVAILABLE
             || System.nanoTime() - deadlineNanos > 0
             || !sleepWithJitter(delayMillis)) {

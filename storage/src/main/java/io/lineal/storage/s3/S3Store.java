@@ -1,6 +1,5 @@
 package io.lineal.storage.s3;
 
-import java.util.Objects;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.StoreMetrics.Operation;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -180,13 +180,20 @@ public final class S3Store implements Store, AutoCloseable {
   }
 
   /** The servers of a sharded bucket are listed concurrently, as one page. */
- @Override public ObjectPage listPage(String directoryUri, @Nullable String token) {
-  S3Location prefix = S3Location.parseUri(Uris.resolveUri(directoryUri, ""));
-  if (endpoints.getEndpoints(prefix.bucket()).size() > 1) { return new ObjectPage(listObjects(directoryUri), null); }
-  ListObjectsV2Response page = requestPage(0, prefix, null, token);
-  return new ObjectPage(convertPages(prefix, List.of(page)).objects(), page.isTruncated() ? Objects.requireNonNull(page.nextContinuationToken()) : null); }
+  @Override
+  public ObjectPage listPage(String directoryUri, @Nullable String token) {
+    S3Location prefix = S3Location.parseUri(Uris.resolveUri(directoryUri, ""));
+    if (endpoints.getEndpoints(prefix.bucket()).size() > 1) {
+      return new ObjectPage(listObjects(directoryUri), null);
+    }
+    ListObjectsV2Response page = requestPage(0, prefix, null, token);
+    return new ObjectPage(
+        convertPages(prefix, List.of(page)).objects(),
+        page.isTruncated() ? Objects.requireNonNull(page.nextContinuationToken()) : null);
+  }
 
- @Override public DirectoryListing listDirectory(String directoryUri) {
+  @Override
+  public DirectoryListing listDirectory(String directoryUri) {
     return listPrefix(directoryUri, "/");
   }
 
@@ -230,10 +237,12 @@ public final class S3Store implements Store, AutoCloseable {
                     CONCURRENT_LISTING_COUNT, index -> listPages(index, prefix, delimiter)))
             .flatMap(List::stream)
             .toList();
-    return convertPages(prefix, pages); }
+    return convertPages(prefix, pages);
+  }
 
- private static DirectoryListing convertPages(S3Location prefix, List<ListObjectsV2Response> pages) {
- String bucketUri = new S3Location(prefix.bucket(), "").toString();
+  private static DirectoryListing convertPages(
+      S3Location prefix, List<ListObjectsV2Response> pages) {
+    String bucketUri = new S3Location(prefix.bucket(), "").toString();
     return new DirectoryListing(
         pages.stream()
             .flatMap(page -> page.contents().stream())
@@ -260,23 +269,28 @@ public final class S3Store implements Store, AutoCloseable {
   private List<ListObjectsV2Response> listPages(
       int serverIndex, S3Location prefix, @Nullable String delimiter) {
     List<ListObjectsV2Response> pages = new ArrayList<>();
- do { String token = pages.isEmpty() ? null : pages.getLast().nextContinuationToken();
-  pages.add(requestPage(serverIndex, prefix, delimiter, token));
- } while (pages.getLast().isTruncated());
- return pages; }
+    do {
+      String token = pages.isEmpty() ? null : pages.getLast().nextContinuationToken();
+      pages.add(requestPage(serverIndex, prefix, delimiter, token));
+    } while (pages.getLast().isTruncated());
+    return pages;
+  }
 
- private ListObjectsV2Response requestPage(int serverIndex, S3Location prefix, @Nullable String delimiter, @Nullable String token) {
- markers.verifyServer(prefix.bucket(), serverIndex);
- URI endpoint = endpoints.getEndpoints(prefix.bucket()).get(serverIndex);
-      ListObjectsV2Request request =
-          ListObjectsV2Request.builder()
-              .bucket(prefix.bucket())
-              .prefix(prefix.key())
-              .delimiter(delimiter)
-              // XML cannot represent every character of a key. The SDK decodes the reply.
-              .encodingType(EncodingType.URL)
-              .continuationToken(token).build();
- return retrier.runRequest(Operation.LIST, prefix, () -> clients.getClient(endpoint).listObjectsV2(request));
+  private ListObjectsV2Response requestPage(
+      int serverIndex, S3Location prefix, @Nullable String delimiter, @Nullable String token) {
+    markers.verifyServer(prefix.bucket(), serverIndex);
+    URI endpoint = endpoints.getEndpoints(prefix.bucket()).get(serverIndex);
+    ListObjectsV2Request request =
+        ListObjectsV2Request.builder()
+            .bucket(prefix.bucket())
+            .prefix(prefix.key())
+            .delimiter(delimiter)
+            // XML cannot represent every character of a key. The SDK decodes the reply.
+            .encodingType(EncodingType.URL)
+            .continuationToken(token)
+            .build();
+    return retrier.runRequest(
+        Operation.LIST, prefix, () -> clients.getClient(endpoint).listObjectsV2(request));
   }
 
   /** The locations share a bucket and an endpoint. HTTP 200 can carry an error for each key. */

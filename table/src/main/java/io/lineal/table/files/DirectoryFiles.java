@@ -1,13 +1,14 @@
 package io.lineal.table.files;
 
-import java.util.ArrayList;
 import io.lineal.core.table.FileList;
 import io.lineal.core.table.InputFile;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import io.lineal.storage.Store;
 import java.util.stream.Stream;
-import io.lineal.storage.Uris;
+
 /**
  * Consecutive data files of one directory, without partition values.
  *
@@ -30,7 +31,9 @@ record DirectoryFiles(String relativePath, FileList files) {
   }
 
   Stream<FileLister.ListedFile> streamListedFiles() {
-    return files.streamFiles().map(file -> describeEntry(file.uri(), relativePath + Uris.getFileName(file.uri())));
+    return files
+        .streamFiles()
+        .map(file -> describeEntry(file.uri(), relativePath + Uris.getFileName(file.uri())));
   }
 
   /** Returns an entry of which only the names are valid. */

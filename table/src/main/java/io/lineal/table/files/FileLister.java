@@ -1,8 +1,5 @@
 package io.lineal.table.files;
 
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
@@ -13,24 +10,28 @@ import io.lineal.storage.Uris;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Expands a file, directory or glob to the data files that it denotes. */
 public final class FileLister {
   /** A file, with its path below the directory or the glob's literal prefix. */
   public record ListedFile(Store.ObjectInfo object, String relativePath) {
- /** Returns {@code relativePath} up to and including its last slash. */
- String getDirectoryPath() { return relativePath.substring(0, relativePath.lastIndexOf('/') + 1); } }
+    /** Returns {@code relativePath} up to and including its last slash. */
+    String getDirectoryPath() {
+      return relativePath.substring(0, relativePath.lastIndexOf('/') + 1);
+    }
+  }
 
-  
   private static final Pattern JOB_DIRECTORY =
       Pattern.compile(
           "(?<parent>/data|/metadata)?/"
@@ -40,7 +41,9 @@ public final class FileLister {
   private static final List<String> TABLE_LOG_DIRECTORIES =
       List.of("/_delta_log/", "/.hoodie/", "/_spark_metadata/");
 
-  private final Store store; private final RecursiveLister recursiveLister; private final Map<String, Optional<Store.ObjectInfo>> filesByLiteralUri = new HashMap<>();
+  private final Store store;
+  private final RecursiveLister recursiveLister;
+  private final Map<String, Optional<Store.ObjectInfo>> filesByLiteralUri = new HashMap<>();
   private final KnownMounts mounts;
 
   public FileLister(Store store) {
@@ -48,55 +51,84 @@ public final class FileLister {
   }
 
   FileLister(Store store, KnownMounts mounts) {
-    this.store = store; this.recursiveLister = new RecursiveLister(store);
+    this.store = store;
+    this.recursiveLister = new RecursiveLister(store);
     this.mounts = mounts;
   }
 
-  RecursiveLister getRecursiveLister() { return recursiveLister; }
+  RecursiveLister getRecursiveLister() {
+    return recursiveLister;
+  }
 
- /**
- * Lists a directory of more than one page without holding an object per file. Returns null if
- * {@code pattern} needs {@link #listFiles}, which then repeats no request.
- */
- @Nullable TableListing listLargeDirectory(String pattern) {
-  if (Globs.hasWildcard(pattern) || findFile(Globs.unescapeText(pattern)) != null) { return null; }
-  String rootUri = Globs.unescapeText(pattern) + "/";
-  Store.ObjectPage page = recursiveLister.peekFirstPage(rootUri);
-  List<ListedFile> firstFiles = page.nextToken() == null ? List.of() : selectDataFiles(rootUri, page.objects());
-  if (firstFiles.isEmpty()) { return null; }
-  PartitionTree tree = PartitionTree.listLeaves(this, rootUri, firstFiles);
-  if (tree != null) { return new TableListing(DirectoryFiles.groupFiles(firstFiles), tree); }
-  // Local files must be compared with each other, because links can repeat them.
-  return rootUri.startsWith(Uris.FILE_PREFIX) ? null : new TableListing(listRemoteDirectory(rootUri, ""), null); }
+  /**
+   * Lists a directory of more than one page without holding an object per file. Returns null if
+   * {@code pattern} needs {@link #listFiles}, which then repeats no request.
+   */
+  @Nullable TableListing listLargeDirectory(String pattern) {
+    if (Globs.hasWildcard(pattern) || findFile(Globs.unescapeText(pattern)) != null) {
+      return null;
+    }
+    String rootUri = Globs.unescapeText(pattern) + "/";
+    Store.ObjectPage page = recursiveLister.peekFirstPage(rootUri);
+    List<ListedFile> firstFiles =
+        page.nextToken() == null ? List.of() : selectDataFiles(rootUri, page.objects());
+    if (firstFiles.isEmpty()) {
+      return null;
+    }
+    PartitionTree tree = PartitionTree.listLeaves(this, rootUri, firstFiles);
+    if (tree != null) {
+      return new TableListing(DirectoryFiles.groupFiles(firstFiles), tree);
+    }
+    // Local files must be compared with each other, because links can repeat them.
+    return rootUri.startsWith(Uris.FILE_PREFIX)
+        ? null
+        : new TableListing(listRemoteDirectory(rootUri, ""), null);
+  }
 
- List<DirectoryFiles> listRemoteDirectory(String rootUri, String relativePath) {
-  return recursiveLister.mapPages(rootUri + relativePath, objects -> DirectoryFiles.groupFiles(selectDataFiles(rootUri, objects))); }
+  List<DirectoryFiles> listRemoteDirectory(String rootUri, String relativePath) {
+    return recursiveLister.mapPages(
+        rootUri + relativePath,
+        objects -> DirectoryFiles.groupFiles(selectDataFiles(rootUri, objects)));
+  }
 
- void checkExists(String uri) {
-  if (store.findObject(uri) == null) { throw ObjectChangedException.createForMissingObject(uri); } }
+  void checkExists(String uri) {
+    if (store.findObject(uri) == null) {
+      throw ObjectChangedException.createForMissingObject(uri);
+    }
+  }
 
- private Store.@Nullable ObjectInfo findFile(String uri) {
-  return filesByLiteralUri.computeIfAbsent(uri, _ -> Optional.ofNullable(requestFile(uri))).orElse(null); }
+  private Store.@Nullable ObjectInfo findFile(String uri) {
+    return filesByLiteralUri
+        .computeIfAbsent(uri, _ -> Optional.ofNullable(requestFile(uri)))
+        .orElse(null);
+  }
 
- private Store.@Nullable ObjectInfo requestFile(String uri) {
-  try {
-   Store.ObjectInfo file = store.findObject(uri);
-   // Some tools write an empty object with the name of each S3 directory.
-   return file != null && file.size() == 0 && hasObjects(uri) ? null : file;
-  } catch (LinealException e) {
-   // A policy that grants logs/clicks/* denies the HEAD request for the key logs/clicks.
-   if (e.getCode() == ErrorCode.ACCESS_DENIED && hasObjects(uri)) { return null; }
-   throw e;
-  } }
+  private Store.@Nullable ObjectInfo requestFile(String uri) {
+    try {
+      Store.ObjectInfo file = store.findObject(uri);
+      // Some tools write an empty object with the name of each S3 directory.
+      return file != null && file.size() == 0 && hasObjects(uri) ? null : file;
+    } catch (LinealException e) {
+      // A policy that grants logs/clicks/* denies the HEAD request for the key logs/clicks.
+      if (e.getCode() == ErrorCode.ACCESS_DENIED && hasObjects(uri)) {
+        return null;
+      }
+      throw e;
+    }
+  }
 
- private boolean hasObjects(String uri) { return !recursiveLister.peekFirstPage(uri + "/").objects().isEmpty(); }
+  private boolean hasObjects(String uri) {
+    return !recursiveLister.peekFirstPage(uri + "/").objects().isEmpty();
+  }
 
- /** Returns the files in URI order, without hidden ones. */
- public List<ListedFile> listFiles(String pattern) {
-  String literalUri = Globs.unescapeText(pattern);
-  Store.ObjectInfo file = findFile(literalUri);
-  if (file != null) { return List.of(new ListedFile(file, Uris.getFileName(literalUri))); }
-  List<String> segments = List.of(pattern.split("/", -1));
+  /** Returns the files in URI order, without hidden ones. */
+  public List<ListedFile> listFiles(String pattern) {
+    String literalUri = Globs.unescapeText(pattern);
+    Store.ObjectInfo file = findFile(literalUri);
+    if (file != null) {
+      return List.of(new ListedFile(file, Uris.getFileName(literalUri)));
+    }
+    List<String> segments = List.of(pattern.split("/", -1));
     int literalCount =
         (int) segments.stream().takeWhile(segment -> !Globs.hasWildcard(segment)).count();
     String rootUri = Globs.unescapeText(String.join("/", segments.subList(0, literalCount))) + "/";
@@ -122,9 +154,13 @@ public final class FileLister {
   }
 
   /** Throws STORE_UNAVAILABLE if the listing enters a directory that has lost its mount. */
- void checkMounts(String rootUri, List<String> globSegments) {
-  Set<String> missingMountPoints = rootUri.startsWith(Uris.FILE_PREFIX) ? mounts.findMissingMountPoints() : Set.of();
-  if (!missingMountPoints.isEmpty()) { checkMounts(rootUri, globSegments, missingMountPoints); } }
+  void checkMounts(String rootUri, List<String> globSegments) {
+    Set<String> missingMountPoints =
+        rootUri.startsWith(Uris.FILE_PREFIX) ? mounts.findMissingMountPoints() : Set.of();
+    if (!missingMountPoints.isEmpty()) {
+      checkMounts(rootUri, globSegments, missingMountPoints);
+    }
+  }
 
   private void checkMounts(
       String directoryUri, List<String> segments, Set<String> missingMountPoints) {
@@ -144,9 +180,11 @@ public final class FileLister {
   }
 
   private List<ListedFile> listDataFiles(String rootUri, List<String> segments) {
-    return selectDataFiles(rootUri, expandSegments(rootUri, segments).stream().distinct().toList()); }
+    return selectDataFiles(rootUri, expandSegments(rootUri, segments).stream().distinct().toList());
+  }
 
- static List<ListedFile> selectDataFiles(String rootUri, List<Store.ObjectInfo> objects) { return objects.stream()
+  static List<ListedFile> selectDataFiles(String rootUri, List<Store.ObjectInfo> objects) {
+    return objects.stream()
         .sorted(Comparator.comparing(Store.ObjectInfo::uri))
         .map(object -> new ListedFile(object, object.uri().substring(rootUri.length())))
         .filter(FileLister::isDataFile)
@@ -183,10 +221,15 @@ public final class FileLister {
     listing.directoryUris().stream()
         .filter(uri -> uri.endsWith("/"))
         .forEach(uri -> objects.addAll(expandSegments(uri + "/", segments)));
-    List<String> childUris = listing.directoryUris().stream().filter(uri -> !uri.endsWith("/"))
-        .filter(uri -> matcher.test(Uris.getFileName(uri)) && !isHiddenName(Uris.getFileName(uri)))
-        .toList();
- objects.addAll(RecursiveLister.mapConcurrently(childUris, uri -> expandSegments(uri, isRecursive ? segments : remainder)));
+    List<String> childUris =
+        listing.directoryUris().stream()
+            .filter(uri -> !uri.endsWith("/"))
+            .filter(
+                uri -> matcher.test(Uris.getFileName(uri)) && !isHiddenName(Uris.getFileName(uri)))
+            .toList();
+    objects.addAll(
+        RecursiveLister.mapConcurrently(
+            childUris, uri -> expandSegments(uri, isRecursive ? segments : remainder)));
     return objects;
   }
 
@@ -217,9 +260,11 @@ public final class FileLister {
   }
 
   /** Returns whether nothing in a directory of this name is read or refused. */
- static boolean isIgnoredDirectory(String name) { return isHiddenName(name) && !TABLE_LOG_DIRECTORIES.contains("/" + name + "/"); }
+  static boolean isIgnoredDirectory(String name) {
+    return isHiddenName(name) && !TABLE_LOG_DIRECTORIES.contains("/" + name + "/");
+  }
 
- /** Follows Spark, which also skips the destination of an unfinished {@code hadoop fs -put}. */
+  /** Follows Spark, which also skips the destination of an unfinished {@code hadoop fs -put}. */
   private static boolean isHiddenName(String name) {
     return name.startsWith(".")
         || name.endsWith("._COPYING_")

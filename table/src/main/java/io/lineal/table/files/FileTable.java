@@ -1,14 +1,11 @@
 package io.lineal.table.files;
 
-import java.util.ArrayList;
-import io.lineal.core.table.FileList;
-import java.util.HashMap;
-import java.util.function.Supplier;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.FileFormat;
+import io.lineal.core.table.FileList;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.SchemaGuesses;
 import io.lineal.core.table.TableScan;
@@ -23,101 +20,120 @@ import io.lineal.table.files.FileLister.ListedFile;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.time.ZoneId;
-import java.util.IdentityHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A table of plain files, pinned by size and version. */
 public final class FileTable implements Catalog.Table {
   /** More files than this add nothing to a sample of evenly spaced ones. */
- private static final int MAX_CANDIDATE_COUNT = 1 << 16;
+  private static final int MAX_CANDIDATE_COUNT = 1 << 16;
 
- private static final int MIN_SAMPLED_LEAF_COUNT = 64;
+  private static final int MIN_SAMPLED_LEAF_COUNT = 64;
 
- private final String name;
+  private final String name;
   private final String location;
   private final FileFormat format;
   private final FileSample sample;
   private final List<Field> schema;
   private final TableListing listing;
- private final FormatDetector detector;
- private final HivePartitions partitions;
+  private final FormatDetector detector;
+  private final HivePartitions partitions;
 
- /** The table's estimated size, as a multiple of what {@code sample} describes. */
- private final double scale;
+  /** The table's estimated size, as a multiple of what {@code sample} describes. */
+  private final double scale;
 
- /** The planner compares several plans, and different predicates often select the same files. */
- private final Map<List<DirectoryFiles>, FileList> filesBySelection = new HashMap<>();
+  /** The planner compares several plans, and different predicates often select the same files. */
+  private final Map<List<DirectoryFiles>, FileList> filesBySelection = new HashMap<>();
 
- private final Map<Integer, Catalog.ColumnStatistics> statisticsByColumn = new HashMap<>();
+  private final Map<Integer, Catalog.ColumnStatistics> statisticsByColumn = new HashMap<>();
   private SchemaGuesses guesses;
 
   /** Infers the schema of {@code listing}, which must not be empty. */
   public FileTable(
-      Store store,
-      String name,
-      TableDefinition definition,
-      TableListing listing,
-      ZoneId timeZone) {
+      Store store, String name, TableDefinition definition, TableListing listing, ZoneId timeZone) {
     this.name = name;
     this.location = String.join(",", definition.getUris());
     Map<String, String> options = new TreeMap<>(definition.options());
     this.listing = listing;
- HivePartitions.Mode mode = parsePartitionMode(options.remove("partitions"));
- this.detector = new FormatDetector(options.remove("format"));
- int sampleCount = new ReadOptions(options).getSampleFileCount(0);
- TableListing.Sample sampled = listing.loadSample(Math.max(sampleCount, MIN_SAMPLED_LEAF_COUNT));
- HivePartitions sampledPartitions = new HivePartitions(TableListing.describeGroups(sampled.groups()), mode, timeZone);
- List<InputFile> candidates = selectCandidates(sampled.groups(), Math.max(sampleCount, MAX_CANDIDATE_COUNT));
- FileFormat detected = detector.detectFormat(store, candidates.getFirst());
- ReadableSample readable = ReadableSample.readSample(store, candidates, sampleCount, files -> FileSample.read(store, detected, options, files, timeZone));
- long sampledBytes = sampled.groups().stream().mapToLong(group -> group.files().byteCount()).sum();
- this.format = detected;
- this.sample = readable.sample();
- this.scale = sampled.scale() * sampledBytes / Math.max(readable.byteCount(), 1);
- List<Field> declaredSchema = new ReadOptions(options).selectDeclaredFields(sample.schema());
- this.partitions = listing.isComplete() ? sampledPartitions : inferPartitions(sampledPartitions, () -> new HivePartitions(listing.describeDirectories(), mode, timeZone), declaredSchema);
- this.schema = partitions.extendSchema(sample.schema(), declaredSchema);
- this.guesses = partitions.addGuesses(sample.guesses(), schema, declaredSchema);
+    HivePartitions.Mode mode = parsePartitionMode(options.remove("partitions"));
+    this.detector = new FormatDetector(options.remove("format"));
+    int sampleCount = new ReadOptions(options).getSampleFileCount(0);
+    TableListing.Sample sampled = listing.loadSample(Math.max(sampleCount, MIN_SAMPLED_LEAF_COUNT));
+    HivePartitions sampledPartitions =
+        new HivePartitions(TableListing.describeGroups(sampled.groups()), mode, timeZone);
+    List<InputFile> candidates =
+        selectCandidates(sampled.groups(), Math.max(sampleCount, MAX_CANDIDATE_COUNT));
+    FileFormat detected = detector.detectFormat(store, candidates.getFirst());
+    ReadableSample readable =
+        ReadableSample.readSample(
+            store,
+            candidates,
+            sampleCount,
+            files -> FileSample.read(store, detected, options, files, timeZone));
+    long sampledBytes =
+        sampled.groups().stream().mapToLong(group -> group.files().byteCount()).sum();
+    this.format = detected;
+    this.sample = readable.sample();
+    this.scale = sampled.scale() * sampledBytes / Math.max(readable.byteCount(), 1);
+    List<Field> declaredSchema = new ReadOptions(options).selectDeclaredFields(sample.schema());
+    this.partitions =
+        listing.isComplete()
+            ? sampledPartitions
+            : inferPartitions(
+                sampledPartitions,
+                () -> new HivePartitions(listing.describeDirectories(), mode, timeZone),
+                declaredSchema);
+    this.schema = partitions.extendSchema(sample.schema(), declaredSchema);
+    this.guesses = partitions.addGuesses(sample.guesses(), schema, declaredSchema);
     listing.describeDirectories().forEach(directory -> partitions.getValues(directory, schema));
- }
-
- /** Checks the names of all files, and returns evenly spaced ones that include the last. */
- private List<InputFile> selectCandidates(List<DirectoryFiles> groups, int minCount) {
-  int remainingCount = groups.stream().mapToInt(group -> group.files().fileCount()).sum();
-  int step = Math.max(1, remainingCount / minCount);
-  List<InputFile> candidates = new ArrayList<>();
-  for (DirectoryFiles group : groups) {
-   for (InputFile file : group.files().decodeFiles()) {
-    detector.addName(file.uri());
-    if (--remainingCount % step == 0 || candidates.isEmpty()) { candidates.add(file); }
-   }
   }
-  return candidates; }
 
- /**
- * Only directories with a data file decide the partition types, and an unlisted one may have none.
- * That cannot matter if all directories give the same types as the sampled ones. Otherwise all are listed.
- */
- private HivePartitions inferPartitions(HivePartitions sampled, Supplier<HivePartitions> allDirectories, List<Field> declaredSchema) {
-  List<Field> sampledSchema = sampled.extendSchema(sample.schema(), declaredSchema);
-  try {
-   HivePartitions all = allDirectories.get();
-   if (all.extendSchema(sample.schema(), declaredSchema).equals(sampledSchema)
-     && all.addGuesses(sample.guesses(), sampledSchema, declaredSchema).equals(sampled.addGuesses(sample.guesses(), sampledSchema, declaredSchema))) {
-    listing.describeDirectories().forEach(directory -> all.getValues(directory, sampledSchema));
-    return all;
-   }
-  } catch (LinealException _) {
-   // An invalid name is refused later, unless its directory has no data file.
+  /** Checks the names of all files, and returns evenly spaced ones that include the last. */
+  private List<InputFile> selectCandidates(List<DirectoryFiles> groups, int minCount) {
+    int remainingCount = groups.stream().mapToInt(group -> group.files().fileCount()).sum();
+    int step = Math.max(1, remainingCount / minCount);
+    List<InputFile> candidates = new ArrayList<>();
+    for (DirectoryFiles group : groups) {
+      for (InputFile file : group.files().decodeFiles()) {
+        detector.addName(file.uri());
+        if (--remainingCount % step == 0 || candidates.isEmpty()) {
+          candidates.add(file);
+        }
+      }
+    }
+    return candidates;
   }
-  listing.loadAllFiles();
-  return allDirectories.get(); }
+
+  /**
+   * Only directories with a data file decide the partition types, and an unlisted one may have
+   * none. That cannot matter if all directories give the same types as the sampled ones. Otherwise
+   * all are listed.
+   */
+  private HivePartitions inferPartitions(
+      HivePartitions sampled, Supplier<HivePartitions> allDirectories, List<Field> declaredSchema) {
+    List<Field> sampledSchema = sampled.extendSchema(sample.schema(), declaredSchema);
+    try {
+      HivePartitions all = allDirectories.get();
+      if (all.extendSchema(sample.schema(), declaredSchema).equals(sampledSchema)
+          && all.addGuesses(sample.guesses(), sampledSchema, declaredSchema)
+              .equals(sampled.addGuesses(sample.guesses(), sampledSchema, declaredSchema))) {
+        listing.describeDirectories().forEach(directory -> all.getValues(directory, sampledSchema));
+        return all;
+      }
+    } catch (LinealException _) {
+      // An invalid name is refused later, unless its directory has no data file.
+    }
+    listing.loadAllFiles();
+    return allDirectories.get();
+  }
 
   @Override
   public List<Field> getSchema() {
@@ -131,17 +147,24 @@ public final class FileTable implements Catalog.Table {
 
   @Override
   public Catalog.ColumnStatistics estimateStatistics(int column) {
-    return statisticsByColumn.computeIfAbsent(column, this::computeStatistics); }
+    return statisticsByColumn.computeIfAbsent(column, this::computeStatistics);
+  }
 
- private Catalog.ColumnStatistics computeStatistics(int column) {
- String columnName = schema.get(column).name();
- List<ListedFile> directories = listing.describeDirectories();
- if (!partitions.getValues(directories.getFirst(), schema).containsKey(columnName)) {
-  Catalog.ColumnStatistics sampled = sample.statistics().get(column);
-  return new Catalog.ColumnStatistics(Math.round(scale * sampled.uncompressedBytes()), sampled.distinctCount(), sampled.minimum(), sampled.maximum());
- }
- TreeSet<Expression.Literal> values = new TreeSet<>(Literals::compareValues);
- directories.stream().map(directory -> partitions.getValues(directory, schema).get(columnName)).distinct()
+  private Catalog.ColumnStatistics computeStatistics(int column) {
+    String columnName = schema.get(column).name();
+    List<ListedFile> directories = listing.describeDirectories();
+    if (!partitions.getValues(directories.getFirst(), schema).containsKey(columnName)) {
+      Catalog.ColumnStatistics sampled = sample.statistics().get(column);
+      return new Catalog.ColumnStatistics(
+          Math.round(scale * sampled.uncompressedBytes()),
+          sampled.distinctCount(),
+          sampled.minimum(),
+          sampled.maximum());
+    }
+    TreeSet<Expression.Literal> values = new TreeSet<>(Literals::compareValues);
+    directories.stream()
+        .map(directory -> partitions.getValues(directory, schema).get(columnName))
+        .distinct()
         .filter(value -> value != null && value.value() != null)
         .forEach(values::add);
     return new Catalog.ColumnStatistics(
@@ -180,8 +203,10 @@ public final class FileTable implements Catalog.Table {
 
   @Override
   public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
-    List<DirectoryFiles> selection = listing.loadFiles(path -> BoundsPruner.mayMatchPartition(pruningPredicate, schema, getValues(path)));
- FileList files = filesBySelection.computeIfAbsent(selection, this::pinFiles);
+    List<DirectoryFiles> selection =
+        listing.loadFiles(
+            path -> BoundsPruner.mayMatchPartition(pruningPredicate, schema, getValues(path)));
+    FileList files = filesBySelection.computeIfAbsent(selection, this::pinFiles);
     return new TableScan(
         name,
         location,
@@ -190,27 +215,34 @@ public final class FileTable implements Catalog.Table {
         sample.options(),
         schema,
         Map.of(),
-        files, columns, pruningPredicate, null, null);
+        files,
+        columns,
+        pruningPredicate,
+        null,
+        null);
   }
 
   private FileList pinFiles(List<DirectoryFiles> groups) {
- FileList.Builder builder = new FileList.Builder();
- for (DirectoryFiles group : groups) {
-  List<InputFile> files = group.files().decodeFiles();
-  sample.checkEmptyFiles(format, files);
-  // A leaf may have subdirectories, which were unknown until now.
-  partitions.addFile(DirectoryFiles.describeEntry(files.getFirst().uri(), group.relativePath()));
-  Map<String, Expression.Literal> values = getValues(group.relativePath());
-  for (InputFile file : files) {
-   detector.addName(file.uri());
-   builder.addFile(new InputFile(file.uri(), file.size(), file.version(), values));
+    FileList.Builder builder = new FileList.Builder();
+    for (DirectoryFiles group : groups) {
+      List<InputFile> files = group.files().decodeFiles();
+      sample.checkEmptyFiles(format, files);
+      // A leaf may have subdirectories, which were unknown until now.
+      partitions.addFile(
+          DirectoryFiles.describeEntry(files.getFirst().uri(), group.relativePath()));
+      Map<String, Expression.Literal> values = getValues(group.relativePath());
+      for (InputFile file : files) {
+        detector.addName(file.uri());
+        builder.addFile(new InputFile(file.uri(), file.size(), file.version(), values));
+      }
+    }
+    detector.checkNames();
+    return builder.buildList();
   }
- }
- detector.checkNames();
- return builder.buildList(); }
 
- private Map<String, Expression.Literal> getValues(String directoryPath) {
-  return partitions.getValues(DirectoryFiles.describeEntry(directoryPath, directoryPath), schema); }
+  private Map<String, Expression.Literal> getValues(String directoryPath) {
+    return partitions.getValues(DirectoryFiles.describeEntry(directoryPath, directoryPath), schema);
+  }
 
   private static HivePartitions.Mode parsePartitionMode(@Nullable String option) {
     try {

@@ -35,26 +35,38 @@ final class FormatDetector {
           "~");
 
   private final @Nullable String option;
- private final Set<String> suffixes = new HashSet<>();
- private final Map<FileFormat, String> examplesByFormat = new EnumMap<>(FileFormat.class);
- private final List<String> unrecognizedUris = new ArrayList<>();
- private @Nullable String temporaryUri;
- private boolean hasFinishedFile; private boolean allowsAnyExtension;
+  private final Set<String> suffixes = new HashSet<>();
+  private final Map<FileFormat, String> examplesByFormat = new EnumMap<>(FileFormat.class);
+  private final List<String> unrecognizedUris = new ArrayList<>();
+  private @Nullable String temporaryUri;
+  private boolean hasFinishedFile;
+  private boolean allowsAnyExtension;
 
- /** {@code option} is the table option {@code format}, or null to use the file names. */
- FormatDetector(@Nullable String option) { this.option = option; }
+  /** {@code option} is the table option {@code format}, or null to use the file names. */
+  FormatDetector(@Nullable String option) {
+    this.option = option;
+  }
 
- void addName(String uri) {
-  if (!isTemporary(uri)) { hasFinishedFile = true; } else if (temporaryUri == null) { temporaryUri = uri; }
-  if (option == null && suffixes.add(getLastTwoExtensions(uri))) {
-   FileFormat format = FileSample.detectFormat(uri);
-   if (format != null) { examplesByFormat.putIfAbsent(format, uri); } else if (Uris.getFileName(uri).contains(".")) { unrecognizedUris.add(uri); }
-  } }
+  void addName(String uri) {
+    if (!isTemporary(uri)) {
+      hasFinishedFile = true;
+    } else if (temporaryUri == null) {
+      temporaryUri = uri;
+    }
+    if (option == null && suffixes.add(getLastTwoExtensions(uri))) {
+      FileFormat format = FileSample.detectFormat(uri);
+      if (format != null) {
+        examplesByFormat.putIfAbsent(format, uri);
+      } else if (Uris.getFileName(uri).contains(".")) {
+        unrecognizedUris.add(uri);
+      }
+    }
+  }
 
- /** Decides by the names that were added so far, which include that of {@code firstFile}. */
- FileFormat detectFormat(Store store, InputFile firstFile) {
- checkNames();
- if (option != null) {
+  /** Decides by the names that were added so far, which include that of {@code firstFile}. */
+  FileFormat detectFormat(Store store, InputFile firstFile) {
+    checkNames();
+    if (option != null) {
       FileFormat format = FileSample.detectFormat("." + option);
       if (format == null) {
         throw new LinealException(
@@ -64,24 +76,28 @@ final class FormatDetector {
       return format;
     }
     if (examplesByFormat.isEmpty()) {
- if (!hasParquetMagic(store, firstFile)) {
-      throw new LinealException(
-          ErrorCode.INVALID_ARGUMENT,
-          "The name of %s does not tell its format; append ?format=csv or ?format=json to the table's path"
-              .formatted(firstFile.uri())); }
- examplesByFormat.put(FileFormat.PARQUET, firstFile.uri());
- allowsAnyExtension = true; }
- return examplesByFormat.keySet().iterator().next(); }
+      if (!hasParquetMagic(store, firstFile)) {
+        throw new LinealException(
+            ErrorCode.INVALID_ARGUMENT,
+            "The name of %s does not tell its format; append ?format=csv or ?format=json to the table's path"
+                .formatted(firstFile.uri()));
+      }
+      examplesByFormat.put(FileFormat.PARQUET, firstFile.uri());
+      allowsAnyExtension = true;
+    }
+    return examplesByFormat.keySet().iterator().next();
+  }
 
- /** Throws if the names so far do not fit into one table. */
- void checkNames() {
- // Reading such a file may repeat rows, and skipping it may lose some.
- if (temporaryUri != null && hasFinishedFile) {
+  /** Throws if the names so far do not fit into one table. */
+  void checkNames() {
+    // Reading such a file may repeat rows, and skipping it may lose some.
+    if (temporaryUri != null && hasFinishedFile) {
       throw new LinealException(
           ErrorCode.TABLE_UNSUPPORTED,
           "%s has the name of an unfinished file or a backup copy. Rename it, or exclude it with a glob"
-              .formatted(temporaryUri)); }
- if (examplesByFormat.size() > 1) {
+              .formatted(temporaryUri));
+    }
+    if (examplesByFormat.size() > 1) {
       throw new LinealException(
           ErrorCode.TABLE_UNSUPPORTED,
           "The files of one table have different formats, such as %s; select some with a glob like DIRECTORY/*.parquet"
@@ -93,9 +109,15 @@ final class FormatDetector {
           "%s lacks the extension of the table's other files, such as %s. Exclude it with a glob, or set the option format to read it too"
               .formatted(unrecognizedUris.getFirst(), examplesByFormat.values()));
     }
-    }
+  }
 
- private static boolean isTemporary(String uri) { for (String suffix : TEMPORARY_SUFFIXES) { if (uri.endsWith(suffix)) { return true; } } return false;
+  private static boolean isTemporary(String uri) {
+    for (String suffix : TEMPORARY_SUFFIXES) {
+      if (uri.endsWith(suffix)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static String getLastTwoExtensions(String uri) {

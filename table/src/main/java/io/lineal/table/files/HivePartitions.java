@@ -50,7 +50,8 @@ final class HivePartitions {
           .toFormatter(Locale.ROOT)
           .withResolverStyle(ResolverStyle.STRICT);
 
-  private final ListedFile firstFile; private final Mode mode;
+  private final ListedFile firstFile;
+  private final Mode mode;
   private final ZoneId timeZone;
   private final List<String> names = new ArrayList<>();
   private final Map<String, List<String>> textsByDirectory = new LinkedHashMap<>();
@@ -59,10 +60,15 @@ final class HivePartitions {
   HivePartitions(List<ListedFile> files, Mode mode, ZoneId timeZone) {
     this.mode = mode;
     this.timeZone = timeZone;
-    this.firstFile = files.getFirst(); files.forEach(this::addFile); }
+    this.firstFile = files.getFirst();
+    files.forEach(this::addFile);
+  }
 
- /** Throws unless the file's path has the same partition columns as the first file's. */
- void addFile(ListedFile file) { if (!textsByDirectory.containsKey(getDirectory(file))) { addDirectory(file); }
+  /** Throws unless the file's path has the same partition columns as the first file's. */
+  void addFile(ListedFile file) {
+    if (!textsByDirectory.containsKey(getDirectory(file))) {
+      addDirectory(file);
+    }
   }
 
   /**

@@ -36,13 +36,25 @@ public final class LinkedFiles {
     return List.copyOf(filesByTarget.values());
   }
 
-  /** Returns false if {@link #removeDuplicates} would neither remove nor refuse one of the files. */
- static boolean hasLinks(String rootUri, List<ListedFile> files) {
-  Path realRoot = Uris.convertToPath(resolveLinks(rootUri));
-  return files.stream().map(file -> file.object().uri()).anyMatch(uri -> uri.indexOf('\uFFFD') >= 0 || Files.isSymbolicLink(Uris.convertToPath(uri)))
-   || files.stream().map(ListedFile::getDirectoryPath).distinct().anyMatch(path -> !Uris.convertToPath(resolveLinks(rootUri + path)).equals(realRoot.resolve(path))); }
+  /**
+   * Returns false if {@link #removeDuplicates} would neither remove nor refuse one of the files.
+   */
+  static boolean hasLinks(String rootUri, List<ListedFile> files) {
+    Path realRoot = Uris.convertToPath(resolveLinks(rootUri));
+    return files.stream()
+            .map(file -> file.object().uri())
+            .anyMatch(
+                uri -> uri.indexOf('\uFFFD') >= 0 || Files.isSymbolicLink(Uris.convertToPath(uri)))
+        || files.stream()
+            .map(ListedFile::getDirectoryPath)
+            .distinct()
+            .anyMatch(
+                path ->
+                    !Uris.convertToPath(resolveLinks(rootUri + path))
+                        .equals(realRoot.resolve(path)));
+  }
 
- /** Returns the URI of an entry's target, and refuses an entry whose rows cannot be reached. */
+  /** Returns the URI of an entry's target, and refuses an entry whose rows cannot be reached. */
   static String resolveLinks(String uri) {
     if (!uri.startsWith(Uris.FILE_PREFIX)) {
       return uri;

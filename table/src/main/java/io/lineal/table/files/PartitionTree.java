@@ -1,20 +1,21 @@
 package io.lineal.table.files;
 
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.stream.Collectors;
-import java.util.function.Function;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Set;
-import io.lineal.storage.Store;
-import java.util.function.Supplier;
 import java.util.TreeMap;
-import io.lineal.storage.Uris;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A large directory that holds only {@code NAME=VALUE} directories, down to the same depth. The
  * names of all of them are listed at once, because they decide the partition columns' types. The
@@ -42,7 +43,8 @@ final class PartitionTree {
             .takeWhile(name -> name.indexOf('=') > 0)
             .map(name -> name.substring(0, name.indexOf('=') + 1))
             .toList();
-    this.filesPerLeaf = (double) firstFiles.size() / countDirectories(firstFiles, levelPrefixes.size());
+    this.filesPerLeaf =
+        (double) firstFiles.size() / countDirectories(firstFiles, levelPrefixes.size());
   }
 
   /**
@@ -51,21 +53,27 @@ final class PartitionTree {
    *
    * @param firstFiles the data files of the listing's first page; not empty
    */
-  static @Nullable PartitionTree listLeaves(FileLister lister, String rootUri, List<FileLister.ListedFile> firstFiles) {
+  static @Nullable PartitionTree listLeaves(
+      FileLister lister, String rootUri, List<FileLister.ListedFile> firstFiles) {
     PartitionTree tree = new PartitionTree(lister, rootUri, firstFiles);
     int depth = tree.levelPrefixes.size();
     if (depth == 0
         || (!rootUri.startsWith(Uris.FILE_PREFIX)
-            && countDirectories(firstFiles, depth - 1) > 2 * RecursiveLister.MAX_DIRECTORIES_PER_PAGE)) {
+            && countDirectories(firstFiles, depth - 1)
+                > 2 * RecursiveLister.MAX_DIRECTORIES_PER_PAGE)) {
       return null;
     }
     for (String levelPrefix : tree.levelPrefixes) {
-      tree.leafPaths = RecursiveLister.mapConcurrently(tree.leafPaths, path -> tree.listChildren(path, levelPrefix));
+      tree.leafPaths =
+          RecursiveLister.mapConcurrently(
+              tree.leafPaths, path -> tree.listChildren(path, levelPrefix));
     }
     return tree.isIrregular || !tree.leafPaths.contains(tree.getFirstLeaf()) ? null : tree;
   }
 
-  /** Returns the paths below the root, in the order of their files. A leaf may have no data file. */
+  /**
+   * Returns the paths below the root, in the order of their files. A leaf may have no data file.
+   */
   List<String> getLeafPaths() {
     return leafPaths;
   }
@@ -84,7 +92,8 @@ final class PartitionTree {
     Set<String> missingPaths = new LinkedHashSet<>(paths);
     missingPaths.removeIf(filesByLeaf::containsKey);
     if (!missingPaths.isEmpty()) {
-      List<DirectoryFiles> groups = RecursiveLister.mapConcurrently(planListings(missingPaths), this::listFiles);
+      List<DirectoryFiles> groups =
+          RecursiveLister.mapConcurrently(planListings(missingPaths), this::listFiles);
       lister.checkMounts(rootUri, List.of());
       missingPaths.forEach(path -> filesByLeaf.put(path, new ArrayList<>()));
       for (DirectoryFiles group : groups) {
@@ -96,24 +105,32 @@ final class PartitionTree {
       if (hasLinks) {
         // Refuses a file that links place in two partitions.
         LinkedFiles.removeDuplicates(
-            filesByLeaf.values().stream().flatMap(List::stream).flatMap(DirectoryFiles::streamListedFiles).toList());
+            filesByLeaf.values().stream()
+                .flatMap(List::stream)
+                .flatMap(DirectoryFiles::streamListedFiles)
+                .toList());
       }
     }
-    return paths.stream().flatMap(path -> Objects.requireNonNull(filesByLeaf.get(path)).stream()).toList();
+    return paths.stream()
+        .flatMap(path -> Objects.requireNonNull(filesByLeaf.get(path)).stream())
+        .toList();
   }
 
   /** Lists a parent in place of its leaves if that takes fewer requests. */
   private List<String> planListings(Set<String> paths) {
     Function<String, String> getParent = path -> truncatePath(path, levelPrefixes.size() - 1);
-    Map<String, Long> leafCounts = leafPaths.stream().collect(Collectors.groupingBy(getParent, Collectors.counting()));
+    Map<String, Long> leafCounts =
+        leafPaths.stream().collect(Collectors.groupingBy(getParent, Collectors.counting()));
     List<String> listedPaths = new ArrayList<>();
     paths.stream()
         .collect(Collectors.groupingBy(getParent))
         .forEach(
             (parent, children) -> {
-              double pageCount = Math.ceil(leafCounts.getOrDefault(parent, 0L) * filesPerLeaf / PAGE_OBJECT_COUNT);
+              double pageCount =
+                  Math.ceil(leafCounts.getOrDefault(parent, 0L) * filesPerLeaf / PAGE_OBJECT_COUNT);
               // The parent's pages are fetched in sequence, and the leaves concurrently.
-              double parentCost = pageCount * Math.min(pageCount, RecursiveLister.MAX_DIRECTORIES_PER_PAGE);
+              double parentCost =
+                  pageCount * Math.min(pageCount, RecursiveLister.MAX_DIRECTORIES_PER_PAGE);
               listedPaths.addAll(parentCost < children.size() ? List.of(parent) : children);
             });
     return listedPaths;
@@ -125,7 +142,9 @@ final class PartitionTree {
     }
     List<FileLister.ListedFile> files =
         listAcrossOutage(
-            () -> FileLister.selectDataFiles(rootUri, lister.getRecursiveLister().listObjects(rootUri + path)),
+            () ->
+                FileLister.selectDataFiles(
+                    rootUri, lister.getRecursiveLister().listObjects(rootUri + path)),
             FileLister.ListedFile::relativePath);
     if (LinkedFiles.hasLinks(rootUri, files)) {
       hasLinks = true;
@@ -135,14 +154,17 @@ final class PartitionTree {
   }
 
   private List<String> listChildren(String path, String levelPrefix) {
-    return isIrregular ? List.of() : listAcrossOutage(() -> listChildrenOnce(path, levelPrefix), child -> child);
+    return isIrregular
+        ? List.of()
+        : listAcrossOutage(() -> listChildrenOnce(path, levelPrefix), child -> child);
   }
 
   private List<String> listChildrenOnce(String path, String levelPrefix) {
     Store.DirectoryListing listing = lister.getRecursiveLister().listDirectory(rootUri + path);
     List<String> childPaths =
         listing.directoryUris().stream()
-            .filter(uri -> uri.endsWith("/") || !FileLister.isIgnoredDirectory(Uris.getFileName(uri)))
+            .filter(
+                uri -> uri.endsWith("/") || !FileLister.isIgnoredDirectory(Uris.getFileName(uri)))
             .map(uri -> uri.substring(rootUri.length()) + "/")
             .toList();
     if (!FileLister.selectDataFiles(rootUri, listing.objects()).isEmpty()

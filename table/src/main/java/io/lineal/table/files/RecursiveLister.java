@@ -1,17 +1,18 @@
 package io.lineal.table.files;
 
-import java.util.ArrayList;
 import io.lineal.core.task.Cancellation;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
+import io.lineal.format.scan.ParallelTasks;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.lineal.format.scan.ParallelTasks;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import io.lineal.storage.Store;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import io.lineal.storage.Uris;
+import org.jspecify.annotations.Nullable;
+
 /** Lists everything below a directory, several subdirectories at a time. Thread-safe. */
 final class RecursiveLister {
   static final int CONCURRENT_REQUEST_COUNT = 128;
@@ -63,7 +64,9 @@ final class RecursiveLister {
 
   /** Returns the concatenated results in the order of {@code inputs}. */
   static <I, T> List<T> mapConcurrently(List<I> inputs, Function<I, List<T>> mapper) {
-    return ParallelTasks.mapAll(inputs, CONCURRENT_REQUEST_COUNT, mapper).stream().flatMap(List::stream).toList();
+    return ParallelTasks.mapAll(inputs, CONCURRENT_REQUEST_COUNT, mapper).stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
   private <T> List<T> mapChildren(String prefix, Function<List<Store.ObjectInfo>, List<T>> mapper) {

@@ -1,14 +1,15 @@
 package io.lineal.table.files;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import io.lineal.format.schema.Samples;
-import java.util.Set;
 import io.lineal.storage.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /** The data files of a table of plain files: all of them, or a {@link PartitionTree} of them. */
 public final class TableListing {
   /**
@@ -19,18 +20,30 @@ public final class TableListing {
   record Sample(List<DirectoryFiles> groups, double scale) {}
 
   private List<DirectoryFiles> groups;
-  private @Nullable PartitionTree tree; private List<FileLister.ListedFile> directories;
+  private @Nullable PartitionTree tree;
+  private List<FileLister.ListedFile> directories;
 
   /** With a {@code tree}, {@code groups} are only the first files. */
   TableListing(List<DirectoryFiles> groups, @Nullable PartitionTree tree) {
     this.groups = groups;
-    this.tree = tree; this.directories = tree == null ? describeGroups(groups) : tree.getLeafPaths().stream().map(path -> DirectoryFiles.describeEntry(tree.getRootUri() + path, path)).toList();
+    this.tree = tree;
+    this.directories =
+        tree == null
+            ? describeGroups(groups)
+            : tree.getLeafPaths().stream()
+                .map(path -> DirectoryFiles.describeEntry(tree.getRootUri() + path, path))
+                .toList();
   }
 
-  /** Lists files, directories and globs, and reports each one without a file to {@code emptyListener}. */
-  public static TableListing listPatterns(Store store, List<String> patterns, Consumer<String> emptyListener) {
+  /**
+   * Lists files, directories and globs, and reports each one without a file to {@code
+   * emptyListener}.
+   */
+  public static TableListing listPatterns(
+      Store store, List<String> patterns, Consumer<String> emptyListener) {
     FileLister lister = new FileLister(store);
-    TableListing large = patterns.size() == 1 ? lister.listLargeDirectory(patterns.getFirst()) : null;
+    TableListing large =
+        patterns.size() == 1 ? lister.listLargeDirectory(patterns.getFirst()) : null;
     if (large != null) {
       return large;
     }
@@ -40,7 +53,8 @@ public final class TableListing {
         emptyListener.accept(pattern);
       }
     }
-    return new TableListing(DirectoryFiles.groupFiles(LinkedFiles.removeDuplicates(allFiles)), null);
+    return new TableListing(
+        DirectoryFiles.groupFiles(LinkedFiles.removeDuplicates(allFiles)), null);
   }
 
   public boolean isEmpty() {
@@ -49,7 +63,10 @@ public final class TableListing {
 
   /** Returns the files with a suffix among those that needed no partition filter to be listed. */
   public List<FileLister.ListedFile> findFiles(String suffix) {
-    return groups.stream().flatMap(DirectoryFiles::streamListedFiles).filter(file -> file.relativePath().endsWith(suffix)).toList();
+    return groups.stream()
+        .flatMap(DirectoryFiles::streamListedFiles)
+        .filter(file -> file.relativePath().endsWith(suffix))
+        .toList();
   }
 
   /** Returns whether each entry of {@link #describeDirectories} is known to have a data file. */
@@ -59,7 +76,9 @@ public final class TableListing {
 
   void loadAllFiles() {
     groups = loadFiles(_ -> true);
-    directories = describeGroups(groups); tree = null; }
+    directories = describeGroups(groups);
+    tree = null;
+  }
 
   /** Returns a file of each directory, or the directory itself if it is not listed yet. */
   List<FileLister.ListedFile> describeDirectories() {
@@ -67,7 +86,9 @@ public final class TableListing {
   }
 
   static List<FileLister.ListedFile> describeGroups(List<DirectoryFiles> groups) {
-    return groups.stream().map(group -> group.streamListedFiles().findFirst().orElseThrow()).toList();
+    return groups.stream()
+        .map(group -> group.streamListedFiles().findFirst().orElseThrow())
+        .toList();
   }
 
   /** Returns the files in and below those directories whose path {@code filter} accepts. */
@@ -93,6 +114,7 @@ public final class TableListing {
         break;
       }
     }
-    return new Sample(tree.loadLeaves(List.copyOf(sampledPaths)), (double) paths.size() / sampledPaths.size());
+    return new Sample(
+        tree.loadLeaves(List.copyOf(sampledPaths)), (double) paths.size() / sampledPaths.size());
   }
 }

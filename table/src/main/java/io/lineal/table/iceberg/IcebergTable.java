@@ -1,20 +1,19 @@
 package io.lineal.table.iceberg;
 
-import io.lineal.core.table.FileDeletes;
-import java.util.function.Predicate;
-import io.lineal.table.files.ReadableSample;
-import io.lineal.format.schema.Samples;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.Catalog;
+import io.lineal.core.table.FileDeletes;
 import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.FileList;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.type.Field;
 import io.lineal.format.FileSample;
+import io.lineal.format.schema.Samples;
 import io.lineal.storage.Store;
+import io.lineal.table.files.ReadableSample;
 import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -47,9 +47,9 @@ public final class IcebergTable implements Catalog.Table {
   private static final FileSample EMPTY_SAMPLE = new FileSample(List.of(), Map.of(), 0, List.of());
 
   private static final int MAX_SAMPLED_MANIFEST_COUNT = 16;
- private static final int SAMPLED_MANIFEST_BYTES = 256 << 10;
+  private static final int SAMPLED_MANIFEST_BYTES = 256 << 10;
 
- private final Store store;
+  private final Store store;
   private final String name;
   private final TableMetadata metadata;
   private final @Nullable Snapshot snapshot;
@@ -169,7 +169,9 @@ public final class IcebergTable implements Catalog.Table {
   }
 
   private FileList listFiles(@Nullable Expression pruningPredicate) {
-    if (pruningPredicate == null) { return selectFiles(_ -> true, null); }
+    if (pruningPredicate == null) {
+      return selectFiles(_ -> true, null);
+    }
     Map<Integer, TransformPruner> prunersBySpec = new ConcurrentHashMap<>();
     IntFunction<TransformPruner> getPruner =
         specId ->
@@ -182,15 +184,32 @@ public final class IcebergTable implements Catalog.Table {
                         Objects.requireNonNull(manifests.getSpecsById().get(specId)),
                         pruningPredicate));
     return selectFiles(
- manifest -> pruner.mayMatchManifest(pruningPredicate, manifest) && getPruner.apply(manifest.partitionSpecId()).mayMatchManifest(manifest),
- file -> pruner.mayMatchFile(pruningPredicate, file) && getPruner.apply(file.specId()).mayMatchFile(file)); }
+        manifest ->
+            pruner.mayMatchManifest(pruningPredicate, manifest)
+                && getPruner.apply(manifest.partitionSpecId()).mayMatchManifest(manifest),
+        file ->
+            pruner.mayMatchFile(pruningPredicate, file)
+                && getPruner.apply(file.specId()).mayMatchFile(file));
+  }
 
- /** A partitioned delete file applies only to its partition, so one filter prunes both kinds of manifest. */
- private FileList selectFiles(Predicate<ManifestFile> manifestFilter, @Nullable Predicate<DataFile> fileFilter) {
-  DeleteIndex deleteIndex = new DeleteIndex(name, manifests, deleteManifests.stream().filter(manifestFilter).toList());
-  FileList files = manifests.listDataFiles(liveManifests.stream().filter(manifestFilter).toList(), fileFilter != null,
-    file -> fileFilter == null || fileFilter.test(file) ? convertFile(file, deleteIndex.findDeletes(file)) : null);
-  return files.withDeleteGroups(deleteIndex.selectGroups(files)); }
+  /**
+   * A partitioned delete file applies only to its partition, so one filter prunes both kinds of
+   * manifest.
+   */
+  private FileList selectFiles(
+      Predicate<ManifestFile> manifestFilter, @Nullable Predicate<DataFile> fileFilter) {
+    DeleteIndex deleteIndex =
+        new DeleteIndex(name, manifests, deleteManifests.stream().filter(manifestFilter).toList());
+    FileList files =
+        manifests.listDataFiles(
+            liveManifests.stream().filter(manifestFilter).toList(),
+            fileFilter != null,
+            file ->
+                fileFilter == null || fileFilter.test(file)
+                    ? convertFile(file, deleteIndex.findDeletes(file))
+                    : null);
+    return files.withDeleteGroups(deleteIndex.selectGroups(files));
+  }
 
   private static Map<String, String> createScanOptions(Schema schema) {
     String requiredIds =
@@ -217,8 +236,11 @@ public final class IcebergTable implements Catalog.Table {
       // Samples match columns by name, so after a schema change only the newest file is used.
       boolean hasOneSchema = metadata.schemas().size() == 1;
       List<ManifestFile> sampledManifests =
-          hasOneSchema ? Samples.selectEvenly(liveManifests, countSampledManifests()) : liveManifests.stream().limit(1).toList();
-      List<InputFile> files = manifests.mapDataFiles(sampledManifests, file -> convertFile(file, null));
+          hasOneSchema
+              ? Samples.selectEvenly(liveManifests, countSampledManifests())
+              : liveManifests.stream().limit(1).toList();
+      List<InputFile> files =
+          manifests.mapDataFiles(sampledManifests, file -> convertFile(file, null));
       sample =
           files.isEmpty() ? EMPTY_SAMPLE : sampleFiles(hasOneSchema ? files : files.subList(0, 1));
     }
@@ -226,13 +248,20 @@ public final class IcebergTable implements Catalog.Table {
   }
 
   private int countSampledManifests() {
- double meanLength = liveManifests.stream().mapToLong(ManifestFile::length).average().orElse(1);
- return Math.clamp((long) (SAMPLED_MANIFEST_BYTES / meanLength), 2, MAX_SAMPLED_MANIFEST_COUNT); }
+    double meanLength = liveManifests.stream().mapToLong(ManifestFile::length).average().orElse(1);
+    return Math.clamp((long) (SAMPLED_MANIFEST_BYTES / meanLength), 2, MAX_SAMPLED_MANIFEST_COUNT);
+  }
 
- /** A corrupt, archived or inaccessible file fails only a scan that reads it. */
+  /** A corrupt, archived or inaccessible file fails only a scan that reads it. */
   private FileSample sampleFiles(List<InputFile> files) {
     try {
-      return ReadableSample.readSample(store, files, 0, readable -> FileSample.read(store, FileFormat.PARQUET, Map.of(), readable, ZoneOffset.UTC)).sample();
+      return ReadableSample.readSample(
+              store,
+              files,
+              0,
+              readable ->
+                  FileSample.read(store, FileFormat.PARQUET, Map.of(), readable, ZoneOffset.UTC))
+          .sample();
     } catch (LinealException e) {
       if (e.getCode() != ErrorCode.CORRUPT_INPUT && e.getCode() != ErrorCode.ACCESS_DENIED) {
         throw e;
@@ -253,10 +282,7 @@ public final class IcebergTable implements Catalog.Table {
       locationsByUri.put(uri, file.location());
     }
     return new InputFile(
-        uri,
-        file.fileSizeInBytes(),
-        null,
-        pruner.getPartitionValues(file), deletes);
+        uri, file.fileSizeInBytes(), null, pruner.getPartitionValues(file), deletes);
   }
 
   /** Returns the ids of the fields that have a sibling's name in another letter case. */

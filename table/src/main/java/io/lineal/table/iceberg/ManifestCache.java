@@ -2,14 +2,15 @@ package io.lineal.table.iceberg;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.lineal.storage.Uris;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.apache.iceberg.ManifestFile;
 import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-import io.lineal.storage.Uris;
+
 /**
- * The bytes of the remote manifests that planning has read in this process. A manifest is immutable,
- * and a job reaches it only through a manifest list that it has read itself. Commits and
+ * The bytes of the remote manifests that planning has read in this process. A manifest is
+ * immutable, and a job reaches it only through a manifest list that it has read itself. Commits and
  * maintenance use no cache, because they must notice a missing or damaged file.
  */
 final class ManifestCache {

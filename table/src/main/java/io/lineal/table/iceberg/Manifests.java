@@ -1,9 +1,9 @@
 package io.lineal.table.iceberg;
 
 import io.lineal.core.table.FileList;
+import io.lineal.core.table.InputFile;
 import io.lineal.format.scan.ParallelTasks;
 import io.lineal.storage.ObjectChangedException;
-import io.lineal.core.table.InputFile;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.io.IOException;
@@ -42,13 +42,22 @@ import org.jspecify.annotations.Nullable;
 public final class Manifests {
   private static final int CONCURRENT_READ_COUNT = 16;
 
- /** Small manifests are read with more concurrency, up to this many stored bytes. */
- private static final long CONCURRENT_READ_BYTES = 32 << 20;
+  /** Small manifests are read with more concurrency, up to this many stored bytes. */
+  private static final long CONCURRENT_READ_BYTES = 32 << 20;
 
- private static final int MAX_CONCURRENT_READ_COUNT = 64;
+  private static final int MAX_CONCURRENT_READ_COUNT = 64;
   private static final int MAX_FORMAT_VERSION = 3;
- private static final List<String> FILE_COLUMNS = List.of("content", "file_path", "file_format", "partition", "record_count", "file_size_in_bytes", "key_metadata");
- private static final List<String> METRIC_COLUMNS = List.of("null_value_counts", "lower_bounds", "upper_bounds");
+  private static final List<String> FILE_COLUMNS =
+      List.of(
+          "content",
+          "file_path",
+          "file_format",
+          "partition",
+          "record_count",
+          "file_size_in_bytes",
+          "key_metadata");
+  private static final List<String> METRIC_COLUMNS =
+      List.of("null_value_counts", "lower_bounds", "upper_bounds");
 
   private final Relocation relocation;
   private final StoreFileIO io;
@@ -174,26 +183,39 @@ public final class Manifests {
   }
 
   /**
- * Like {@link #mapDataFiles}, but encodes the files of each manifest as it is read.
- *
- * @param needsMetrics false omits the files' bounds and null counts
- */
- FileList listDataFiles(List<ManifestFile> manifests, boolean needsMetrics, Function<DataFile, @Nullable InputFile> mapper) {
-  List<String> columns = needsMetrics ? Stream.concat(FILE_COLUMNS.stream(), METRIC_COLUMNS.stream()).toList() : FILE_COLUMNS;
-  FileList.Builder allFiles = new FileList.Builder();
-  mapManifests(manifests, manifest -> {
-    FileList.Builder files = new FileList.Builder();
-    try (ManifestReader<DataFile> reader = ManifestFiles.read(manifest, io, specsById).select(columns)) {
-      for (DataFile file : reader) {
-        InputFile converted = mapper.apply(file);
-        if (converted != null) { files.addFile(converted); }
-      }
-    }
-    return List.of(files.buildList());
-  }).forEach(allFiles::addFiles);
-  return allFiles.buildList(); }
+   * Like {@link #mapDataFiles}, but encodes the files of each manifest as it is read.
+   *
+   * @param needsMetrics false omits the files' bounds and null counts
+   */
+  FileList listDataFiles(
+      List<ManifestFile> manifests,
+      boolean needsMetrics,
+      Function<DataFile, @Nullable InputFile> mapper) {
+    List<String> columns =
+        needsMetrics
+            ? Stream.concat(FILE_COLUMNS.stream(), METRIC_COLUMNS.stream()).toList()
+            : FILE_COLUMNS;
+    FileList.Builder allFiles = new FileList.Builder();
+    mapManifests(
+            manifests,
+            manifest -> {
+              FileList.Builder files = new FileList.Builder();
+              try (ManifestReader<DataFile> reader =
+                  ManifestFiles.read(manifest, io, specsById).select(columns)) {
+                for (DataFile file : reader) {
+                  InputFile converted = mapper.apply(file);
+                  if (converted != null) {
+                    files.addFile(converted);
+                  }
+                }
+              }
+              return List.of(files.buildList());
+            })
+        .forEach(allFiles::addFiles);
+    return allFiles.buildList();
+  }
 
- /** Returns the table's schema at the time when {@code manifest} was written. */
+  /** Returns the table's schema at the time when {@code manifest} was written. */
   public Schema readWriteSchema(ManifestFile manifest) {
     return IcebergErrors.translateErrors(
         manifest.path(),
@@ -294,8 +316,10 @@ public final class Manifests {
         manifest ->
             IcebergErrors.translateErrors(manifest.path(), () -> mapper.mapManifest(manifest));
     long maxLength = manifests.stream().mapToLong(ManifestFile::length).reduce(1, Math::max);
- int concurrency = Math.clamp(CONCURRENT_READ_BYTES / maxLength, CONCURRENT_READ_COUNT, MAX_CONCURRENT_READ_COUNT);
- return ParallelTasks.mapAll(manifests, concurrency, read).stream()
+    int concurrency =
+        Math.clamp(
+            CONCURRENT_READ_BYTES / maxLength, CONCURRENT_READ_COUNT, MAX_CONCURRENT_READ_COUNT);
+    return ParallelTasks.mapAll(manifests, concurrency, read).stream()
         .flatMap(List::stream)
         .toList();
   }

@@ -23,13 +23,15 @@ public final class StoreFileIO implements FileIO {
   }
 
   private final Store store;
-  private final Relocation relocation; private final boolean cachesManifests;
+  private final Relocation relocation;
+  private final boolean cachesManifests;
 
   public StoreFileIO(Store store) {
     this(store, Relocation.NONE, false);
   }
 
-  StoreFileIO(Store store, Relocation relocation, boolean cachesManifests) { this.cachesManifests = cachesManifests;
+  StoreFileIO(Store store, Relocation relocation, boolean cachesManifests) {
+    this.cachesManifests = cachesManifests;
     this.store = store;
     this.relocation = relocation;
   }
@@ -51,11 +53,16 @@ public final class StoreFileIO implements FileIO {
       throw IcebergErrors.createUnsupportedException(manifest.path(), "is encrypted");
     }
     String uri = relocation.resolveUri(manifest.path());
-    return new InMemoryInputFile(manifest.path(), cachesManifests ? ManifestCache.readManifest(uri, manifest, () -> readManifest(uri, manifest)) : readManifest(uri, manifest)); }
+    return new InMemoryInputFile(
+        manifest.path(),
+        cachesManifests
+            ? ManifestCache.readManifest(uri, manifest, () -> readManifest(uri, manifest))
+            : readManifest(uri, manifest));
+  }
 
- /** Finds a truncation between blocks. Tools that rewrite paths leave a wrong length only. */
- private byte[] readManifest(String uri, ManifestFile manifest) {
- byte[] content = readFile(manifest.path());
+  /** Finds a truncation between blocks. Tools that rewrite paths leave a wrong length only. */
+  private byte[] readManifest(String uri, ManifestFile manifest) {
+    byte[] content = readFile(manifest.path());
     long entryCount = AvroContainer.countRecords(uri, content);
     Integer added = manifest.addedFilesCount();
     Integer existing = manifest.existingFilesCount();

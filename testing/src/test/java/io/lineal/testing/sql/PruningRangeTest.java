@@ -1,20 +1,22 @@
 package io.lineal.testing.sql;
 
-import org.junit.jupiter.api.BeforeAll;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.time.Instant;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lineal.core.plan.JobPlan;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
 import io.lineal.core.plan.PlanScans;
 import io.lineal.core.plan.Settings;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.provider.ValueSource;
 import io.lineal.table.WarehouseCatalog;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** A filter on a function of a timestamp reads the files that have a matching row. */
 class PruningRangeTest {
   @TempDir static Path directory;
@@ -80,10 +82,13 @@ class PruningRangeTest {
   /** Compares the filter with the same condition as a value, and returns the row count. */
   private static int checkRows(String condition, String zone) {
     List<List<Object>> expected =
-        PlanRunner.runPlan(planQuery("SELECT id, " + condition + " FROM t", zone), directory).stream()
+        PlanRunner.runPlan(planQuery("SELECT id, " + condition + " FROM t", zone), directory)
+            .stream()
             .filter(row -> row.getLast().equals(true))
             .toList();
-    assertThat(PlanRunner.runPlan(planQuery("SELECT id, true FROM t WHERE " + condition, zone), directory))
+    assertThat(
+            PlanRunner.runPlan(
+                planQuery("SELECT id, true FROM t WHERE " + condition, zone), directory))
         .containsExactlyInAnyOrderElementsOf(expected);
     return expected.size();
   }
@@ -91,6 +96,8 @@ class PruningRangeTest {
   private static JobPlan planQuery(String sql, String zone) {
     Map<String, String> tables = Map.of("t", directory + "/t?schema=id BIGINT, ts TIMESTAMP");
     return PlanRunner.planQuery(
-        sql, new WarehouseCatalog(PlanRunner.STORE, tables, null, Settings.DEFAULT), Map.of("time_zone", zone));
+        sql,
+        new WarehouseCatalog(PlanRunner.STORE, tables, null, Settings.DEFAULT),
+        Map.of("time_zone", zone));
   }
 }

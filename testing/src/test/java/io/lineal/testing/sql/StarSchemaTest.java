@@ -1,9 +1,9 @@
 package io.lineal.testing.sql;
 
-import io.lineal.core.plan.PlanScans;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.PlanScans;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.Catalog;
 import io.lineal.planner.explain.Explainer;
@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -132,7 +131,10 @@ class StarSchemaTest {
 
   /** Returns the partition value of each scanned file of daily, in the order of the plan. */
   private static String listPeriods(JobPlan plan) {
-    return PlanScans.listScans(plan).stream().filter(scan -> scan.tableName().equals("daily")).flatMap(scan -> scan.getFileList().streamFiles()).map(file -> file.partitionValues().get("period").value())
+    return PlanScans.listScans(plan).stream()
+        .filter(scan -> scan.tableName().equals("daily"))
+        .flatMap(scan -> scan.getFileList().streamFiles())
+        .map(file -> file.partitionValues().get("period").value())
         .collect(Collectors.joining());
   }
 
