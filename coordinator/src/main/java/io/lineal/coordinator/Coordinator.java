@@ -56,7 +56,9 @@ public final class Coordinator implements AutoCloseable {
             UUID.randomUUID().toString(),
             config.standalone() ? store : MountedStore.guardDirectory(store, config.stateUri()),
             new StateLayout(config.stateUri()),
-            SchedulerConfig.DEFAULT.withStateUri(config.stateUri()),
+            SchedulerConfig.DEFAULT
+                .withStateUri(config.stateUri())
+                .withMaxJobStateBytes(Runtime.getRuntime().maxMemory() / 3),
             new CoordinatorMetrics(),
             new RejectedEntries(),
             ConcurrentHashMap.newKeySet(),

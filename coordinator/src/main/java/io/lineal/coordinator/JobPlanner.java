@@ -17,6 +17,7 @@ import io.lineal.planner.PlanningContext;
 import io.lineal.planner.explain.Explainer;
 import io.lineal.planner.parser.ScriptSettings;
 import io.lineal.planner.stage.PlanLimits;
+import io.lineal.protocol.Addresses;
 import io.lineal.storage.ExpectedMount;
 import io.lineal.storage.HedgedStore;
 import io.lineal.storage.KnownMounts;
@@ -52,6 +53,13 @@ public final class JobPlanner {
     this.hasRemoteWorkers = hasRemoteWorkers;
     this.store = new HedgedStore(store);
     this.defaultWarehouse = defaultWarehouse;
+  }
+
+  public static JobPlanner createForCoordinator(CoordinatorConfig config, Store store) {
+    return new JobPlanner(
+        store,
+        config.defaultWarehouse(),
+        !Addresses.resolveAddress(config.controlAddress()).getAddress().isLoopbackAddress());
   }
 
   /** Explains a job without a coordinator. */

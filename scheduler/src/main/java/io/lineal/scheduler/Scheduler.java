@@ -50,6 +50,13 @@ public final class Scheduler {
   public void replayRecord(LogRecord record) {
     checkStandby();
     jobTable.applyRecord(record);
+    if (record instanceof LogRecord.BatchAccepted) {
+      // The margin leaves the decision to a leader with the same heap.
+      LogRecord oversized = jobTable.findOversizedJob((long) (1.25 * config.maxJobStateBytes()));
+      if (oversized != null) {
+        jobTable.applyRecord(oversized);
+      }
+    }
   }
 
   /**

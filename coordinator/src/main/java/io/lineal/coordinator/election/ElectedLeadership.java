@@ -2,6 +2,7 @@ package io.lineal.coordinator.election;
 
 import io.lineal.client.ClusterStatus;
 import io.lineal.coordinator.CoordinatorConfig;
+import io.lineal.coordinator.JobPlanner;
 import io.lineal.coordinator.common.Threads;
 import io.lineal.coordinator.leader.ControlServer;
 import io.lineal.coordinator.leader.Leader;
@@ -135,7 +136,8 @@ public final class ElectedLeadership implements Leadership {
   }
 
   private Leader followUntilTakeover() throws InterruptedException {
-    Standby standby = new Standby(context);
+    Standby standby =
+        new Standby(context, JobPlanner.createForCoordinator(config, context.store()));
     TakeoverPolicy policy = new TakeoverPolicy(peers, config.workerSecurity());
     while (true) {
       standby.replayLog();

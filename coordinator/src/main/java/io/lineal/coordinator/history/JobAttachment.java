@@ -1,13 +1,19 @@
 package io.lineal.coordinator.history;
 
+import io.lineal.client.JobRequest;
+import io.lineal.core.Digests;
 import io.lineal.core.Serialization;
 import io.lineal.core.plan.JobPlan;
+import io.lineal.core.settings.SqlSettings;
 import io.lineal.planner.explain.Explainer;
+import io.lineal.protocol.MessageChannel;
 import io.lineal.storage.ExpectedMount;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +50,20 @@ public record JobAttachment(
 
   static JobAttachment describeRequest(String requestDigest) {
     return new JobAttachment(requestDigest, List.of(), null, List.of());
+  }
+
+  public static String digestRequest(JobRequest request) {
+    Map<String, String> settings = new TreeMap<>(request.settings());
+    settings.remove(SqlSettings.RESTART.name());
+    List<Object> parts =
+        List.of(
+            request.sql(),
+            new TreeMap<>(request.tables()),
+            String.valueOf(request.warehouse()),
+            settings,
+            new TreeMap<>(request.parameters()),
+            request.jars());
+    return Digests.computeDigest(MessageChannel.encodeMessage(parts));
   }
 
   /** The text of an archived job is empty. */

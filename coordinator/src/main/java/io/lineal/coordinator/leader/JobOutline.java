@@ -4,7 +4,11 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -19,7 +23,11 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.LogRecord;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +49,43 @@ record JobOutline(
       String attachment) {}
 
   @JsonIgnoreProperties(ignoreUnknown = true)
-  private record Plan(String sql, List<Stage> stages) {}
+  private record Plan(
+      String sql,
+      List<Stage> stages,
+      JsonNode settings,
+      long submitTimeMicros,
+      List<String> jarUris) {}
+
+  /** Finds the name and location of each scanned table, in a plan of any release and size. */
+  static final class ScanFinder extends JsonDeserializer<Map<String, String>> {
+    @Override
+    public Map<String, String> deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      Map<String, String> locations = new HashMap<>();
+      String tableName = null;
+      for (int depth = 1; depth > 0; ) {
+        JsonToken token = parser.nextToken();
+        depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+        if (token == JsonToken.VALUE_STRING) {
+          if (tableName != null && "location".equals(parser.currentName())) {
+            locations.put(tableName, parser.getText());
+          }
+          tableName = "table_name".equals(parser.currentName()) ? parser.getText() : null;
+        }
+      }
+      return locations;
+    }
+  }
+
+  /** The records that mean nothing without the job's plan. */
+  static final Set<String> EXECUTION_RECORD_TYPES =
+      Set.of(
+          "AttemptStarted",
+          "BatchAccepted",
+          "CheckpointChanged",
+          "CheckpointingEnabled",
+          "RolledBack",
+          "StallMeasured");
 
   @JsonIgnoreProperties(ignoreUnknown = true)
   private record Output(@JsonProperty("@type") String type, @Nullable JsonNode target) {
@@ -70,7 +114,13 @@ record JobOutline(
   }
 
   @JsonIgnoreProperties(ignoreUnknown = true)
-  private record Stage(int id, String description, Output output, int commitGroup) {
+  private record Stage(
+      int id,
+      String description,
+      Output output,
+      int commitGroup,
+      @JsonProperty("root") @JsonDeserialize(using = ScanFinder.class)
+          Map<String, String> scanLocations) {
     StagePlan createEmptyStage() {
       return new StagePlan(
           id,
@@ -111,14 +161,9 @@ record JobOutline(
     }
     return List.of(
         switch (outline.type()) {
-          case "AttemptStarted",
-              "BatchAccepted",
-              "CheckpointChanged",
-              "CheckpointingEnabled",
-              "RolledBack",
-              "StallMeasured",
-              "StopRequested",
-              "TimelineExtended" ->
+          case String type when EXECUTION_RECORD_TYPES.contains(type) ->
+              describeFailure(jobId, "record " + type, failure);
+          case "StopRequested", "TimelineExtended" ->
               describeFailure(jobId, "record " + outline.type(), failure);
           case "JobCleaned" -> new LogRecord.JobCleaned(jobId);
           case "JobArchived" -> new LogRecord.JobArchived(jobId);
@@ -129,6 +174,30 @@ record JobOutline(
           case null, default ->
               throw new IOException("Cannot decode a log record of job " + jobId, failure);
         });
+  }
+
+  /** Reads the {@code JobSubmitted} record of an earlier release, without decoding its plan. */
+  static OutdatedJob readOutdatedJob(JsonParser parser) throws IOException {
+    JobOutline outline = Serialization.BINARY.readValue(parser, JobOutline.class);
+    Submission job = Objects.requireNonNull(outline.submission());
+    Map<String, String> scanLocations = new HashMap<>();
+    job.plan().stages().forEach(stage -> scanLocations.putAll(stage.scanLocations()));
+    Map<String, String> settings = new HashMap<>();
+    job.plan()
+        .settings()
+        .path("values")
+        .properties()
+        .forEach(setting -> settings.put(setting.getKey(), setting.getValue().asText()));
+    LinealException cause =
+        new LinealException(
+            ErrorCode.STORE_UNSUPPORTED,
+            "an earlier release made it, and the job cannot be planned again");
+    return new OutdatedJob(
+        outlineSubmission(outline.jobId(), job, cause),
+        scanLocations,
+        settings,
+        job.plan().jarUris(),
+        job.plan().submitTimeMicros());
   }
 
   private static List<LogRecord> outlineSubmission(

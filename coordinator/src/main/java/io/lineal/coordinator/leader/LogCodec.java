@@ -4,10 +4,12 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.util.JsonParserDelegate;
+import com.fasterxml.jackson.core.util.JsonParserSequence;
 import com.fasterxml.jackson.databind.JsonSerializable;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import com.fasterxml.jackson.databind.util.ByteBufferBackedOutputStream;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
 import io.lineal.core.Heap;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
@@ -50,16 +52,23 @@ public final class LogCodec {
 
   public static List<LogRecord> decodeRecords(LogPayload payload) {
     List<LogRecord> records = new ArrayList<>();
-    decodeRecords(payload, records::add);
+    decodeRecords(payload, records::add, _ -> {});
     return records;
   }
 
-  /** Holds one record at a time, and not the payload. */
-  static void decodeRecords(LogPayload payload, Consumer<LogRecord> recordConsumer) {
+  /**
+   * Holds one record at a time, and not the payload.
+   *
+   * @param outdatedJobListener is called after the records that replace an earlier release's submit
+   */
+  static void decodeRecords(
+      LogPayload payload,
+      Consumer<LogRecord> recordConsumer,
+      Consumer<OutdatedJob> outdatedJobListener) {
     try {
       int nextIndex = 0;
       while (nextIndex >= 0) {
-        nextIndex = decodeRecordsFrom(payload, nextIndex, recordConsumer);
+        nextIndex = decodeRecordsFrom(payload, nextIndex, recordConsumer, outdatedJobListener);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -71,15 +80,40 @@ public final class LogCodec {
    * which it passes an outline. Returns the index after that one, or -1 at the payload's end.
    */
   private static int decodeRecordsFrom(
-      LogPayload payload, int firstIndex, Consumer<LogRecord> recordConsumer) throws IOException {
-    try (JsonParser parser = openParser(payload, firstIndex)) {
+      LogPayload payload,
+      int firstIndex,
+      Consumer<LogRecord> recordConsumer,
+      Consumer<OutdatedJob> outdatedJobListener)
+      throws IOException {
+    InputStream stream = payload.openStream();
+    boolean isOutdated = readVersion(stream) < LogRecord.FORMAT_VERSION;
+    try (JsonParser parser = openParser(stream, firstIndex)) {
       for (int index = firstIndex; parser.nextToken() != JsonToken.END_ARRAY; index++) {
+        JsonParser recordParser = new HeapLimitedParser(parser);
+        if (isOutdated) {
+          TokenBuffer start = readType(parser);
+          String type = parser.getText();
+          JsonParser wholeRecord = joinParsers(start, parser);
+          if (JobOutline.EXECUTION_RECORD_TYPES.contains(type)) {
+            wholeRecord.skipChildren();
+            continue;
+          }
+          if (type.equals("JobSubmitted")) {
+            OutdatedJob job = JobOutline.readOutdatedJob(wholeRecord);
+            job.records().forEach(recordConsumer);
+            outdatedJobListener.accept(job);
+            continue;
+          }
+          recordParser = wholeRecord;
+        }
         LogRecord record;
         try {
-          record = Serialization.BINARY.readValue(new HeapLimitedParser(parser), LogRecord.class);
+          record = Serialization.BINARY.readValue(recordParser, LogRecord.class);
         } catch (IOException | LinealException e) {
           rethrowReadFailure(e);
-          try (JsonParser outlineParser = openParser(payload, index)) {
+          InputStream outlineStream = payload.openStream();
+          readVersion(outlineStream);
+          try (JsonParser outlineParser = openParser(outlineStream, index)) {
             outlineParser.nextToken();
             JobOutline.readRecords(outlineParser, e).forEach(recordConsumer);
           }
@@ -103,18 +137,34 @@ public final class LogCodec {
     }
   }
 
-  /** Smile refers back to earlier names, so a parser cannot start in the middle. */
-  private static JsonParser openParser(LogPayload payload, int skippedRecordCount)
-      throws IOException {
-    InputStream stream = payload.openStream();
+  /** Advances to the value of a record's first field, its type, and returns the tokens so far. */
+  private static TokenBuffer readType(JsonParser parser) throws IOException {
+    TokenBuffer start = new TokenBuffer(parser);
+    start.writeStartObject();
+    start.writeStringField(parser.nextFieldName(), parser.nextTextValue());
+    return start;
+  }
+
+  private static JsonParser joinParsers(TokenBuffer start, JsonParser rest) throws IOException {
+    JsonParser joined = JsonParserSequence.createFlattened(false, start.asParser(rest), rest);
+    joined.nextToken();
+    return joined;
+  }
+
+  private static int readVersion(InputStream stream) throws IOException {
     int version = stream.read();
-    // Later versions only add record types and optional fields.
     if (version < 1 || version > LogRecord.FORMAT_VERSION) {
       throw new LinealException(
           ErrorCode.STORE_UNSUPPORTED,
           "The job log has format version %d, expected at most %d; run the Lineal version that wrote it"
               .formatted(version, LogRecord.FORMAT_VERSION));
     }
+    return version;
+  }
+
+  /** Smile refers back to earlier names, so a parser cannot start in the middle. */
+  private static JsonParser openParser(InputStream stream, int skippedRecordCount)
+      throws IOException {
     JsonParser parser = Serialization.BINARY.createParser(stream);
     parser.nextToken();
     for (int index = 0; index < skippedRecordCount; index++) {

@@ -1,5 +1,6 @@
 package io.lineal.coordinator.leader;
 
+import io.lineal.coordinator.JobPlanner;
 import io.lineal.scheduler.Scheduler;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.LogRecord;
@@ -15,9 +16,16 @@ import org.jspecify.annotations.Nullable;
 public final class Standby {
   private final LeaderContext context;
   private final FencedLog log;
+  private final JobUpgrade upgrade;
   private Scheduler scheduler;
 
   public Standby(LeaderContext context) {
+    this(context, null);
+  }
+
+  /** {@code planner} plans the pending jobs of an earlier release again, at a takeover. */
+  public Standby(LeaderContext context, @Nullable JobPlanner planner) {
+    this.upgrade = new JobUpgrade(context, planner);
     this.context = context;
     // The writer id tells our own retried write from another's, so no two instances share one.
     this.log =
@@ -31,6 +39,7 @@ public final class Standby {
     LogPayload snapshot = update.snapshot();
     if (snapshot != null) {
       scheduler = new Scheduler(context.schedulerConfig(), JobAdmission::measureJob);
+      upgrade.clearJobs();
       replayPayload(snapshot);
     }
     update.entries().forEach(this::replayPayload);
@@ -47,11 +56,16 @@ public final class Standby {
 
   /** Fences the previous leader. Returns null if the log has grown since {@link #replayLog}. */
   public @Nullable Leader takeOver() {
+    List<LogRecord> newPlans = upgrade.planJobs();
     if (!log.takeOver(context.coordinatorId().getBytes(StandardCharsets.UTF_8))) {
       return null;
     }
     ReservedRecord stopRecord =
         new ReservedRecord(context.store(), context.layout().getLogDirectory(), log);
+    for (LogRecord record : newPlans) {
+      log.appendEntry(LogCodec.encodeRecords(List.of(record)));
+      scheduler.replayRecord(record);
+    }
     List<JobSubmission> jobs = scheduler.getRunningSubmissions();
     List<LogRecord> requests =
         !jobs.isEmpty() && stopRecord.isInherited()
@@ -79,7 +93,10 @@ public final class Standby {
   private void replayPayload(LogPayload payload) {
     LogCodec.decodeRecords(
         payload,
-        record ->
-            scheduler.replayRecord(MovedState.relocateRecord(record, context.layout().rootUri())));
+        record -> {
+          upgrade.observeRecord(record);
+          scheduler.replayRecord(MovedState.relocateRecord(record, context.layout().rootUri()));
+        },
+        upgrade::addJob);
   }
 }

@@ -12,13 +12,10 @@ import io.lineal.coordinator.leader.CpuMeter;
 import io.lineal.coordinator.leader.Leader;
 import io.lineal.coordinator.leader.LeaderContext;
 import io.lineal.coordinator.leader.Leadership;
-import io.lineal.core.Digests;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
-import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.task.Cancellation;
-import io.lineal.protocol.MessageChannel;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.table.commit.IcebergCatalog;
 import io.lineal.transaction.TransactionContext;
@@ -27,7 +24,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -79,7 +75,7 @@ final class JobSubmitter {
     JobRecord job = submitOnce(key, request);
     if (!JobAttachment.decodeText(job.attachment())
         .requestDigest()
-        .equals(digestRequest(request))) {
+        .equals(JobAttachment.digestRequest(request))) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT,
           "Submission key '%s' belongs to job %s, which has other SQL, tables, warehouse, settings, parameters or jars; use a new key"
@@ -133,7 +129,10 @@ final class JobSubmitter {
             System::currentTimeMillis);
     EarlierTransactions.Verdict verdict =
         new EarlierTransactions(
-                transactions, context.recoveredTransactionUris(), request, digestRequest(request))
+                transactions,
+                context.recoveredTransactionUris(),
+                request,
+                JobAttachment.digestRequest(request))
             .planRequest(
                 listener ->
                     planner.planJob(
@@ -156,7 +155,10 @@ final class JobSubmitter {
       Supplier<Leader> leaderSupplier) {
     JobAttachment attachment =
         JobAttachment.describePlan(
-            digestRequest(request), plan, context.layout().rootUri(), planner.identifyMounts(plan));
+            JobAttachment.digestRequest(request),
+            plan,
+            context.layout().rootUri(),
+            planner.identifyMounts(plan));
     JobSubmission submission =
         new JobSubmission(
             JobIds.generateJobId(submitTime),
@@ -187,19 +189,5 @@ final class JobSubmitter {
           ? e
           : JobService.createUnknownOutcomeError(jobId, e);
     }
-  }
-
-  private static String digestRequest(JobRequest request) {
-    Map<String, String> settings = new TreeMap<>(request.settings());
-    settings.remove(SqlSettings.RESTART.name());
-    List<Object> parts =
-        List.of(
-            request.sql(),
-            new TreeMap<>(request.tables()),
-            String.valueOf(request.warehouse()),
-            settings,
-            new TreeMap<>(request.parameters()),
-            request.jars());
-    return Digests.computeDigest(MessageChannel.encodeMessage(parts));
   }
 }

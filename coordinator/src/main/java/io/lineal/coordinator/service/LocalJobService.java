@@ -14,7 +14,6 @@ import io.lineal.coordinator.leader.LeaderContext;
 import io.lineal.coordinator.leader.Leadership;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.protocol.Addresses;
 import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.KnownMounts;
 import io.lineal.storage.Store;
@@ -42,11 +41,7 @@ public final class LocalJobService implements JobService {
     this.config = config;
     this.results = new ResultReader(context.store());
     this.leadership = leadership;
-    this.planner =
-        new JobPlanner(
-            context.store(),
-            config.defaultWarehouse(),
-            !Addresses.resolveAddress(config.controlAddress()).getAddress().isLoopbackAddress());
+    this.planner = JobPlanner.createForCoordinator(config, context.store());
     this.submitter =
         new JobSubmitter(
             context,

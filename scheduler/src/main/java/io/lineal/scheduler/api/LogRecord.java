@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface LogRecord {
   /** The version of this format, for the writer to store with the records. */
-  int FORMAT_VERSION = 3;
+  int FORMAT_VERSION = 4;
 
   String jobId();
 

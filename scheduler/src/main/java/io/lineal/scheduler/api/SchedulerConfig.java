@@ -18,6 +18,8 @@ import java.util.Set;
  *     False only in a test that shows what direct reads cost
  * @param disabledProtections empty, except in tests
  * @param stateUri the directory of the job log, for which workers on its disk leave space
+ * @param maxJobStateBytes the heap for what the running jobs accumulate, beyond which the largest
+ *     fails
  */
 public record SchedulerConfig(
     long heartbeatIntervalMillis,
@@ -30,7 +32,8 @@ public record SchedulerConfig(
     long minSkewSplitBytes,
     boolean restoresCheckpoints,
     Set<Protection> disabledProtections,
-    String stateUri) {
+    String stateUri,
+    long maxJobStateBytes) {
   public static final long TICK_INTERVAL_MILLIS = 50;
 
   /** The encoded size of the ended jobs beyond which the log leaves their reports to history. */
@@ -38,27 +41,42 @@ public record SchedulerConfig(
 
   public static final SchedulerConfig DEFAULT =
       new SchedulerConfig(
-          250, 750, 10_000, 1_000, 3_000, 600_000, 16 << 10, 16 << 20, true, Set.of(), "");
+          250,
+          750,
+          10_000,
+          1_000,
+          3_000,
+          600_000,
+          16 << 10,
+          16 << 20,
+          true,
+          Set.of(),
+          "",
+          Long.MAX_VALUE);
 
   /** Returns this configuration without some protections, for tests. */
   public SchedulerConfig disableProtections(Set<Protection> protections) {
-    return copyWith(minSliceBytes, restoresCheckpoints, protections, stateUri);
+    return copyWith(minSliceBytes, restoresCheckpoints, protections, stateUri, maxJobStateBytes);
   }
 
   public SchedulerConfig withMinSliceBytes(long bytes) {
-    return copyWith(bytes, restoresCheckpoints, disabledProtections, stateUri);
+    return copyWith(bytes, restoresCheckpoints, disabledProtections, stateUri, maxJobStateBytes);
   }
 
   public SchedulerConfig disableRestores() {
-    return copyWith(minSliceBytes, false, disabledProtections, stateUri);
+    return copyWith(minSliceBytes, false, disabledProtections, stateUri, maxJobStateBytes);
   }
 
   public SchedulerConfig withStateUri(String uri) {
-    return copyWith(minSliceBytes, restoresCheckpoints, disabledProtections, uri);
+    return copyWith(minSliceBytes, restoresCheckpoints, disabledProtections, uri, maxJobStateBytes);
+  }
+
+  public SchedulerConfig withMaxJobStateBytes(long bytes) {
+    return copyWith(minSliceBytes, restoresCheckpoints, disabledProtections, stateUri, bytes);
   }
 
   private SchedulerConfig copyWith(
-      long sliceBytes, boolean restores, Set<Protection> protections, String uri) {
+      long sliceBytes, boolean restores, Set<Protection> protections, String uri, long stateBytes) {
     return new SchedulerConfig(
         heartbeatIntervalMillis,
         reactionMillis,
@@ -70,7 +88,8 @@ public record SchedulerConfig(
         minSkewSplitBytes,
         restores,
         Set.copyOf(protections),
-        uri);
+        uri,
+        stateBytes);
   }
 
   public boolean isEnabled(Protection protection) {

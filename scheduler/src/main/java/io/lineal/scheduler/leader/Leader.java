@@ -218,6 +218,7 @@ public final class Leader {
 
   private void handleTick() {
     timers.runDueActions();
+    lifecycle.checkStateSize();
     membership.checkTimeouts();
     drains.finishDrains();
     replicaReconciler.restoreSegments();

@@ -165,6 +165,17 @@ public final class JobLifecycle {
     }
   }
 
+  /** Fails the largest job before the state of the running jobs exhausts the heap. */
+  public void checkStateSize() {
+    LogRecord.PlanDiscarded oversized = jobTable.findOversizedJob(config.maxJobStateBytes());
+    if (oversized != null) {
+      stopJob(
+          Objects.requireNonNull(jobs.findJob(oversized.jobId())),
+          oversized.code(),
+          oversized.message());
+    }
+  }
+
   private String describeStall(JobRun job) {
     if (workers.getConnectedWorkerCount() == 0) {
       return "no worker is registered. Start workers, and check that they can reach the coordinator.";

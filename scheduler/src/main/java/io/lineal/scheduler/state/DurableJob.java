@@ -27,6 +27,7 @@ public final class DurableJob {
   private @Nullable String lostCommitError;
   private boolean commitStarted;
   private boolean hasIntents;
+  private long stateBytes;
   private int rollbackCount;
   private int chargedRollbackCount;
   private CheckpointScope checkpointScope = CheckpointScope.NO_STAGE;
@@ -57,6 +58,7 @@ public final class DurableJob {
       return;
     }
     records.add(record);
+    stateBytes += RecordSizes.estimateBytes(record);
     switch (record) {
       case LogRecord.StallMeasured measured -> {
         if (stall != null) {
@@ -66,6 +68,8 @@ public final class DurableJob {
       }
       case LogRecord.PlanDiscarded discarded -> {
         planDiscarded = true;
+        records.removeIf(DurableJob::needsPlan);
+        stateBytes = 0;
         stages.forEach(StageState::discardAttempt);
         stopRequest = new LogRecord.StopRequested(getId(), discarded.code(), discarded.message());
         if (discarded.code() == ErrorCode.OUTCOME_UNKNOWN) {
@@ -200,6 +204,10 @@ public final class DurableJob {
   /** Returns the value of STAGE_ATTEMPT_ID(), which a new leader derives identically (F19). */
   public long getStageAttemptId(StageAttempt attempt) {
     return firstStageAttemptId + (long) (attempt.attempt() - 1) * stages.size() + attempt.stageId();
+  }
+
+  long getStateBytes() {
+    return stateBytes;
   }
 
   public boolean isPlanDiscarded() {

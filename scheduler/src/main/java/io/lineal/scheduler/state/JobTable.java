@@ -1,5 +1,6 @@
 package io.lineal.scheduler.state;
 
+import io.lineal.core.error.ErrorCode;
 import io.lineal.scheduler.api.LogRecord;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -53,6 +54,29 @@ public final class JobTable {
       }
       default -> Objects.requireNonNull(runningJobs.get(jobId), jobId).applyRecord(record);
     }
+  }
+
+  /**
+   * Returns the record that fails the job with the most accumulated state, if all running jobs
+   * together have more than {@code maxBytes}; otherwise null.
+   */
+  public LogRecord.@Nullable PlanDiscarded findOversizedJob(long maxBytes) {
+    long totalBytes = 0;
+    DurableJob largest = null;
+    for (DurableJob job : runningJobs.values()) {
+      // A job that commits or stops accepts no more batches, and is about to free its state.
+      if (!job.isPublishing() && job.findStopRequest() == null) {
+        totalBytes += job.getStateBytes();
+        largest = largest == null || job.getStateBytes() > largest.getStateBytes() ? job : largest;
+      }
+    }
+    return largest == null || totalBytes <= maxBytes
+        ? null
+        : new LogRecord.PlanDiscarded(
+            largest.getId(),
+            ErrorCode.OUT_OF_MEMORY,
+            "The job's batches take %d MiB of the coordinator's heap, and all running jobs together may take %d MiB. Lower shuffle.partitions and scan.tasks, split the script, or raise that heap."
+                .formatted(Math.ceilDiv(largest.getStateBytes(), 1 << 20), maxBytes >> 20));
   }
 
   private void indexKey(@Nullable String submissionKey, String jobId) {

@@ -63,7 +63,8 @@ public final class World {
             1,
             true,
             removedProtection.getSchedulerProtections(),
-            "");
+            "",
+            Long.MAX_VALUE);
     this.partitionBytes = random.nextInt(3) == 0 ? 10_000_000 : 100;
     this.warehouse = new Warehouse(this);
     this.store = new FaultyStore(this);

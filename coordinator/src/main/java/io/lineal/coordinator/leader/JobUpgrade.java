@@ -1,0 +1,172 @@
+package io.lineal.coordinator.leader;
+
+import io.lineal.client.JobRequest;
+import io.lineal.coordinator.JobPlanner;
+import io.lineal.coordinator.common.Threads;
+import io.lineal.coordinator.history.JobAttachment;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.core.table.JobLayout;
+import io.lineal.scheduler.api.JobSubmission;
+import io.lineal.scheduler.api.LogRecord;
+import io.lineal.table.commit.ConsistencyRecord;
+import io.lineal.transaction.Marker;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Plans the pending jobs of an earlier release again; see journal/log-upgrade.md. */
+final class JobUpgrade {
+  /** No worker has registered before a takeover. */
+  private static final int SLOT_COUNT = 64;
+
+  /** A catalog or a mount that hangs must not keep the cluster without a leader. */
+  private static final Duration PLANNING_TIMEOUT = Duration.ofMinutes(2);
+
+  private final LeaderContext context;
+  private final @Nullable JobPlanner planner;
+  private final Map<String, OutdatedJob> jobsById = new LinkedHashMap<>();
+
+  /** Without a {@code planner}, the jobs only resolve their begun commits and end. */
+  JobUpgrade(LeaderContext context, @Nullable JobPlanner planner) {
+    this.context = context;
+    this.planner = planner;
+  }
+
+  void addJob(OutdatedJob job) {
+    jobsById.put(job.getOutline().jobId(), job);
+  }
+
+  /** A job that has begun a commit, was stopped or has a new plan does not start again. */
+  void observeRecord(LogRecord record) {
+    if (!(record instanceof LogRecord.TimelineExtended)) {
+      jobsById.remove(record.jobId());
+    }
+  }
+
+  void clearJobs() {
+    jobsById.clear();
+  }
+
+  /** Returns the records that restart jobs under their own ids and submission keys. */
+  List<LogRecord> planJobs() {
+    if (planner == null || jobsById.isEmpty()) {
+      return List.of();
+    }
+    JobPlanner jobPlanner = planner;
+    List<OutdatedJob> jobs = List.copyOf(jobsById.values());
+    List<LogRecord> records = new ArrayList<>();
+    ExecutorService executor = Threads.createBoundedExecutor("upgrade", 4);
+    try {
+      List<Future<LogRecord>> results =
+          executor.invokeAll(
+              jobs.stream()
+                  .<Callable<LogRecord>>map(job -> () -> planJob(jobPlanner, job))
+                  .toList(),
+              PLANNING_TIMEOUT.toMillis(),
+              TimeUnit.MILLISECONDS);
+      for (int index = 0; index < jobs.size(); index++) {
+        try {
+          records.add(results.get(index).get());
+        } catch (ExecutionException | CancellationException e) {
+          JobLogger.logFailure(
+              jobs.get(index).getOutline().jobId(),
+              "upgrade",
+              new LinealException(
+                  ErrorCode.STORE_UNSUPPORTED,
+                  Objects.requireNonNullElse(e.getCause(), e).toString(),
+                  e));
+        }
+      }
+      return records;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new LinealException(ErrorCode.CANCELLED, "The takeover was interrupted", e);
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  private LogRecord planJob(JobPlanner jobPlanner, OutdatedJob job) {
+    JobSubmission outline =
+        ((LogRecord.JobSubmitted)
+                MovedState.relocateRecord(job.records().getFirst(), context.layout().rootUri()))
+            .submission();
+    String jobId = outline.jobId();
+    JobRequest request =
+        job.findRequest()
+            .orElseThrow(
+                () ->
+                    new IllegalStateException(
+                        "The log lacks the job's parameters, table options or unused tables"));
+    checkNoCommit(outline);
+    JobPlan plan =
+        jobPlanner.planJob(
+            request,
+            job.jarUris(),
+            SLOT_COUNT,
+            Instant.EPOCH.plus(job.submitTimeMicros(), ChronoUnit.MICROS),
+            JobUpgrade::checkNoTransaction);
+    if (!listDirectories(plan, jobId).containsAll(listDirectories(outline.plan(), jobId))) {
+      throw new IllegalStateException(
+          "The job's tables have other locations now, so cleanup would miss its earlier files");
+    }
+    JobAttachment attachment =
+        JobAttachment.describePlan(
+            JobAttachment.digestRequest(request),
+            plan,
+            context.layout().rootUri(),
+            jobPlanner.identifyMounts(plan));
+    return new LogRecord.JobSubmitted(
+        jobId,
+        new JobSubmission(
+            jobId,
+            outline.submissionKey(),
+            plan,
+            outline.rootUri(),
+            outline.submitTimeMillis(),
+            attachment.encodeText()));
+  }
+
+  /** A restored log can lack a commit. Each release wrote the record before it sent one. */
+  private void checkNoCommit(JobSubmission job) {
+    new OriginalState(context.store(), context.layout().rootUri())
+        .checkInactive(job.attachment(), job.rootUri());
+    for (String directoryUri : listDirectories(job.plan(), job.jobId())) {
+      if (context.store().listObjects(directoryUri).stream()
+          .anyMatch(object -> ConsistencyRecord.isRecordUri(object.uri()))) {
+        throw new IllegalStateException("The job has prepared a commit in " + directoryUri);
+      }
+    }
+  }
+
+  private static void checkNoTransaction(List<Marker> markers) {
+    if (markers.stream().anyMatch(marker -> marker.state() != Marker.State.PUBLISHED)) {
+      throw new IllegalStateException("One of the job's tables is in another transaction");
+    }
+  }
+
+  private static List<String> listDirectories(JobPlan plan, String jobId) {
+    return OutdatedJob.listTargets(plan).stream()
+        .flatMap(
+            target ->
+                Stream.of(
+                    JobLayout.getDataDirectory(target, jobId),
+                    JobLayout.getMetadataDirectory(target, jobId)))
+        .toList();
+  }
+}
