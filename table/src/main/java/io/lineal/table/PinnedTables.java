@@ -30,6 +30,7 @@ final class PinnedTables {
 
     final Set<String> readRefNames = new HashSet<>();
     boolean readsAllRefs;
+boolean readsHistory;
 
     final PlannedDefinition planned;
 
@@ -63,8 +64,7 @@ final class PinnedTables {
           metadata.lastSequenceNumber(),
           metadata.currentSchemaId(),
           readRefs,
-          readsAllRefs,
-          metadata.location());
+          readsAllRefs, readsHistory, metadata.location());
     }
   }
 

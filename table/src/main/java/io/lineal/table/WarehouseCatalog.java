@@ -109,7 +109,8 @@ public final class WarehouseCatalog implements Catalog {
     PinnedTable pinned = pinnedTables.pinTable(resolver.getCatalog(suffix.tableName()));
     checkUnwritten(name, pinned);
     pinned.readNames.add(name.toLowerCase(Locale.ROOT));
-    // These also show the commits to other branches.
+    pinned.readsHistory = true;
+// These also show the commits to other branches.
     pinned.readsAllRefs |=
         metadataType == MetadataTableType.REFS || metadataType == MetadataTableType.SNAPSHOTS;
     return tables.computeIfAbsent(
@@ -165,8 +166,8 @@ public final class WarehouseCatalog implements Catalog {
         checkUnwritten(queriedName, pinned);
       }
       pinned.readNames.add(queriedName.toLowerCase(Locale.ROOT));
-      if (version instanceof TableVersion.Reference(String refName)) {
-        pinned.readRefNames.add(refName);
+      pinned.readsHistory |= version != null;
+if (version instanceof TableVersion.Reference(String refName)) { pinned.readRefNames.add(refName);
       }
     }
     return tables.computeIfAbsent(

@@ -1,5 +1,6 @@
 package io.lineal.core.table;
 
+import java.util.TreeMap;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
@@ -41,6 +42,9 @@ public record TableScan(
     @Nullable ScanDeletes deletes) {
   /** An Iceberg scan's option: the comma-separated ids of the fields that each file must have. */
   public static final String REQUIRED_FIELD_IDS = "required_field_ids";
+
+  /** The option of a scan that only copies the remaining rows of files that other scans chose. */
+  private static final String COPIES_FILES = "copies_files";
 
   /** Creates a scan without row ids and deletes. */
   public TableScan(
@@ -154,6 +158,17 @@ public record TableScan(
     return fieldIds.containsKey(path)
         && List.of(options.getOrDefault(REQUIRED_FIELD_IDS, "").split(",", -1))
             .contains(String.valueOf(fieldIds.get(path)));
+  }
+
+  public TableScan markAsCopy() {
+    Map<String, String> newOptions = new TreeMap<>(options);
+    newOptions.put(COPIES_FILES, "true");
+    return new TableScan(tableName, location, snapshotId, format, newOptions, schema, fieldIds, splits, columns, pruningPredicate, pairedColumns, deletes);
+  }
+
+  /** Returns whether the job's result depends on no file that only this scan lists. */
+  public boolean isCopy() {
+    return options.containsKey(COPIES_FILES);
   }
 
   public boolean hasRowIds() {

@@ -1,5 +1,6 @@
 package io.lineal.table.commit;
 
+import io.lineal.storage.Store;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.DefinitionChange;
@@ -29,14 +30,14 @@ import org.jspecify.annotations.Nullable;
 final class ConflictChecker {
   private ConflictChecker() {}
 
-  static void checkConflicts(@Nullable TableMetadata base, CommitRequest request) {
+  static void checkConflicts(Store store, @Nullable TableMetadata base, CommitRequest request) {
     TableTarget target = request.target();
     TableBase planned = target.base();
     if (planned != null && (base == null || !Objects.equals(base.uuid(), planned.uuid()))) {
       throw createConflictException(target, "the table that it was planned for no longer exists");
     }
     if (!request.isForced() && isReadByJob(base, request)) {
-      checkUnchanged(base, request);
+      checkUnchanged(store, base, request);
     }
     if (base == null) {
       return;
@@ -82,8 +83,8 @@ final class ConflictChecker {
                 .anyMatch(scan -> scan.location().equals(Uris.normalizeUri(table.location()))));
   }
 
-  /** The table must be as the job's previous commit left it, or else as it was at submit. */
-  private static void checkUnchanged(@Nullable TableMetadata table, CommitRequest request) {
+  /** The table must be as the job's previous commit left it, or else give its scans what it did at submit. */
+  private static void checkUnchanged(Store store, @Nullable TableMetadata table, CommitRequest request) {
     TableTarget target = request.target();
     Snapshot own = table == null ? null : findLastSnapshot(table, request.jobId());
     Long expectedId = own == null ? target.baseSnapshotId() : Long.valueOf(own.snapshotId());
@@ -91,10 +92,10 @@ final class ConflictChecker {
         table == null || table.currentSnapshot() == null
             ? null
             : table.currentSnapshot().snapshotId();
-    if (!Objects.equals(currentId, expectedId)) {
+    if (!Objects.equals(currentId, expectedId) && (table == null || own != null || !ReadValidator.areReadsUnchanged(store, table, request))) {
       throw createConflictException(
           target,
-          "the job read snapshot %s, and another writer has since made snapshot %s current"
+          "the job read snapshot %s, and another writer has since made snapshot %s current, which may change what it read"
               .formatted(expectedId, currentId));
     }
     Integer expectedSchemaId =

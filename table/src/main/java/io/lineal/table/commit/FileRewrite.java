@@ -19,7 +19,7 @@ import org.apache.iceberg.expressions.Expressions;
 final class FileRewrite {
   private FileRewrite() {}
 
-  /** Removes the files in {@code overwrite}, which Iceberg then checks for concurrent changes. */
+  /** Removes the files in {@code overwrite}. {@link ConflictChecker} has ruled out new deletes for them. */
   static void removeFiles(
       Store store, OverwriteFiles overwrite, TableMetadata metadata, CommitRequest request) {
     TableTarget target = request.target();
@@ -47,12 +47,7 @@ final class FileRewrite {
       throw ConflictChecker.createConflictException(
           target, "another write has removed a file that this one rewrites");
     }
-    overwrite
-        .validateFromSnapshot(Objects.requireNonNull(target.baseSnapshotId()))
-        .conflictDetectionFilter(Expressions.alwaysTrue());
-    if (!request.isForced()) {
-      overwrite.validateNoConflictingData().validateNoConflictingDeletes();
-    }
+    
     files.forEach(overwrite::deleteFile);
   }
 }

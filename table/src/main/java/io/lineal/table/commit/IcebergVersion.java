@@ -121,7 +121,7 @@ final class IcebergVersion implements LoadedTable {
   @Override
   public void checkConflicts(TransactionRecord record, TableUpdate update) {
     checkExists(record);
-    ConflictChecker.checkConflicts(base, createRequest(record, update, false));
+    ConflictChecker.checkConflicts(store, base, createRequest(record, update, false));
   }
 
   @Override

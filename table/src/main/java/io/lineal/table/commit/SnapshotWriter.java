@@ -128,7 +128,7 @@ public final class SnapshotWriter {
   }
 
   private void checkPreconditions(MetadataCatalog catalog, @Nullable TableMetadata base) {
-    ConflictChecker.checkConflicts(base, request);
+    ConflictChecker.checkConflicts(store, base, request);
     if (base == null) {
       checkNewTable(catalog);
     }

@@ -55,7 +55,15 @@ public final class DirectoryCatalog implements MetadataCatalog {
     boolean isMetadataFile =
         location.endsWith(".metadata.json") && store.findObject(location) != null;
     String uri = isMetadataFile ? location : findCurrentUri();
-    return uri == null ? null : readMetadata(uri);
+    try {
+      return uri == null ? null : readMetadata(uri);
+    } catch (ObjectChangedException e) {
+      if (isMetadataFile || Objects.equals(uri, findCurrentUri())) {
+        throw e;
+      }
+      // The version has expired since the listing.
+      return loadMetadata();
+    }
   }
 
   @Override
@@ -259,8 +267,14 @@ public final class DirectoryCatalog implements MetadataCatalog {
   }
 
   private TableMetadata readMetadata(String uri) {
-    return IcebergErrors.translateErrors(
-        uri, () -> TableMetadataParser.read(new StoreFileIO(store), uri));
+    try {
+      return IcebergErrors.translateErrors(uri, () -> TableMetadataParser.read(new StoreFileIO(store), uri));
+    } catch (LinealException e) {
+      if (e.getCode() == ErrorCode.CORRUPT_INPUT && VersionExpiry.isEmptied(store, uri) && (uri.equals(location) || !uri.equals(findCurrentUri()))) {
+        throw new ObjectChangedException("Table metadata file %s is empty, because its version has expired".formatted(uri));
+      }
+      throw e;
+    }
   }
 
   private long parseVersion(String uri) {

@@ -1,5 +1,6 @@
 package io.lineal.table.maintenance;
 
+import io.lineal.table.iceberg.VersionExpiry;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableTarget;
@@ -121,7 +122,11 @@ public final class TableMaintenance {
     while (true) {
       checkOwnsFiles(table);
       try {
-        return new Expiry(snapshotIds, ExpiredFiles.deleteFiles(store, table));
+        int fileCount = ExpiredFiles.deleteFiles(store, table);
+        if (catalog instanceof DirectoryCatalog directory) {
+          VersionExpiry.emptyOldVersions(store, directory, table);
+        }
+        return new Expiry(snapshotIds, fileCount);
       } catch (ObjectChangedException e) {
         // A concurrent expiry may have removed a snapshot that this one retained.
         TableMetadata current = loadTable();

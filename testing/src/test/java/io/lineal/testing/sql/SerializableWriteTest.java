@@ -1,5 +1,9 @@
 package io.lineal.testing.sql;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.core.table.TableScan;
+import io.lineal.core.plan.PlanScans;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -50,7 +54,9 @@ class SerializableWriteTest {
   private static int tableCount;
 
   private final List<TableCommit> commits = new ArrayList<>();
-  private String table;
+  private List<TableScan> scans = List.of();
+private String jobId = "job";
+private String table;
 
   @BeforeAll
   static void startEngine() throws IOException {
@@ -80,8 +86,61 @@ class SerializableWriteTest {
     assertConflict(target);
   }
 
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+          DELETE FROM $T WHERE day = 1 | INSERT INTO $T VALUES (1, 2) | true
+          DELETE FROM $T WHERE day = 1 | INSERT INTO $T VALUES (7, 1) | false
+          DELETE FROM $T WHERE day = 9 | INSERT INTO $T VALUES (7, 9) | false
+          DELETE FROM $T WHERE id = 1 | INSERT INTO $T VALUES (7, 1) | true
+          DELETE FROM $T WHERE id = 1 | INSERT INTO $T VALUES (1, 3) | false
+          DELETE FROM $T WHERE id IS NULL | INSERT INTO $T VALUES (NULL, 3) | false
+          UPDATE $T SET id = 5 WHERE day = 1 | DELETE FROM $T WHERE day = 2 | true
+          UPDATE $T SET id = 5 WHERE day = 1 | DELETE FROM $T WHERE day = 1 | false
+          UPDATE $T SET id = 5 WHERE day = 1 | UPDATE $T SET day = 1 WHERE day = 2 | false
+          UPDATE $T SET id = (SELECT MAX(id) FROM $T) WHERE day = 1 | DELETE FROM $T WHERE day = 2 | false
+          MERGE INTO $T t USING (SELECT 7 id, 3 day) s ON t.day = 3 AND t.id = s.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT * | INSERT INTO $T VALUES (7, 2) | true
+          MERGE INTO $T t USING (SELECT 7 id, 3 day) s ON t.day = 3 AND t.id = s.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT * | INSERT INTO $T VALUES (7, 3) | false
+          MERGE INTO $T t USING (SELECT 7 id, 3 day) s ON t.day = 3 AND t.id = s.id WHEN NOT MATCHED THEN INSERT * | INSERT INTO $T VALUES (7, 3) | false
+          MERGE INTO $T t USING (SELECT 1 id) s ON t.day = 1 AND t.id = s.id WHEN NOT MATCHED BY SOURCE THEN DELETE | INSERT INTO $T VALUES (7, 3) | false
+          INSERT OVERWRITE $T PARTITION (day = 1) SELECT 5; SELECT * FROM $T WHERE day = 1 | INSERT INTO $T VALUES (7, 2) | true
+          INSERT OVERWRITE $T PARTITION (day = 1) SELECT 5; SELECT * FROM $T | INSERT INTO $T VALUES (7, 2) | false
+          INSERT INTO $T SELECT COUNT(*), 5 FROM $T | INSERT INTO $T VALUES (7, 2) | false
+          INSERT INTO $T SELECT id, 5 FROM $T WHERE day = 1 AND input_file_name() <> '' | INSERT INTO $T VALUES (7, 1) | false
+          INSERT INTO $T SELECT id, (SELECT COUNT(*) FROM $T.files) FROM $T WHERE day = 1 | INSERT INTO $T VALUES (7, 2) | false
+          INSERT INTO $T SELECT id, (SELECT MAX(id) FROM link) FROM $T WHERE day = 1 | INSERT INTO $T VALUES (7, 2) | false
+          """)
+  void writeConflictsOnlyWithChangesToWhatItRead(String sql, String concurrentSql, boolean isCommitted) {
+    runJob("CREATE TABLE $T PARTITIONED BY (day) AS SELECT * FROM VALUES (1, 1), (2, 2) v(id, day)");
+    TableTarget target = planTargets(sql).getFirst();
+    runJob(concurrentSql);
+
+    if (isCommitted) {
+      commitTarget(target);
+      assertThat(commits).hasSize(1);
+    } else {
+      assertConflict(target);
+    }
+  }
+
   @Test
-  void readOfAnOverwriteConflictsOnlyWithLaterCommits() {
+  void snapshotIsolationIgnoresAddedRowsButNotChangedOnes() {
+    runJob("""
+        CREATE TABLE $T TBLPROPERTIES ('write.delete.isolation-level' = 'snapshot',
+          'write.update.isolation-level' = 'snapshot', 'write.merge.isolation-level' = 'snapshot')
+        AS SELECT 1 id
+        """);
+    TableTarget target = planTargets("DELETE FROM $T WHERE id = 1").getFirst();
+    runJob("INSERT INTO $T SELECT 1");
+    commitTarget(target);
+
+    commits.clear();
+    jobId = "second";
+    target = planTargets("DELETE FROM $T WHERE id = 1").getFirst();
+    runJob("UPDATE $T SET id = 2");
+    assertConflict(target);
+  }
+
+  @Test void readOfAnOverwriteConflictsOnlyWithLaterCommits() {
     createTable();
     List<TableTarget> targets =
         planTargets(
@@ -260,7 +319,9 @@ class SerializableWriteTest {
             warehouse.getUri(),
             Settings.DEFAULT);
     List<TableTarget> targets = new ArrayList<>();
-    for (var stage : PlanRunner.planQuery(sql.replace("$T", table), catalog, Map.of()).stages()) {
+    JobPlan plan = PlanRunner.planQuery(sql.replace("$T", table), catalog, Map.of());
+scans = PlanScans.listScans(plan);
+for (var stage : plan.stages()) {
       if (stage.output() instanceof StageOutput.TableWrite(TableTarget target)) {
         targets.add(target);
       }
@@ -271,19 +332,17 @@ class SerializableWriteTest {
   private void commitTarget(TableTarget target) {
     List<String> uris =
         Stream.of(0, 1, 2)
-            .map(index -> JobLayout.getTransactionDirectory(target, "job", index))
+            .map(index -> JobLayout.getTransactionDirectory(target, jobId, index))
             .toList();
     TransactionRecord record =
         new TransactionRecord(
-            new JobIdentity("job", null, "", "", uris),
+            new JobIdentity(jobId, null, "", "", uris),
             commits.size(),
             0,
             "",
             List.of(
                 new TableUpdate.DataChange(
-                    target, TableUpdate.MAIN_BRANCH, OutputFiles.NONE, Map.of())),
-            List.of(),
-            commits);
+                    target, TableUpdate.MAIN_BRANCH, OutputFiles.NONE, Map.of())), scans, commits);
     commits.addAll(
         new Transaction(OwnerLiveness.createContext(PlanRunner.STORE), record.getUri())
             .commit(record)
