@@ -73,7 +73,11 @@ final class ManualCluster {
   private long batchNanos = 1_000_000;
 
   ManualCluster(int workerCount, Protection... disabledProtections) {
-    config = SchedulerConfig.DEFAULT.disableProtections(Set.of(disabledProtections));
+    this(workerCount, SchedulerConfig.DEFAULT.disableProtections(Set.of(disabledProtections)));
+  }
+
+  ManualCluster(int workerCount, SchedulerConfig config) {
+    this.config = config;
     scheduler = new Scheduler(config);
     scheduler.becomeLeader(epoch, nowMillis);
     for (int index = 0; index < workerCount; index++) {

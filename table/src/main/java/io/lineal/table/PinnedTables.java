@@ -30,7 +30,7 @@ final class PinnedTables {
 
     final Set<String> readRefNames = new HashSet<>();
     boolean readsAllRefs;
-boolean readsHistory;
+    boolean readsHistory;
 
     final PlannedDefinition planned;
 
@@ -64,7 +64,9 @@ boolean readsHistory;
           metadata.lastSequenceNumber(),
           metadata.currentSchemaId(),
           readRefs,
-          readsAllRefs, readsHistory, metadata.location());
+          readsAllRefs,
+          readsHistory,
+          metadata.location());
     }
   }
 

@@ -110,7 +110,7 @@ public final class WarehouseCatalog implements Catalog {
     checkUnwritten(name, pinned);
     pinned.readNames.add(name.toLowerCase(Locale.ROOT));
     pinned.readsHistory = true;
-// These also show the commits to other branches.
+    // These also show the commits to other branches.
     pinned.readsAllRefs |=
         metadataType == MetadataTableType.REFS || metadataType == MetadataTableType.SNAPSHOTS;
     return tables.computeIfAbsent(
@@ -167,7 +167,8 @@ public final class WarehouseCatalog implements Catalog {
       }
       pinned.readNames.add(queriedName.toLowerCase(Locale.ROOT));
       pinned.readsHistory |= version != null;
-if (version instanceof TableVersion.Reference(String refName)) { pinned.readRefNames.add(refName);
+      if (version instanceof TableVersion.Reference(String refName)) {
+        pinned.readRefNames.add(refName);
       }
     }
     return tables.computeIfAbsent(

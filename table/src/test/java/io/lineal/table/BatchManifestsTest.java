@@ -1,28 +1,28 @@
 package io.lineal.table;
 
-import io.lineal.core.table.OutputManifest;
-import io.lineal.table.commit.BatchManifests;
-import io.lineal.core.type.DataType;
-import io.lineal.table.iceberg.DirectoryCatalog;
-import io.lineal.core.table.OutputFiles;
-import io.lineal.core.table.TableUpdate;
-import io.lineal.core.table.TableCommit;
-import io.lineal.storage.MemoryStore;
-import java.nio.ByteBuffer;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import java.util.stream.IntStream;
-import org.apache.iceberg.TableMetadata;
-import java.nio.charset.StandardCharsets;
-import io.lineal.table.iceberg.Manifests;
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.table.TableTarget;
-import org.apache.iceberg.ManifestFile;
-import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
 import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static io.lineal.core.table.TableTarget.WriteMode.REPLACE;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.table.DataFile;
+import io.lineal.core.table.OutputFiles;
+import io.lineal.core.table.OutputManifest;
+import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableUpdate;
+import io.lineal.core.type.DataType;
+import io.lineal.storage.MemoryStore;
+import io.lineal.table.commit.BatchManifests;
+import io.lineal.table.iceberg.DirectoryCatalog;
+import io.lineal.table.iceberg.Manifests;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.TableMetadata;
+import org.junit.jupiter.api.Test;
 
 class BatchManifestsTest {
   private final TestWarehouse warehouse = new TestWarehouse(new MemoryStore(), "s3://bucket");
@@ -37,12 +37,20 @@ class BatchManifestsTest {
     warehouse.cleanJob("a", List.of(target), List.of(commit));
 
     ManifestFile manifest = getOnlyAddedManifest();
-    assertThat(manifest.partitions().getFirst()).returns(true, ManifestFile.PartitionFieldSummary::containsNull)
+    assertThat(manifest.partitions().getFirst())
+        .returns(true, ManifestFile.PartitionFieldSummary::containsNull)
         .returns(StandardCharsets.UTF_8.encode("b"), ManifestFile.PartitionFieldSummary::lowerBound)
-        .returns(StandardCharsets.UTF_8.encode("z"), ManifestFile.PartitionFieldSummary::upperBound);
-    assertThat(loadTable().currentSnapshot().summary()).containsEntry("total-data-files", "5").containsEntry("total-records", "5").containsEntry("total-files-size", "5");
+        .returns(
+            StandardCharsets.UTF_8.encode("z"), ManifestFile.PartitionFieldSummary::upperBound);
+    assertThat(loadTable().currentSnapshot().summary())
+        .containsEntry("total-data-files", "5")
+        .containsEntry("total-records", "5")
+        .containsEntry("total-files-size", "5");
     assertThat(readRegion("z")).containsExactly(3L);
-    assertThat(warehouse.listFiles("s3://bucket/t")).doesNotContain(unaccepted.uri()).filteredOn(uri -> uri.matches(".*-m0\\.avro")).containsExactly(manifest.path());
+    assertThat(warehouse.listFiles("s3://bucket/t"))
+        .doesNotContain(unaccepted.uri())
+        .filteredOn(uri -> uri.matches(".*-m0\\.avro"))
+        .containsExactly(manifest.path());
     assertThat(warehouse.openMaintenance().verifySnapshot(null).problems()).isEmpty();
   }
 
@@ -62,18 +70,37 @@ class BatchManifestsTest {
   void replacedManifestFailsTheCommit() {
     TableTarget target = warehouse.planWrite(CREATE, "region");
     List<OutputManifest> manifests = stageBatches(target, "a", "b");
-    warehouse.store.putObject(manifests.getFirst().uri(), List.of(ByteBuffer.wrap(warehouse.store.readObject(manifests.getLast().uri()))));
+    warehouse.store.putObject(
+        manifests.getFirst().uri(),
+        List.of(ByteBuffer.wrap(warehouse.store.readObject(manifests.getLast().uri()))));
 
-    TestWarehouse.assertFailure(ErrorCode.COMMIT_CONFLICT, manifests.getFirst().uri(), () -> commitBatches(target, manifests));
+    TestWarehouse.assertFailure(
+        ErrorCode.COMMIT_CONFLICT,
+        manifests.getFirst().uri(),
+        () -> commitBatches(target, manifests));
   }
 
   private List<OutputManifest> stageBatches(TableTarget target, String... regions) {
-    return IntStream.range(0, regions.length).boxed().flatMap(id -> warehouse.writeManifests(target, warehouse.stageFile(target, "a", id, regions[id])).stream()).toList();
+    return IntStream.range(0, regions.length)
+        .boxed()
+        .flatMap(
+            id ->
+                warehouse
+                    .writeManifests(target, warehouse.stageFile(target, "a", id, regions[id]))
+                    .stream())
+        .toList();
   }
 
   private TableCommit commitBatches(TableTarget target, List<OutputManifest> manifests) {
-    TableUpdate update = BatchManifests.concatenateManifests(warehouse.store, "a", TestWarehouse.createUpdate(target, OutputFiles.createForTable(manifests, List.of())));
-    return warehouse.commitRecord(warehouse.createRecord("a", List.of(), update)).commits().getFirst();
+    TableUpdate update =
+        BatchManifests.concatenateManifests(
+            warehouse.store,
+            "a",
+            TestWarehouse.createUpdate(target, OutputFiles.createForTable(manifests, List.of())));
+    return warehouse
+        .commitRecord(warehouse.createRecord("a", List.of(), update))
+        .commits()
+        .getFirst();
   }
 
   private List<Long> readRegion(String region) {
@@ -81,7 +108,9 @@ class BatchManifestsTest {
   }
 
   private ManifestFile getOnlyAddedManifest() {
-    List<ManifestFile> manifests = new Manifests(warehouse.store, loadTable()).listLiveManifests(loadTable().currentSnapshot());
+    List<ManifestFile> manifests =
+        new Manifests(warehouse.store, loadTable())
+            .listLiveManifests(loadTable().currentSnapshot());
     assertThat(manifests).hasSize(1);
     return manifests.getFirst();
   }

@@ -128,7 +128,7 @@ abstract class RestoredStateContract extends CommitContract {
     TestWarehouse racingWarehouse =
         warehouse.interceptRequests(
             uri -> {
-              if (uri.endsWith(".avro") && !isExpired.getAndSet(true)) {
+              if (uri.contains("/snap-") && !isExpired.getAndSet(true)) {
                 warehouse.commitRow(APPEND, "e", 5);
                 expireHistory();
               }

@@ -1,17 +1,16 @@
 package io.lineal.table;
 
-import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
-import java.util.Map;
-import org.apache.iceberg.TableMetadata;
-import java.time.Instant;
-import io.lineal.table.iceberg.VersionExpiry;
-import io.lineal.table.iceberg.DirectoryCatalog;
-import io.lineal.storage.MemoryStore;
 import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
-import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
-import static io.lineal.core.table.TableTarget.WriteMode.REPLACE;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.storage.MemoryStore;
+import io.lineal.table.iceberg.DirectoryCatalog;
+import io.lineal.table.iceberg.VersionExpiry;
+import java.time.Instant;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.iceberg.TableMetadata;
+import org.junit.jupiter.api.Test;
 
 class VersionExpiryTest {
   private final TestWarehouse warehouse = new TestWarehouse(new MemoryStore(), "s3://bucket");
@@ -25,8 +24,14 @@ class VersionExpiryTest {
 
     warehouse.openMaintenance().expireSnapshots(Instant.now().plusSeconds(60), 1);
 
-    assertThat(IntStream.rangeClosed(1, 10).filter(version -> getSize(version) == 0)).containsExactly(1, 2, 3, 4, 5);
-    assertThat(catalog.tryCommit(staleBase, TableMetadata.buildFrom(staleBase).setProperties(Map.of("a", "b")).build(), current -> current.properties().containsKey("a"))).isFalse();
+    assertThat(IntStream.rangeClosed(1, 10).filter(version -> getSize(version) == 0))
+        .containsExactly(1, 2, 3, 4, 5);
+    assertThat(
+            catalog.tryCommit(
+                staleBase,
+                TableMetadata.buildFrom(staleBase).setProperties(Map.of("a", "b")).build(),
+                current -> current.properties().containsKey("a")))
+        .isFalse();
     assertThat(getSize(2)).isZero();
     appendRows(10, 11);
     assertThat(warehouse.readIds()).hasSize(11);
@@ -49,6 +54,9 @@ class VersionExpiryTest {
   }
 
   private long getSize(int version) {
-    return warehouse.store.findObject("s3://bucket/t/metadata/v" + version + ".metadata.json").size();
+    return warehouse
+        .store
+        .findObject("s3://bucket/t/metadata/v" + version + ".metadata.json")
+        .size();
   }
 }

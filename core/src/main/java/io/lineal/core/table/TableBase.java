@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param uuid null if the table has none, as format version 1 permits
  * @param readRefs the snapshot id of each branch or tag besides main that the job read
  * @param readsAllRefs whether the job has listed the references, so that a new one is a change
- * @param readsHistory whether the job has read a metadata table or selected a version, which any commit can change
+ * @param readsHistory whether the job has read a metadata table or selected a version, which any
+ *     commit can change
  * @param location as the metadata spells it, maybe with {@code s3a}; null up to release 0.3.0
  */
 public record TableBase(
@@ -17,5 +18,6 @@ public record TableBase(
     long lastSequenceNumber,
     int schemaId,
     Map<String, Long> readRefs,
-    boolean readsAllRefs, boolean readsHistory,
+    boolean readsAllRefs,
+    boolean readsHistory,
     @Nullable String location) {}

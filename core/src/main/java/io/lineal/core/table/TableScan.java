@@ -1,6 +1,5 @@
 package io.lineal.core.table;
 
-import java.util.TreeMap;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -163,7 +163,19 @@ public record TableScan(
   public TableScan markAsCopy() {
     Map<String, String> newOptions = new TreeMap<>(options);
     newOptions.put(COPIES_FILES, "true");
-    return new TableScan(tableName, location, snapshotId, format, newOptions, schema, fieldIds, splits, columns, pruningPredicate, pairedColumns, deletes);
+    return new TableScan(
+        tableName,
+        location,
+        snapshotId,
+        format,
+        newOptions,
+        schema,
+        fieldIds,
+        splits,
+        columns,
+        pruningPredicate,
+        pairedColumns,
+        deletes);
   }
 
   /** Returns whether the job's result depends on no file that only this scan lists. */

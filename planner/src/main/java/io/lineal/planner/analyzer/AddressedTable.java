@@ -65,7 +65,9 @@ final class AddressedTable implements ExtendedTable {
               }
             });
     // filePredicate must not skip the row groups of a selected file.
-    return (filePredicate == null ? scan : scan.markAsCopy()).withSchema(getSchema(), columns, rowPredicate).mapFiles(this::addFileKey);
+    return (filePredicate == null ? scan : scan.markAsCopy())
+        .withSchema(getSchema(), columns, rowPredicate)
+        .mapFiles(this::addFileKey);
   }
 
   /** Returns the conjuncts of {@code predicate} that use only columns of {@code table}. */

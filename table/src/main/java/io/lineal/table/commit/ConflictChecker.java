@@ -1,12 +1,12 @@
 package io.lineal.table.commit;
 
-import io.lineal.storage.Store;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.TableBase;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableTarget.WriteMode;
+import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.iceberg.IcebergSchemas;
@@ -83,16 +83,27 @@ final class ConflictChecker {
                 .anyMatch(scan -> scan.location().equals(Uris.normalizeUri(table.location()))));
   }
 
-  /** The table must be as the job's previous commit left it, or else give its scans what it did at submit. */
-  private static void checkUnchanged(Store store, @Nullable TableMetadata table, CommitRequest request) {
+  /**
+   * The table must be as the job's previous commit left it, or else give its scans what it did at
+   * submit.
+   */
+  private static void checkUnchanged(
+      Store store, @Nullable TableMetadata table, CommitRequest request) {
     TableTarget target = request.target();
-    Snapshot own = table == null ? null : findLastSnapshot(table, request.jobId());
+    // A rewrite always reads the snapshot of its submit.
+    Snapshot own =
+        table == null || target.mode() == WriteMode.REWRITE
+            ? null
+            : findLastSnapshot(table, request.jobId());
     Long expectedId = own == null ? target.baseSnapshotId() : Long.valueOf(own.snapshotId());
     Long currentId =
         table == null || table.currentSnapshot() == null
             ? null
             : table.currentSnapshot().snapshotId();
-    if (!Objects.equals(currentId, expectedId) && (table == null || own != null || !ReadValidator.areReadsUnchanged(store, table, request))) {
+    if (!Objects.equals(currentId, expectedId)
+        && (table == null
+            || own != null
+            || !ReadValidator.areReadsUnchanged(store, table, request))) {
       throw createConflictException(
           target,
           "the job read snapshot %s, and another writer has since made snapshot %s current, which may change what it read"

@@ -8,18 +8,19 @@ import io.lineal.table.CommitRequest;
 import io.lineal.table.iceberg.Manifests;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.expressions.Expressions;
 
 /** Removes the files whose rows DELETE, UPDATE or MERGE has written again or dropped. */
 final class FileRewrite {
   private FileRewrite() {}
 
-  /** Removes the files in {@code overwrite}. {@link ConflictChecker} has ruled out new deletes for them. */
+  /**
+   * Removes the files in {@code overwrite}. {@link ConflictChecker} has ruled out new deletes for
+   * them.
+   */
   static void removeFiles(
       Store store, OverwriteFiles overwrite, TableMetadata metadata, CommitRequest request) {
     TableTarget target = request.target();
@@ -47,7 +48,7 @@ final class FileRewrite {
       throw ConflictChecker.createConflictException(
           target, "another write has removed a file that this one rewrites");
     }
-    
+
     files.forEach(overwrite::deleteFile);
   }
 }

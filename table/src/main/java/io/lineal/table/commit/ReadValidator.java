@@ -1,37 +1,43 @@
 package io.lineal.table.commit;
 
-import io.lineal.table.iceberg.IcebergTable;
-import java.util.Set;
-import java.util.Collections;
-import io.lineal.table.CommitRequest;
-import io.lineal.table.iceberg.TableLocations;
-import org.apache.iceberg.Snapshot;
-import java.util.Objects;
-import org.apache.iceberg.TableProperties;
-import io.lineal.core.table.FileList;
-import io.lineal.table.iceberg.PinnedSnapshot;
-import org.apache.iceberg.types.Types;
-import java.util.Map;
-import org.apache.iceberg.TableMetadata;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
-import io.lineal.core.table.TableBase;
-import io.lineal.table.iceberg.Manifests;
-import io.lineal.core.table.TableTarget;
-import org.apache.iceberg.ManifestContent;
-import java.util.List;
-import io.lineal.storage.Store;
-import org.apache.iceberg.ManifestFile;
-import io.lineal.core.table.RowAddresses;
 import io.lineal.core.plan.Expression;
+import io.lineal.core.table.FileList;
 import io.lineal.core.table.InputFile;
+import io.lineal.core.table.RowAddresses;
+import io.lineal.core.table.TableBase;
 import io.lineal.core.table.TableScan;
+import io.lineal.core.table.TableTarget;
+import io.lineal.storage.Store;
+import io.lineal.table.CommitRequest;
+import io.lineal.table.iceberg.IcebergTable;
+import io.lineal.table.iceberg.Manifests;
+import io.lineal.table.iceberg.PinnedSnapshot;
+import io.lineal.table.iceberg.TableLocations;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Plans each of a job's scans of its target on the snapshot that it read and on the current one. If both give the same files, the job would compute the same rows now. See journal/read-validation.md.
+ * Plans each of a job's scans of its target on the snapshot that it read and on the current one. If
+ * both give the same files, the job would compute the same rows now. See
+ * journal/read-validation.md.
  */
 final class ReadValidator {
-  private static final List<String> ISOLATION_PROPERTIES = List.of(TableProperties.DELETE_ISOLATION_LEVEL, TableProperties.UPDATE_ISOLATION_LEVEL, TableProperties.MERGE_ISOLATION_LEVEL);
+  private static final List<String> ISOLATION_PROPERTIES =
+      List.of(
+          TableProperties.DELETE_ISOLATION_LEVEL,
+          TableProperties.UPDATE_ISOLATION_LEVEL,
+          TableProperties.MERGE_ISOLATION_LEVEL);
 
   private final Store store;
   private final TableMetadata table;
@@ -49,47 +55,84 @@ final class ReadValidator {
     TableBase base = target.base();
     Long readId = target.baseSnapshotId();
     Snapshot readSnapshot = readId == null ? null : table.snapshot(readId);
-    if (base == null || base.readsHistory() || base.schemaId() != table.currentSchemaId()
-        || target.mode().definesTable() || target.change() != null
+    if (base == null
+        || base.readsHistory()
+        || base.schemaId() != table.currentSchemaId()
+        || target.mode().definesTable()
+        || target.change() != null
         || request.earlierCommits().stream().anyMatch(commit -> commit.isTo(target))
         || (readId != null && readSnapshot == null)) {
       return false;
     }
-    List<TableScan> scans = request.inputs().stream()
-        .filter(scan -> TableLocations.isSameDirectory(scan.location(), table.location()) || TableLocations.isSameDirectory(scan.location(), target.location()))
-        .toList();
+    List<TableScan> scans =
+        request.inputs().stream()
+            .filter(
+                scan ->
+                    TableLocations.isSameDirectory(scan.location(), table.location())
+                        || TableLocations.isSameDirectory(scan.location(), target.location()))
+            .toList();
     ReadValidator validator = new ReadValidator(store, table, readSnapshot);
-    return !scans.isEmpty() && scans.stream().allMatch(scan -> !scan.fieldIds().isEmpty() && Objects.equals(scan.snapshotId(), readId) && (scan.isCopy() || validator.hasSameFiles(scan)));
+    return !scans.isEmpty()
+        && scans.stream()
+            .allMatch(
+                scan ->
+                    !scan.fieldIds().isEmpty()
+                        && Objects.equals(scan.snapshotId(), readId)
+                        && (scan.isCopy() || validator.hasSameFiles(scan)));
   }
 
   private boolean hasSameFiles(TableScan scan) {
     FileList read = planFiles(scan, readSnapshot);
     FileList current = planFiles(scan, table.currentSnapshot());
-    if ((read.hasDeletes() || current.hasDeletes()) && !listDeleteManifests(readSnapshot).equals(listDeleteManifests(table.currentSnapshot()))) {
+    if ((read.hasDeletes() || current.hasDeletes())
+        && !listDeleteManifests(readSnapshot)
+            .equals(listDeleteManifests(table.currentSnapshot()))) {
       return false;
     }
-    return ignoresAddedFiles(scan) ? countFiles(current).entrySet().containsAll(countFiles(read).entrySet()) : countFiles(current).equals(countFiles(read));
+    return ignoresAddedFiles(scan)
+        ? countFiles(current).entrySet().containsAll(countFiles(read).entrySet())
+        : countFiles(current).equals(countFiles(read));
   }
 
   /** One commit can combine DELETE, UPDATE and MERGE, so each must have snapshot isolation. */
   private boolean ignoresAddedFiles(TableScan scan) {
-    return scan.schema().contains(RowAddresses.FILE_KEY) && ISOLATION_PROPERTIES.stream().allMatch(property -> table.property(property, "").equalsIgnoreCase("snapshot"));
+    return scan.schema().contains(RowAddresses.FILE_KEY)
+        && ISOLATION_PROPERTIES.stream()
+            .allMatch(property -> table.property(property, "").equalsIgnoreCase("snapshot"));
   }
 
   /** A table can list a file twice, and then has its rows twice. */
   private static Map<String, Long> countFiles(FileList files) {
-    return files.streamFiles().collect(Collectors.groupingBy(InputFile::uri, Collectors.counting()));
+    return files
+        .streamFiles()
+        .collect(Collectors.groupingBy(InputFile::uri, Collectors.counting()));
   }
 
   private List<String> listDeleteManifests(@Nullable Snapshot snapshot) {
-    return new Manifests(store, table).listLiveManifests(snapshot, ManifestContent.DELETES).stream().map(ManifestFile::path).toList();
+    return new Manifests(store, table)
+        .listLiveManifests(snapshot, ManifestContent.DELETES).stream()
+            .map(ManifestFile::path)
+            .toList();
   }
 
   private FileList planFiles(TableScan scan, @Nullable Snapshot snapshot) {
-    Set<Integer> excludedIds = table.schema().columns().stream().map(Types.NestedField::fieldId).filter(id -> !scan.fieldIds().containsValue(id)).collect(Collectors.toSet());
-    IcebergTable version = new IcebergTable(store, scan.tableName(), table, new PinnedSnapshot(snapshot, table.schema()), excludedIds);
+    Set<Integer> excludedIds =
+        table.schema().columns().stream()
+            .map(Types.NestedField::fieldId)
+            .filter(id -> !scan.fieldIds().containsValue(id))
+            .collect(Collectors.toSet());
+    IcebergTable version =
+        new IcebergTable(
+            store,
+            scan.tableName(),
+            table,
+            new PinnedSnapshot(snapshot, table.schema()),
+            excludedIds);
     Expression predicate = scan.pruningPredicate();
-    boolean isApplicable = predicate != null && Collections.indexOfSubList(scan.schema(), version.getSchema()) == 0 && usesOnlyColumns(predicate, version.getSchema().size());
+    boolean isApplicable =
+        predicate != null
+            && Collections.indexOfSubList(scan.schema(), version.getSchema()) == 0
+            && usesOnlyColumns(predicate, version.getSchema().size());
     return version.planScan(List.of(), isApplicable ? predicate : null).getFileList();
   }
 
@@ -97,7 +140,8 @@ final class ReadValidator {
   private static boolean usesOnlyColumns(Expression expression, int columnCount) {
     return switch (expression) {
       case Expression.ColumnReference column -> column.index() < columnCount;
-      case Expression.Call call -> call.arguments().stream().allMatch(argument -> usesOnlyColumns(argument, columnCount));
+      case Expression.Call call ->
+          call.arguments().stream().allMatch(argument -> usesOnlyColumns(argument, columnCount));
       default -> true;
     };
   }

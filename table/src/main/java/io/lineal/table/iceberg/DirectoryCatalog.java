@@ -268,10 +268,14 @@ public final class DirectoryCatalog implements MetadataCatalog {
 
   private TableMetadata readMetadata(String uri) {
     try {
-      return IcebergErrors.translateErrors(uri, () -> TableMetadataParser.read(new StoreFileIO(store), uri));
+      return IcebergErrors.translateErrors(
+          uri, () -> TableMetadataParser.read(new StoreFileIO(store), uri));
     } catch (LinealException e) {
-      if (e.getCode() == ErrorCode.CORRUPT_INPUT && VersionExpiry.isEmptied(store, uri) && (uri.equals(location) || !uri.equals(findCurrentUri()))) {
-        throw new ObjectChangedException("Table metadata file %s is empty, because its version has expired".formatted(uri));
+      if (e.getCode() == ErrorCode.CORRUPT_INPUT
+          && VersionExpiry.isEmptied(store, uri)
+          && (uri.equals(location) || !uri.equals(findCurrentUri()))) {
+        throw new ObjectChangedException(
+            "Table metadata file %s is empty, because its version has expired".formatted(uri));
       }
       throw e;
     }

@@ -1,6 +1,5 @@
 package io.lineal.table.maintenance;
 
-import io.lineal.table.iceberg.VersionExpiry;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableTarget;
@@ -16,6 +15,7 @@ import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.IcebergTable;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.TableLocations;
+import io.lineal.table.iceberg.VersionExpiry;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;

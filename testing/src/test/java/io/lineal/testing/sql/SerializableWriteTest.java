@@ -1,21 +1,20 @@
 package io.lineal.testing.sql;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import io.lineal.core.plan.JobPlan;
-import io.lineal.core.table.TableScan;
-import io.lineal.core.plan.PlanScans;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.coordinator.leader.OwnerLiveness;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.PlanScans;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.OutputFiles;
 import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
 import io.lineal.storage.Uris;
@@ -42,6 +41,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -55,8 +55,8 @@ class SerializableWriteTest {
 
   private final List<TableCommit> commits = new ArrayList<>();
   private List<TableScan> scans = List.of();
-private String jobId = "job";
-private String table;
+  private String jobId = "job";
+  private String table;
 
   @BeforeAll
   static void startEngine() throws IOException {
@@ -87,7 +87,11 @@ private String table;
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
           DELETE FROM $T WHERE day = 1 | INSERT INTO $T VALUES (1, 2) | true
           DELETE FROM $T WHERE day = 1 | INSERT INTO $T VALUES (7, 1) | false
           DELETE FROM $T WHERE day = 9 | INSERT INTO $T VALUES (7, 9) | false
@@ -109,8 +113,10 @@ private String table;
           INSERT INTO $T SELECT id, (SELECT COUNT(*) FROM $T.files) FROM $T WHERE day = 1 | INSERT INTO $T VALUES (7, 2) | false
           INSERT INTO $T SELECT id, (SELECT MAX(id) FROM link) FROM $T WHERE day = 1 | INSERT INTO $T VALUES (7, 2) | false
           """)
-  void writeConflictsOnlyWithChangesToWhatItRead(String sql, String concurrentSql, boolean isCommitted) {
-    runJob("CREATE TABLE $T PARTITIONED BY (day) AS SELECT * FROM VALUES (1, 1), (2, 2) v(id, day)");
+  void writeConflictsOnlyWithChangesToWhatItRead(
+      String sql, String concurrentSql, boolean isCommitted) {
+    runJob(
+        "CREATE TABLE $T PARTITIONED BY (day) AS SELECT * FROM VALUES (1, 1), (2, 2) v(id, day)");
     TableTarget target = planTargets(sql).getFirst();
     runJob(concurrentSql);
 
@@ -124,7 +130,8 @@ private String table;
 
   @Test
   void snapshotIsolationIgnoresAddedRowsButNotChangedOnes() {
-    runJob("""
+    runJob(
+        """
         CREATE TABLE $T TBLPROPERTIES ('write.delete.isolation-level' = 'snapshot',
           'write.update.isolation-level' = 'snapshot', 'write.merge.isolation-level' = 'snapshot')
         AS SELECT 1 id
@@ -140,7 +147,8 @@ private String table;
     assertConflict(target);
   }
 
-  @Test void readOfAnOverwriteConflictsOnlyWithLaterCommits() {
+  @Test
+  void readOfAnOverwriteConflictsOnlyWithLaterCommits() {
     createTable();
     List<TableTarget> targets =
         planTargets(
@@ -320,8 +328,8 @@ private String table;
             Settings.DEFAULT);
     List<TableTarget> targets = new ArrayList<>();
     JobPlan plan = PlanRunner.planQuery(sql.replace("$T", table), catalog, Map.of());
-scans = PlanScans.listScans(plan);
-for (var stage : plan.stages()) {
+    scans = PlanScans.listScans(plan);
+    for (var stage : plan.stages()) {
       if (stage.output() instanceof StageOutput.TableWrite(TableTarget target)) {
         targets.add(target);
       }
@@ -342,7 +350,9 @@ for (var stage : plan.stages()) {
             "",
             List.of(
                 new TableUpdate.DataChange(
-                    target, TableUpdate.MAIN_BRANCH, OutputFiles.NONE, Map.of())), scans, commits);
+                    target, TableUpdate.MAIN_BRANCH, OutputFiles.NONE, Map.of())),
+            scans,
+            commits);
     commits.addAll(
         new Transaction(OwnerLiveness.createContext(PlanRunner.STORE), record.getUri())
             .commit(record)
