@@ -34,7 +34,8 @@ public record ExpectedMount(String path, long inode, int mountCount) {
   }
 
   private static int countMounts(Path directory) {
-    return new MountSnapshot(directory, MountSnapshot.PROCESS_MOUNT_TABLE).readMountPoints().size();
+    String path = MountTable.escapeDirectory(directory);
+ return (int) MountTable.PROCESS_TABLE.listMountPoints().stream().filter(point -> path.startsWith(point + "/")).count();
   }
 
   private static @Nullable Long findInode(Path directory) {

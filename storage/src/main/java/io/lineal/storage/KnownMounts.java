@@ -16,22 +16,21 @@ public final class KnownMounts {
   /** Shared by the planner, the listing of inputs and the file store. */
   public static final KnownMounts PROCESS_MOUNTS = new KnownMounts();
 
-  private final Path mountTable;
+  private final MountTable mountTable;
   private final Set<String> mountPoints = ConcurrentHashMap.newKeySet();
 
   public KnownMounts() {
-    this(MountSnapshot.PROCESS_MOUNT_TABLE);
+    this(MountTable.PROCESS_TABLE.file());
   }
 
-  public KnownMounts(Path mountTable) {
-    this.mountTable = mountTable;
-    mountPoints.addAll(MountSnapshot.readAllMountPoints(mountTable));
+  public KnownMounts(Path mountTableFile) { this.mountTable = new MountTable(mountTableFile);
+    mountPoints.addAll(mountTable.listMountPoints());
   }
 
   /** Records all current mount points, and returns the other known ones. */
   public Set<String> findMissingMountPoints() {
     Set<String> missing = new HashSet<>(mountPoints);
-    List<String> current = MountSnapshot.readAllMountPoints(mountTable);
+    List<String> current = mountTable.listMountPoints();
     mountPoints.addAll(current);
     current.forEach(missing::remove);
     return missing;
@@ -41,7 +40,7 @@ public final class KnownMounts {
    * Reads the mount table only if the local directory is below one of {@code missingMountPoints}.
    */
   public void checkMounted(String directoryUri, Set<String> missingMountPoints) {
-    String directory = MountSnapshot.escapeDirectory(Uris.convertToPath(directoryUri));
+    String directory = MountTable.escapeDirectory(Uris.convertToPath(directoryUri));
     if (missingMountPoints.stream().anyMatch(point -> directory.startsWith(point + "/"))) {
       checkMounted(directoryUri);
     }
@@ -52,11 +51,11 @@ public final class KnownMounts {
     if (!directoryUri.startsWith(Uris.FILE_PREFIX)) {
       return;
     }
-    MountSnapshot snapshot = new MountSnapshot(Uris.convertToPath(directoryUri), mountTable);
-    List<String> current = snapshot.readMountPoints();
+    String directory = MountTable.escapeDirectory(Uris.convertToPath(directoryUri));
+ List<String> current = mountTable.listMountPoints().stream().filter(point -> directory.startsWith(point + "/")).toList();
     mountPoints.addAll(current);
     for (String mountPoint : mountPoints) {
-      if (snapshot.isAtOrBelow(mountPoint) && !current.contains(mountPoint)) {
+      if (directory.startsWith(mountPoint + "/") && !current.contains(mountPoint)) {
         throw new LinealException(
             ErrorCode.STORE_UNAVAILABLE,
             "The file system of %s is no longer mounted at %s. Mount it, or restart the coordinators and workers if it was moved"

@@ -1,5 +1,8 @@
 package io.lineal.storage;
 
+import io.lineal.core.table.Volume;
+import java.util.function.Function;
+import java.util.Optional;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.io.IOException;
@@ -21,50 +24,42 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reports an outage while a directory is not the one that this process started with. Below an empty
- * mount point, reads would find nothing and writes would succeed on the wrong disk. The directory's
- * put-if-absent probe identifies it, and is read before and after each request.
+ * Refuses requests below a directory while its identity file is missing or different. Below an empty
+ * mount point, reads would find nothing and writes would succeed on the wrong disk. The file is read
+ * before and after each request.
  */
 public final class MountedStore implements Store {
-  /**
-   * The cause is judged at the start, because later writes can create a deleted directory again.
-   */
-  private record Outage(long startNanos, boolean isUnmount) {}
+  private record Write(String uri, boolean isCreated) {}
 
   private final Store delegate;
-  private final String directoryUri;
-  private final String uriPrefix;
-  private final byte[] probeContent;
-  private final Duration timeout;
-  private final Path mountTable;
+  private final Function<String, Optional<IdentityCheck>> checkFinder;
 
-  /** False for a store that keeps file URIs in memory. */
-  private final boolean isOnDisk;
-
-  private volatile MountSnapshot mounts;
-  private final AtomicReference<@Nullable Outage> outage = new AtomicReference<>();
-
-  private MountedStore(
-      Store delegate, String directoryUri, byte[] probeContent, Duration timeout, Path mountTable) {
-    this.timeout = timeout;
-    this.mountTable = mountTable;
-    this.mounts = new MountSnapshot(Uris.convertToPath(directoryUri), mountTable);
+  private MountedStore(Store delegate, Function<String, Optional<IdentityCheck>> checkFinder) {
     this.delegate = delegate;
-    this.directoryUri = directoryUri;
-    this.uriPrefix = Uris.resolveUri(directoryUri, "");
-    this.probeContent = probeContent;
-    this.isOnDisk =
-        Files.exists(Uris.convertToPath(directoryUri).resolve(ConditionalWrites.PROBE_NAME));
+    this.checkFinder = checkFinder;
   }
 
-  /** Verifies put-if-absent in a directory, and guards it if it is in a file system. */
+  /**
+   * Guards a job's volumes, and any other from its first request, so the result must not outlive
+   * the job or command. An unmount is STORE_UNAVAILABLE. A deleted or replaced root is
+   * TABLE_NOT_FOUND, after which the request has had no effect.
+   */
+  public static Store guardVolumes(Store store, List<Volume> volumes) {
+    return guardVolumes(store, volumes, MountTable.PROCESS_TABLE);
+  }
+
+  static Store guardVolumes(Store store, List<Volume> volumes, MountTable mountTable) {
+    return new MountedStore(store, new VolumeChecks(new Volumes(store, mountTable), volumes)::findCheck);
+  }
+
+  /** Verifies put-if-absent in a state directory, whose probe then serves as its identity file. */
   public static Store guardDirectory(Store store, String directoryUri) {
     return guardDirectory(store, directoryUri, ChronoUnit.FOREVER.getDuration());
   }
 
   /** A deletion, unlike an unmount, is no longer transient after {@code timeout}. */
   public static Store guardDirectory(Store store, String directoryUri, Duration timeout) {
-    return guardDirectory(store, directoryUri, timeout, MountSnapshot.PROCESS_MOUNT_TABLE);
+    return guardDirectory(store, directoryUri, timeout, MountTable.PROCESS_TABLE.file());
   }
 
   static Store guardDirectory(Store store, String directoryUri, Duration timeout, Path mountTable) {
@@ -76,7 +71,13 @@ public final class MountedStore implements Store {
     if (probeContent == null) {
       throw createOutage(directoryUri);
     }
-    return new MountedStore(store, directoryUri, probeContent, timeout, mountTable);
+    Path directory = Uris.convertToPath(directoryUri);
+    MountTable mounts = new MountTable(mountTable);
+    String mount = mounts.findMount(directory);
+    IdentityCheck check = new IdentityCheck(store, Uris.resolveUri(directoryUri, ConditionalWrites.PROBE_NAME), probeContent,
+        Files.exists(directory.resolve(ConditionalWrites.PROBE_NAME)),
+        duration -> duration == null || duration.compareTo(timeout) < 0 || mounts.lacksMount(mount) ? createOutage(directoryUri) : createDeletionError(directoryUri, timeout));
+    return new MountedStore(store, uri -> check.coversUri(uri) ? Optional.of(check) : Optional.empty());
   }
 
   @Override
@@ -92,23 +93,17 @@ public final class MountedStore implements Store {
 
   @Override
   public void putObject(String uri, List<ByteBuffer> content) {
-    runAction(List.of(uri), () -> delegate.putObject(uri, content));
-    checkWritten(uri);
+    runWrite(uri, () -> { delegate.putObject(uri, content); return new Write(uri, true); });
   }
 
   @Override
   public String putEquivalentObject(List<String> candidateUris, List<ByteBuffer> content) {
-    String uri =
-        runRequest(candidateUris, () -> delegate.putEquivalentObject(candidateUris, content));
-    checkWritten(uri);
-    return uri;
+    return runWrite(candidateUris.getFirst(), () -> new Write(delegate.putEquivalentObject(candidateUris, content), true)).uri();
   }
 
   @Override
   public boolean putIfAbsent(String uri, byte[] content) {
-    boolean isCreated = runRequest(List.of(uri), () -> delegate.putIfAbsent(uri, content));
-    checkWritten(uri);
-    return isCreated;
+    return runWrite(uri, () -> new Write(uri, delegate.putIfAbsent(uri, content))).isCreated();
   }
 
   @Override
@@ -171,77 +166,35 @@ public final class MountedStore implements Store {
   }
 
   private <T extends @Nullable Object> T runRequest(List<String> uris, Supplier<T> request) {
-    if (uris.stream().noneMatch(uri -> uri.startsWith(uriPrefix))) {
-      return request.get();
-    }
-    checkMount();
-    T result;
-    try {
-      result = request.get();
-    } catch (LinealException e) {
-      checkMount();
-      throw e;
-    }
-    checkMount();
+    List<IdentityCheck> checks = uris.stream().map(checkFinder).flatMap(Optional::stream).distinct().toList();
+    T result = startRequest(checks, request);
+    checks.forEach(IdentityCheck::checkAfterRequest);
     return result;
   }
 
-  /**
-   * A mount can vanish and return between two reads of the probe. An open directory stays on one
-   * file system, so the probe and the object are looked up through it.
-   */
-  private void checkWritten(String uri) {
-    if (!uri.startsWith(uriPrefix) || !isOnDisk) {
-      return;
+  private Write runWrite(String uri, Supplier<Write> request) {
+    IdentityCheck check = checkFinder.apply(uri).orElse(null);
+    if (check == null) {
+      return request.get();
     }
-    Path directory = Uris.convertToPath(directoryUri);
-    try (DirectoryStream<Path> stream = Files.newDirectoryStream(directory)) {
-      if (stream instanceof SecureDirectoryStream<Path> root) {
-        root.getFileAttributeView(
-                directory.relativize(Uris.convertToPath(uri)), BasicFileAttributeView.class)
-            .readAttributes();
-        try (InputStream probe =
-            Channels.newInputStream(
-                root.newByteChannel(Path.of(ConditionalWrites.PROBE_NAME), Set.of()))) {
-          if (!Arrays.equals(probe.readAllBytes(), probeContent)) {
-            throw createOutage(directoryUri);
-          }
-        }
-      }
-    } catch (IOException e) {
-      throw new LinealException(
-          ErrorCode.STORE_UNAVAILABLE,
-          "Cannot find %s after its write, as after a brief unmount: %s".formatted(uri, e),
-          e);
+    Object directoryKey = check.findDirectoryKey();
+    Write write = startRequest(List.of(check), request);
+    check.checkAfterWrite(write.uri(), directoryKey, write.isCreated());
+    return write;
+  }
+
+  private static <T extends @Nullable Object> T startRequest(List<IdentityCheck> checks, Supplier<T> request) {
+    checks.forEach(IdentityCheck::checkBeforeRequest);
+    try {
+      return request.get();
+    } catch (LinealException e) {
+      checks.forEach(IdentityCheck::checkAfterRequest);
+      throw e;
     }
   }
 
-  private boolean hasProbe() {
-    return Arrays.equals(ConditionalWrites.readProbe(delegate, directoryUri), probeContent);
-  }
-
-  private void checkMount() {
-    if (hasProbe()) {
-      if (outage.getAndSet(null) != null) {
-        // A remount has a new id. The second probe shows that the snapshot has it.
-        MountSnapshot remounted = new MountSnapshot(Uris.convertToPath(directoryUri), mountTable);
-        if (hasProbe()) {
-          mounts = remounted;
-        }
-      }
-      return;
-    }
-    long nowNanos = System.nanoTime();
-    Outage current = outage.compareAndExchange(null, new Outage(nowNanos, mounts.hasChanged()));
-    if (current != null
-        && !current.isUnmount()
-        && Duration.ofNanos(nowNanos - current.startNanos()).compareTo(timeout) >= 0) {
-      throw new LinealException(
-          ErrorCode.STORE_UNSUPPORTED,
-          "%s was deleted or moved, and has not returned within %d s"
-              .formatted(directoryUri, timeout.toSeconds()));
-    }
-    throw createOutage(directoryUri);
+  private static LinealException createDeletionError(String directoryUri, Duration timeout) {
+    return new LinealException(ErrorCode.STORE_UNSUPPORTED, "%s was deleted or moved, and has not returned within %d s".formatted(directoryUri, timeout.toSeconds()));
   }
 
   private static LinealException createOutage(String directoryUri) {

@@ -1,0 +1,17 @@
+package io.lineal.core.table;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A local directory below which a job writes, as it was at the job's submit. A process has the same
+ * directory if its identity file holds {@code id}.
+ *
+ * @param mount describes the mount that held the directory; null for the root file system. It only
+ *     tells an unmount from a deletion, once the identity file is missing
+ */
+public record Volume(String rootUri, String id, @Nullable String mount) {
+  public static final String IDENTITY_FILE_NAME = ".lineal-volume";
+
+  /** Starts the error of a worker that lacks a volume, by which the leader recognizes it. */
+  public static final String WORKER_ERROR_PREFIX = "The worker does not see the coordinator's files in ";
+}

@@ -1,0 +1,78 @@
+package io.lineal.storage;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a file in the format of /proc/self/mountinfo at each call. Paths keep its escapes. */
+record MountTable(Path file) {
+  static final MountTable PROCESS_TABLE = new MountTable(Path.of("/proc/self/mountinfo"));
+
+  private static final int ROOT_FIELD = 3;
+  private static final int MOUNT_POINT_FIELD = 4;
+
+  /** Unlike a mount's id and device number, {@code description} is the same after a remount. */
+  private record Mount(String mountPoint, String description) {}
+
+  List<String> listMountPoints() {
+    return streamMounts().map(Mount::mountPoint).toList();
+  }
+
+  /** Describes the innermost mount at or above a directory; null for the root file system. */
+  @Nullable String findMount(Path directory) {
+    String escapedDirectory = escapeDirectory(directory);
+    return streamMounts()
+        .filter(mount -> escapedDirectory.startsWith(mount.mountPoint() + "/"))
+        .reduce((first, second) -> first.mountPoint().length() > second.mountPoint().length() ? first : second)
+        .map(Mount::description)
+        .orElse(null);
+  }
+
+  /** {@code description} is a result of {@link #findMount}, from any machine. */
+  boolean lacksMount(@Nullable String description) {
+    return description != null && streamMounts().noneMatch(mount -> mount.description().equals(description));
+  }
+
+  /** Returns the real path with a trailing slash, in the spelling of the mount table. */
+  static String escapeDirectory(Path directory) {
+    return (resolveLinks(directory) + "/")
+        .replace("\\", "\\134")
+        .replace(" ", "\\040")
+        .replace("\t", "\\011")
+        .replace("\n", "\\012");
+  }
+
+  private Stream<Mount> streamMounts() {
+    try {
+      return new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
+          .lines()
+          .map(line -> List.of(line.split(" ", -1)))
+          .filter(fields -> fields.size() > MOUNT_POINT_FIELD)
+          .map(MountTable::parseMount);
+    } catch (IOException _) {
+      return Stream.empty();
+    }
+  }
+
+  private static Mount parseMount(List<String> fields) {
+    String mountPoint = fields.get(MOUNT_POINT_FIELD);
+    int typeIndex = fields.indexOf("-") + 1;
+    return new Mount(
+        mountPoint,
+        "%s[%s] on %s type %s".formatted(fields.get(typeIndex + 1), fields.get(ROOT_FIELD), mountPoint, fields.get(typeIndex)));
+  }
+
+  private static Path resolveLinks(Path directory) {
+    try {
+      // A lookup inside the directory triggers its automount.
+      return directory.resolve(".").toRealPath();
+    } catch (IOException _) {
+      Path parent = directory.getParent();
+      return parent == null ? directory : resolveLinks(parent).resolve(directory.getFileName());
+    }
+  }
+}
