@@ -3,7 +3,7 @@
 ## Problem
 
 Release 0.3.0 tried to measure a stall exactly. It logged the time and every batch's step count, subtracted three kinds of waits, and passed
-progress along the chain of table locks. The simulator still found [two ways to fail a job early](bug-slot-wait-during-lease-counts-as-stall.md):
+progress along the chain of table locks. The simulator still found [two ways to fail a job early](bugs/recovery/slot-wait-during-lease-counts-as-stall.md):
 progress that a dying leader had not logged, and the part of a slot wait after the last review. Both need knowledge that a leader cannot have.
 A timeout that is late costs minutes; one that is early costs the job.
 
@@ -11,7 +11,7 @@ A timeout that is late costs minutes; one that is early costs the job.
 
 `ProgressTimeout` adds time instead of subtracting it, and adds only intervals with no wait for another job at either end. A new leader starts at zero.
 
-That alone would bring back [the job that outlives frequent failovers](bug-failover-restarts-progress-timeout.md). The options for a second limit:
+That alone would bring back [the job that outlives frequent failovers](bugs/recovery/failover-restarts-progress-timeout.md). The options for a second limit:
 
 | Limit | Verdict |
 | --- | --- |

@@ -1,6 +1,6 @@
 # Seeded draws
 
-This first design was replaced by [row keys](bug-seeded-draws-depend-on-plan.md).
+This first design was replaced by [row keys](bugs/determinism/seeded-draws-depend-on-plan.md).
 
 ## Problem
 

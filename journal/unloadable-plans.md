@@ -23,4 +23,4 @@ for encoding it again.
 
 ## Limits
 
-Each single string of an entry must fit into the heap; entries themselves are [streamed](bug-log-exceeds-heap.md). [Other records](bug-undecodable-record.md) are confined to their job too.
+Each single string of an entry must fit into the heap; entries themselves are [streamed](bugs/coordinator/log-exceeds-heap.md). [Other records](bugs/coordinator/undecodable-record.md) are confined to their job too.

@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 /**
  * Frees a store that is too full for the entries that end jobs. The log's {@link ReservedRecord}
  * stops all running jobs, and so justifies the cleanup of those that have failed. Used by the log
- * writer's thread. See journal/bug-output-fills-log-quota.md.
+ * writer's thread. See journal/bugs/coordinator/output-fills-log-quota.md.
  */
 final class FullStoreRecovery {
   private static final Duration RENEWAL_RETRY_DELAY = Duration.ofMinutes(1);
