@@ -27,6 +27,7 @@ import io.lineal.execution.partial.BypassPolicy;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.SharedValue;
 import io.lineal.functions.Functions;
+import io.lineal.functions.kernel.Environment;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -64,8 +65,8 @@ public final class StageExecutor implements AutoCloseable {
    * its spill files and releases its memory. After an exception the sink's contents are incomplete.
    */
   public TaskResults executeBatch(BatchContext context) {
-    Functions.Environment environment =
-        new Functions.Environment(
+    Environment environment =
+        new Environment(
                 job.settings().getValue(SqlSettings.TIME_ZONE),
                 job.submitTimeMicros(),
                 context.getStageAttemptId())

@@ -7,6 +7,7 @@ import io.lineal.core.column.Page;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.expression.Frame;
 import io.lineal.functions.expression.Node;
+import io.lineal.functions.expression.PageProjector;
 import java.util.List;
 
 /**

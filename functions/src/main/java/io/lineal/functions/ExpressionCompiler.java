@@ -19,7 +19,6 @@ import io.lineal.functions.expression.BloomMaskNode;
 import io.lineal.functions.expression.ConstantNode;
 import io.lineal.functions.expression.DictionaryNode;
 import io.lineal.functions.expression.FirstRankNode;
-import io.lineal.functions.expression.KeyedHashNode;
 import io.lineal.functions.expression.LambdaNode;
 import io.lineal.functions.expression.Node;
 import io.lineal.functions.expression.PrefilterNode;
@@ -27,6 +26,8 @@ import io.lineal.functions.expression.SharedNode;
 import io.lineal.functions.expression.SingleMatchNode;
 import io.lineal.functions.kernel.CallSite;
 import io.lineal.functions.kernel.CompilationContext;
+import io.lineal.functions.kernel.Environment;
+import io.lineal.functions.scalar.KeyedHashNode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -53,7 +54,7 @@ final class ExpressionCompiler {
   private record Compiled(Node node, int inputs) {}
 
   private final Function<String, SqlFunction> functions;
-  private final Functions.Environment environment;
+  private final Environment environment;
   private final Map<Integer, Integer> slotsByColumn = new LinkedHashMap<>();
   private final Map<Call, Integer> useCounts = new HashMap<>();
   private final Map<Call, Compiled> sharedCalls = new HashMap<>();
@@ -62,7 +63,7 @@ final class ExpressionCompiler {
   private boolean hasVolatileCall;
   private boolean isInConditional;
 
-  ExpressionCompiler(Function<String, SqlFunction> functions, Functions.Environment environment) {
+  ExpressionCompiler(Function<String, SqlFunction> functions, Environment environment) {
     this.functions = functions;
     this.environment = environment;
   }

@@ -3,11 +3,12 @@ package io.lineal.functions;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
+import io.lineal.functions.catalog.Accumulator;
 import io.lineal.functions.catalog.EmptyResult;
 import io.lineal.functions.catalog.FunctionProperties;
-import java.time.ZoneId;
+import io.lineal.functions.expression.PageProjector;
+import io.lineal.functions.kernel.Environment;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The built-in functions plus one job's user functions. Thread-safe. */
@@ -29,30 +30,6 @@ public interface Functions {
       @Nullable EmptyResult emptyResult) {
     public Determinism determinism() {
       return properties.determinism();
-    }
-  }
-
-  /**
-   * The context of one batch's expressions.
-   *
-   * @param nextRowId the next value of {@code monotonically_increasing_id}
-   */
-  record Environment(
-      ZoneId timeZone, long submitTimeMicros, long stageAttemptId, AtomicLong nextRowId) {
-    /** A batch may draw 2^36 row ids before it reaches those of another. */
-    private static final int ROW_ID_BITS = 36;
-
-    public Environment(ZoneId timeZone, long submitTimeMicros, long stageAttemptId) {
-      this(timeZone, submitTimeMicros, stageAttemptId, new AtomicLong());
-    }
-
-    /** Returns the environment of the batch that {@code batchIndex} identifies in its stage. */
-    public Environment withBatchIndex(int batchIndex) {
-      return new Environment(
-          timeZone,
-          submitTimeMicros,
-          stageAttemptId,
-          new AtomicLong((long) batchIndex << ROW_ID_BITS));
     }
   }
 

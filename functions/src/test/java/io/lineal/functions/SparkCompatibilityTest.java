@@ -15,6 +15,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.text.ValueFormatter;
 import io.lineal.core.type.DataType;
+import io.lineal.functions.catalog.Accumulator;
 import io.lineal.functions.value.Columns;
 import java.io.IOException;
 import java.io.InputStream;

@@ -8,6 +8,7 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.text.TypeParser;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.IntervalField;
+import io.lineal.functions.kernel.Environment;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.ArrayDeque;
@@ -24,8 +25,8 @@ import java.util.stream.Stream;
 /** Parses and evaluates the subset of Spark SQL expressions that the tests use. */
 public final class TestExpressions {
   public static final Functions FUNCTIONS = FunctionRegistry.create(List.of());
-  public static final Functions.Environment ENVIRONMENT =
-      new Functions.Environment(ZoneId.of("America/Los_Angeles"), 1_600_000_000_000_000L, 77);
+  public static final Environment ENVIRONMENT =
+      new Environment(ZoneId.of("America/Los_Angeles"), 1_600_000_000_000_000L, 77);
 
   private static final Pattern TOKEN =
       Pattern.compile(

@@ -10,6 +10,7 @@ import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.Metastore;
 import io.lineal.functions.Functions;
+import io.lineal.functions.kernel.Environment;
 import io.lineal.planner.analyzer.ScriptAnalyzer;
 import io.lineal.planner.draw.SeededDraws;
 import io.lineal.planner.guess.LayoutCheck;
@@ -94,7 +95,7 @@ public final class Planner {
     ExpressionFactory factory =
         new ExpressionFactory(
             functions,
-            new Functions.Environment(
+            new Environment(
                 settings.getValue(SqlSettings.TIME_ZONE), context.submitTimeMicros(), 0));
     ScriptAnalyzer analyzer =
         new ScriptAnalyzer(

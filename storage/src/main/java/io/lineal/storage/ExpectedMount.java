@@ -35,7 +35,10 @@ public record ExpectedMount(String path, long inode, int mountCount) {
 
   private static int countMounts(Path directory) {
     String path = MountTable.escapeDirectory(directory);
- return (int) MountTable.PROCESS_TABLE.listMountPoints().stream().filter(point -> path.startsWith(point + "/")).count();
+    return (int)
+        MountTable.PROCESS_TABLE.listMountPoints().stream()
+            .filter(point -> path.startsWith(point + "/"))
+            .count();
   }
 
   private static @Nullable Long findInode(Path directory) {

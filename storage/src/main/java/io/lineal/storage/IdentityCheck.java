@@ -18,7 +18,9 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
-/** Checks that a directory is the expected one, by a file in it with random content. Thread-safe. */
+/**
+ * Checks that a directory is the expected one, by a file in it with random content. Thread-safe.
+ */
 final class IdentityCheck {
   /** Decides whether a request that finds another directory is worth repeating. */
   interface FailurePolicy {
@@ -37,7 +39,8 @@ final class IdentityCheck {
   /** False for a store that keeps file URIs in memory. */
   private final boolean isOnDisk;
 
-  IdentityCheck(Store store, String identityUri, byte[] content, boolean isOnDisk, FailurePolicy policy) {
+  IdentityCheck(
+      Store store, String identityUri, byte[] content, boolean isOnDisk, FailurePolicy policy) {
     this.store = store;
     this.uriPrefix = Volumes.getParentUri(identityUri) + "/";
     this.directory = Uris.convertToPath(uriPrefix);
@@ -95,7 +98,8 @@ final class IdentityCheck {
       }
       Path file = directory.relativize(Uris.convertToPath(uri));
       if (!hasIdentity(root)) {
-        Object actualKey = root.getFileAttributeView(BasicFileAttributeView.class).readAttributes().fileKey();
+        Object actualKey =
+            root.getFileAttributeView(BasicFileAttributeView.class).readAttributes().fileKey();
         if (isCreated && !actualKey.equals(expectedKey)) {
           root.deleteFile(file);
         }
@@ -115,7 +119,8 @@ final class IdentityCheck {
   }
 
   private boolean hasIdentity(SecureDirectoryStream<Path> root) throws IOException {
-    try (InputStream input = Channels.newInputStream(root.newByteChannel(Path.of(fileName), Set.of()))) {
+    try (InputStream input =
+        Channels.newInputStream(root.newByteChannel(Path.of(fileName), Set.of()))) {
       return Arrays.equals(input.readAllBytes(), content);
     } catch (NoSuchFileException _) {
       return false;

@@ -23,7 +23,8 @@ public final class KnownMounts {
     this(MountTable.PROCESS_TABLE.file());
   }
 
-  public KnownMounts(Path mountTableFile) { this.mountTable = new MountTable(mountTableFile);
+  public KnownMounts(Path mountTableFile) {
+    this.mountTable = new MountTable(mountTableFile);
     mountPoints.addAll(mountTable.listMountPoints());
   }
 
@@ -52,7 +53,10 @@ public final class KnownMounts {
       return;
     }
     String directory = MountTable.escapeDirectory(Uris.convertToPath(directoryUri));
- List<String> current = mountTable.listMountPoints().stream().filter(point -> directory.startsWith(point + "/")).toList();
+    List<String> current =
+        mountTable.listMountPoints().stream()
+            .filter(point -> directory.startsWith(point + "/"))
+            .toList();
     mountPoints.addAll(current);
     for (String mountPoint : mountPoints) {
       if (directory.startsWith(mountPoint + "/") && !current.contains(mountPoint)) {

@@ -27,14 +27,17 @@ record MountTable(Path file) {
     String escapedDirectory = escapeDirectory(directory);
     return streamMounts()
         .filter(mount -> escapedDirectory.startsWith(mount.mountPoint() + "/"))
-        .reduce((first, second) -> first.mountPoint().length() > second.mountPoint().length() ? first : second)
+        .reduce(
+            (first, second) ->
+                first.mountPoint().length() > second.mountPoint().length() ? first : second)
         .map(Mount::description)
         .orElse(null);
   }
 
   /** {@code description} is a result of {@link #findMount}, from any machine. */
   boolean lacksMount(@Nullable String description) {
-    return description != null && streamMounts().noneMatch(mount -> mount.description().equals(description));
+    return description != null
+        && streamMounts().noneMatch(mount -> mount.description().equals(description));
   }
 
   /** Returns the real path with a trailing slash, in the spelling of the mount table. */
@@ -63,7 +66,12 @@ record MountTable(Path file) {
     int typeIndex = fields.indexOf("-") + 1;
     return new Mount(
         mountPoint,
-        "%s[%s] on %s type %s".formatted(fields.get(typeIndex + 1), fields.get(ROOT_FIELD), mountPoint, fields.get(typeIndex)));
+        "%s[%s] on %s type %s"
+            .formatted(
+                fields.get(typeIndex + 1),
+                fields.get(ROOT_FIELD),
+                mountPoint,
+                fields.get(typeIndex)));
   }
 
   private static Path resolveLinks(Path directory) {

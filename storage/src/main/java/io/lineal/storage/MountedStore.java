@@ -1,32 +1,23 @@
 package io.lineal.storage;
 
-import io.lineal.core.table.Volume;
-import java.util.function.Function;
-import java.util.Optional;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import java.io.IOException;
-import java.io.InputStream;
+import io.lineal.core.table.Volume;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.SecureDirectoryStream;
-import java.nio.file.attribute.BasicFileAttributeView;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses requests below a directory while its identity file is missing or different. Below an empty
- * mount point, reads would find nothing and writes would succeed on the wrong disk. The file is read
- * before and after each request.
+ * Refuses requests below a directory while its identity file is missing or different. Below an
+ * empty mount point, reads would find nothing and writes would succeed on the wrong disk. The file
+ * is read before and after each request.
  */
 public final class MountedStore implements Store {
   private record Write(String uri, boolean isCreated) {}
@@ -49,7 +40,8 @@ public final class MountedStore implements Store {
   }
 
   static Store guardVolumes(Store store, List<Volume> volumes, MountTable mountTable) {
-    return new MountedStore(store, new VolumeChecks(new Volumes(store, mountTable), volumes)::findCheck);
+    return new MountedStore(
+        store, new VolumeChecks(new Volumes(store, mountTable), volumes)::findCheck);
   }
 
   /** Verifies put-if-absent in a state directory, whose probe then serves as its identity file. */
@@ -74,10 +66,18 @@ public final class MountedStore implements Store {
     Path directory = Uris.convertToPath(directoryUri);
     MountTable mounts = new MountTable(mountTable);
     String mount = mounts.findMount(directory);
-    IdentityCheck check = new IdentityCheck(store, Uris.resolveUri(directoryUri, ConditionalWrites.PROBE_NAME), probeContent,
-        Files.exists(directory.resolve(ConditionalWrites.PROBE_NAME)),
-        duration -> duration == null || duration.compareTo(timeout) < 0 || mounts.lacksMount(mount) ? createOutage(directoryUri) : createDeletionError(directoryUri, timeout));
-    return new MountedStore(store, uri -> check.coversUri(uri) ? Optional.of(check) : Optional.empty());
+    IdentityCheck check =
+        new IdentityCheck(
+            store,
+            Uris.resolveUri(directoryUri, ConditionalWrites.PROBE_NAME),
+            probeContent,
+            Files.exists(directory.resolve(ConditionalWrites.PROBE_NAME)),
+            duration ->
+                duration == null || duration.compareTo(timeout) < 0 || mounts.lacksMount(mount)
+                    ? createOutage(directoryUri)
+                    : createDeletionError(directoryUri, timeout));
+    return new MountedStore(
+        store, uri -> check.coversUri(uri) ? Optional.of(check) : Optional.empty());
   }
 
   @Override
@@ -93,12 +93,20 @@ public final class MountedStore implements Store {
 
   @Override
   public void putObject(String uri, List<ByteBuffer> content) {
-    runWrite(uri, () -> { delegate.putObject(uri, content); return new Write(uri, true); });
+    runWrite(
+        uri,
+        () -> {
+          delegate.putObject(uri, content);
+          return new Write(uri, true);
+        });
   }
 
   @Override
   public String putEquivalentObject(List<String> candidateUris, List<ByteBuffer> content) {
-    return runWrite(candidateUris.getFirst(), () -> new Write(delegate.putEquivalentObject(candidateUris, content), true)).uri();
+    return runWrite(
+            candidateUris.getFirst(),
+            () -> new Write(delegate.putEquivalentObject(candidateUris, content), true))
+        .uri();
   }
 
   @Override
@@ -166,7 +174,8 @@ public final class MountedStore implements Store {
   }
 
   private <T extends @Nullable Object> T runRequest(List<String> uris, Supplier<T> request) {
-    List<IdentityCheck> checks = uris.stream().map(checkFinder).flatMap(Optional::stream).distinct().toList();
+    List<IdentityCheck> checks =
+        uris.stream().map(checkFinder).flatMap(Optional::stream).distinct().toList();
     T result = startRequest(checks, request);
     checks.forEach(IdentityCheck::checkAfterRequest);
     return result;
@@ -183,7 +192,8 @@ public final class MountedStore implements Store {
     return write;
   }
 
-  private static <T extends @Nullable Object> T startRequest(List<IdentityCheck> checks, Supplier<T> request) {
+  private static <T extends @Nullable Object> T startRequest(
+      List<IdentityCheck> checks, Supplier<T> request) {
     checks.forEach(IdentityCheck::checkBeforeRequest);
     try {
       return request.get();
@@ -194,7 +204,10 @@ public final class MountedStore implements Store {
   }
 
   private static LinealException createDeletionError(String directoryUri, Duration timeout) {
-    return new LinealException(ErrorCode.STORE_UNSUPPORTED, "%s was deleted or moved, and has not returned within %d s".formatted(directoryUri, timeout.toSeconds()));
+    return new LinealException(
+        ErrorCode.STORE_UNSUPPORTED,
+        "%s was deleted or moved, and has not returned within %d s"
+            .formatted(directoryUri, timeout.toSeconds()));
   }
 
   private static LinealException createOutage(String directoryUri) {

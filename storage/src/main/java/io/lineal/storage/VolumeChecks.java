@@ -1,8 +1,7 @@
 package io.lineal.storage;
 
-import java.nio.file.Files;
 import io.lineal.core.table.Volume;
-import java.util.ArrayList;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,11 +13,14 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class VolumeChecks {
   private final Volumes volumes;
-  private final Map<String, Optional<IdentityCheck>> checksByDirectoryUri = new ConcurrentHashMap<>();
+  private final Map<String, Optional<IdentityCheck>> checksByDirectoryUri =
+      new ConcurrentHashMap<>();
 
   VolumeChecks(Volumes volumes, List<Volume> pinnedVolumes) {
     this.volumes = volumes;
-    pinnedVolumes.forEach(volume -> checksByDirectoryUri.put(volume.rootUri(), Optional.of(volumes.createCheck(volume))));
+    pinnedVolumes.forEach(
+        volume ->
+            checksByDirectoryUri.put(volume.rootUri(), Optional.of(volumes.createCheck(volume))));
   }
 
   /** Returns the check of the innermost volume above {@code uri}. */
@@ -27,7 +29,9 @@ final class VolumeChecks {
     if (directoryUri.length() <= Uris.FILE_PREFIX.length()) {
       return Optional.empty();
     }
-    return checksByDirectoryUri.computeIfAbsent(directoryUri, this::readCheck).or(() -> findCheck(directoryUri));
+    return checksByDirectoryUri
+        .computeIfAbsent(directoryUri, this::readCheck)
+        .or(() -> findCheck(directoryUri));
   }
 
   private Optional<IdentityCheck> readCheck(String directoryUri) {

@@ -37,14 +37,18 @@ public final class Volumes {
       volume = findVolume(rootUri);
     }
     if (volume == null) {
-      throw new LinealException(ErrorCode.STORE_UNAVAILABLE, "Cannot read %s after its creation".formatted(getIdentityUri(rootUri)));
+      throw new LinealException(
+          ErrorCode.STORE_UNAVAILABLE,
+          "Cannot read %s after its creation".formatted(getIdentityUri(rootUri)));
     }
     return volume;
   }
 
   public @Nullable Volume findVolume(String rootUri) {
     String id = findId(rootUri);
-    return id == null ? null : new Volume(rootUri, id, mountTable.findMount(Uris.convertToPath(rootUri)));
+    return id == null
+        ? null
+        : new Volume(rootUri, id, mountTable.findMount(Uris.convertToPath(rootUri)));
   }
 
   public boolean isPresent(Volume volume) {
@@ -60,7 +64,9 @@ public final class Volumes {
       Path path = Uris.convertToPath(uri);
       if (Files.isSymbolicLink(path)
           || (Files.exists(path)
-              && !Objects.equals(mountTable.findMount(path), mountTable.findMount(Uris.convertToPath(getParentUri(uri)))))) {
+              && !Objects.equals(
+                  mountTable.findMount(path),
+                  mountTable.findMount(Uris.convertToPath(getParentUri(uri)))))) {
         return uri;
       }
     }
@@ -86,14 +92,20 @@ public final class Volumes {
     }
     try (Stream<Path> entries = Files.list(path)) {
       return entries.findAny().isEmpty()
-          && Files.getAttribute(path, "unix:dev").equals(Files.getAttribute(path.resolve(".."), "unix:dev"));
+          && Files.getAttribute(path, "unix:dev")
+              .equals(Files.getAttribute(path.resolve(".."), "unix:dev"));
     } catch (IOException | UncheckedIOException _) {
       return Files.notExists(path);
     }
   }
 
   IdentityCheck createCheck(Volume volume) {
-    return new IdentityCheck(store, getIdentityUri(volume.rootUri()), volume.id().getBytes(UTF_8), /* isOnDisk= */ true, _ -> createFailure(volume));
+    return new IdentityCheck(
+        store,
+        getIdentityUri(volume.rootUri()),
+        volume.id().getBytes(UTF_8),
+        /* isOnDisk= */ true,
+        _ -> createFailure(volume));
   }
 
   static String getParentUri(String uri) {
@@ -105,7 +117,9 @@ public final class Volumes {
     // Read last, so that a remount in between does not look like a deletion.
     String actualId = findId(volume.rootUri());
     return new LinealException(
-        isUnmounted || volume.id().equals(actualId) ? ErrorCode.STORE_UNAVAILABLE : ErrorCode.TABLE_NOT_FOUND,
+        isUnmounted || volume.id().equals(actualId)
+            ? ErrorCode.STORE_UNAVAILABLE
+            : ErrorCode.TABLE_NOT_FOUND,
         "%s was unmounted, deleted or replaced: its %s is %s, expected %s. Mount or restore %s"
             .formatted(
                 volume.rootUri(),

@@ -52,8 +52,10 @@ class VolumesTest {
     Store guarded = guardStore(store);
     unmountRoot();
 
-    assertThatThrownBy(() -> guarded.putObject(rootUri + "/t/file", List.of())).hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
-    assertThatThrownBy(() -> guarded.listObjects(rootUri + "/t")).hasMessageContainingAll(rootUri, "is missing", volume.id(), "server:/lake");
+    assertThatThrownBy(() -> guarded.putObject(rootUri + "/t/file", List.of()))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
+    assertThatThrownBy(() -> guarded.listObjects(rootUri + "/t"))
+        .hasMessageContainingAll(rootUri, "is missing", volume.id(), "server:/lake");
     assertThat(root).isEmptyDirectory();
 
     Files.move(root.resolveSibling("disk"), root, StandardCopyOption.REPLACE_EXISTING);
@@ -62,7 +64,8 @@ class VolumesTest {
 
   @ParameterizedTest
   @CsvSource({"server:/other, STORE_UNAVAILABLE", "server:/lake, TABLE_NOT_FOUND"})
-  void otherDirectoryIsAnOutageOnlyOnAnotherFileSystem(String source, ErrorCode expectedCode) throws IOException {
+  void otherDirectoryIsAnOutageOnlyOnAnotherFileSystem(String source, ErrorCode expectedCode)
+      throws IOException {
     unmountRoot();
     writeMountTable(root, source);
     Volume other = volumes.pinVolume(rootUri);
@@ -76,7 +79,9 @@ class VolumesTest {
   void restoredDirectoryDoesNotNeedItsFormerMount() throws IOException {
     unmountRoot();
     Files.writeString(mountTable.file(), "");
-    Files.copy(root.resolveSibling("disk").resolve(Volume.IDENTITY_FILE_NAME), root.resolve(Volume.IDENTITY_FILE_NAME));
+    Files.copy(
+        root.resolveSibling("disk").resolve(Volume.IDENTITY_FILE_NAME),
+        root.resolve(Volume.IDENTITY_FILE_NAME));
 
     assertThat(guardStore(store).putIfAbsent(rootUri + "/t/file", new byte[0])).isTrue();
   }
@@ -85,15 +90,18 @@ class VolumesTest {
   void writeThatMeetsAnUnmountLeavesNoFileBelowTheMountPoint() {
     Store guarded = guardStore(interceptWrite(this::unmountRoot));
 
-    assertThatThrownBy(() -> guarded.putObject(rootUri + "/t/file", List.of())).hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
+    assertThatThrownBy(() -> guarded.putObject(rootUri + "/t/file", List.of()))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
     assertThat(root.resolve("t")).isEmptyDirectory();
   }
 
   @Test
   void writeThatMeetsTheDeletionOfTheIdentityFileIsKeptAndUndecided() {
-    Store guarded = guardStore(interceptWrite(() -> Files.delete(root.resolve(Volume.IDENTITY_FILE_NAME))));
+    Store guarded =
+        guardStore(interceptWrite(() -> Files.delete(root.resolve(Volume.IDENTITY_FILE_NAME))));
 
-    assertThatThrownBy(() -> guarded.putIfAbsent(rootUri + "/t/file", new byte[0])).hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
+    assertThatThrownBy(() -> guarded.putIfAbsent(rootUri + "/t/file", new byte[0]))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
     assertThat(root.resolve("t/file")).exists();
   }
 
@@ -103,18 +111,21 @@ class VolumesTest {
     assertThat(guarded.readObject(rootUri + "/t/file")).isNull();
     unmountRoot();
 
-    assertThatThrownBy(() -> guarded.putObject(rootUri + "/u/file", List.of())).hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
+    assertThatThrownBy(() -> guarded.putObject(rootUri + "/u/file", List.of()))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
     assertThat(root).isEmptyDirectory();
   }
 
   @Test
   void mountPointsAndLinksInsideAWarehouseAreRoots() throws IOException {
     writeMountTable(Files.createDirectories(root.resolve("t/data")), "server:/bulk");
-    Files.createSymbolicLink(root.resolve("linked"), Files.createDirectory(root.resolveSibling("table")));
+    Files.createSymbolicLink(
+        root.resolve("linked"), Files.createDirectory(root.resolveSibling("table")));
 
     assertThat(volumes.selectRoot(rootUri, rootUri + "/t/metadata")).isEqualTo(rootUri);
     assertThat(volumes.selectRoot(rootUri, rootUri + "/t/data")).isEqualTo(rootUri + "/t/data");
-    assertThat(volumes.selectRoot(rootUri, rootUri + "/linked/data")).isEqualTo(rootUri + "/linked");
+    assertThat(volumes.selectRoot(rootUri, rootUri + "/linked/data"))
+        .isEqualTo(rootUri + "/linked");
   }
 
   private Store guardStore(Store delegate) {
@@ -143,6 +154,7 @@ class VolumesTest {
   }
 
   private void writeMountTable(Path mountPoint, String source) throws IOException {
-    Files.writeString(mountTable.file(), "2 1 0:9 / %s rw shared:1 - nfs %s rw\n".formatted(mountPoint, source));
+    Files.writeString(
+        mountTable.file(), "2 1 0:9 / %s rw shared:1 - nfs %s rw\n".formatted(mountPoint, source));
   }
 }

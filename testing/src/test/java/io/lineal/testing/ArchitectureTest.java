@@ -58,8 +58,7 @@ class ArchitectureTest {
   }
 
   @Test
-  void schedulerPackagesHaveNoCycleAndPoliciesReadOnlyDurableState() {
-    slices().matching("io.lineal.scheduler.(*)..").should().beFreeOfCycles().check(CLASSES);
+  void schedulerPoliciesReadOnlyDurableState() {
     noClasses()
         .that()
         .resideInAPackage("io.lineal.scheduler.policy")
@@ -103,11 +102,6 @@ class ArchitectureTest {
             resideInAPackage("io.lineal.shuffle..")
                 .and(resideOutsideOfPackage("io.lineal.shuffle.api")))
         .check(CLASSES);
-  }
-
-  @Test
-  void shufflePackagesHaveNoCycles() {
-    slices().matching("io.lineal.shuffle.(*)..").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

@@ -9,9 +9,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
 import javax.tools.ToolProvider;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,7 +39,8 @@ class TestRunnerTest {
           void a() {}                                                  | --cores=1    | 2 | no test in class SampleTest
           @Test void a() {}                                            | SampleTest#b | 2 | No test of the modules [sample]
           """)
-  void reportsOutcome(String members, String argument, int expectedExitCode, String expectedText) throws IOException {
+  void reportsOutcome(String members, String argument, int expectedExitCode, String expectedText)
+      throws IOException {
     int exitCode = runSample("", members, argument);
 
     assertThat(output.toString()).contains(expectedText);
@@ -50,26 +49,38 @@ class TestRunnerTest {
 
   @ParameterizedTest
   @CsvSource({"'', 2", "@SingleJvm, 1"})
-  void splitsALongClassUnlessItNeedsOneJvm(String annotation, int expectedShardCount) throws IOException {
+  void splitsALongClassUnlessItNeedsOneJvm(String annotation, int expectedShardCount)
+      throws IOException {
     Files.writeString(
         Files.createDirectory(projectDirectory.resolve("test-support")).resolve("durations.txt"),
         "SampleTest#a 100\nSampleTest#b 100\nSampleTest#removed 100\n");
 
     assertThat(runSample(annotation, "@Test void a() {} @Test void b() {}", "--cores=1")).isZero();
-    assertThat(output.toString().lines().filter(line -> line.contains("sample: SampleTest"))).hasSize(expectedShardCount);
+    assertThat(output.toString().lines().filter(line -> line.contains("sample: SampleTest")))
+        .hasSize(expectedShardCount);
     assertThat(output.toString()).endsWith("2 passed, 0 failed, 0 skipped\n");
   }
 
   private int runSample(String annotation, String members, String argument) throws IOException {
     Path sourceFile =
         Files.writeString(
-            Files.createDirectories(projectDirectory.resolve("sample/src/test/java")).resolve("SampleTest.java"),
-            "import io.lineal.testsupport.*; import org.junit.jupiter.api.*; %s class SampleTest { %s }".formatted(annotation, members));
-    Path classDirectory = Files.createDirectories(projectDirectory.resolve("sample/target/test-classes"));
+            Files.createDirectories(projectDirectory.resolve("sample/src/test/java"))
+                .resolve("SampleTest.java"),
+            "import io.lineal.testsupport.*; import org.junit.jupiter.api.*; %s class SampleTest { %s }"
+                .formatted(annotation, members));
+    Path classDirectory =
+        Files.createDirectories(projectDirectory.resolve("sample/target/test-classes"));
     String classPath = System.getProperty("java.class.path");
     Files.writeString(classDirectory.resolveSibling("test-class-path"), classPath);
-    String[] compilerArguments = {"-cp", classPath, "-d", classDirectory.toString(), sourceFile.toString()};
-    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, compilerArguments)).isZero();
-    return TestRunner.runCommand(new PrintWriter(output), "--project-directory=" + projectDirectory, "--modules=sample", argument);
+    String[] compilerArguments = {
+      "-cp", classPath, "-d", classDirectory.toString(), sourceFile.toString()
+    };
+    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, compilerArguments))
+        .isZero();
+    return TestRunner.runCommand(
+        new PrintWriter(output),
+        "--project-directory=" + projectDirectory,
+        "--modules=sample",
+        argument);
   }
 }

@@ -5,11 +5,12 @@ import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
-import io.lineal.functions.Accumulator;
 import io.lineal.functions.FunctionRegistry;
 import io.lineal.functions.Functions;
-import io.lineal.functions.PageProjector;
 import io.lineal.functions.RowSelector;
+import io.lineal.functions.catalog.Accumulator;
+import io.lineal.functions.expression.PageProjector;
+import io.lineal.functions.kernel.Environment;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -52,8 +53,7 @@ public class ExpressionBenchmark {
   private static final int PAGE_COUNT = 8;
   private static final int GROUP_COUNT = 4;
   private static final Functions FUNCTIONS = FunctionRegistry.create(List.of());
-  private static final Functions.Environment ENVIRONMENT =
-      new Functions.Environment(ZoneOffset.UTC, 0, 0);
+  private static final Environment ENVIRONMENT = new Environment(ZoneOffset.UTC, 0, 0);
   private static final DataType MONEY = DataType.createDecimal(15, 2);
   private static final String LOG_PATTERN =
       "^(\\S+) \\S+ \\S+ \\[([^\\]]+)\\] \"(\\S+) (\\S+) [^\"]*\" (\\d{3}) (\\d+)";

@@ -13,5 +13,6 @@ public record Volume(String rootUri, String id, @Nullable String mount) {
   public static final String IDENTITY_FILE_NAME = ".lineal-volume";
 
   /** Starts the error of a worker that lacks a volume, by which the leader recognizes it. */
-  public static final String WORKER_ERROR_PREFIX = "The worker does not see the coordinator's files in ";
+  public static final String WORKER_ERROR_PREFIX =
+      "The worker does not see the coordinator's files in ";
 }

@@ -14,7 +14,7 @@ import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.PageSource;
 import io.lineal.execution.runtime.RowSizes;
-import io.lineal.functions.Accumulator;
+import io.lineal.functions.catalog.Accumulator;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

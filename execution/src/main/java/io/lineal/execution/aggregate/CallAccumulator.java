@@ -6,7 +6,7 @@ import io.lineal.core.column.Page;
 import io.lineal.core.plan.AggregateCall;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Columns;
-import io.lineal.functions.Accumulator;
+import io.lineal.functions.catalog.Accumulator;
 import io.lineal.functions.expression.Selections;
 
 /** The accumulator of one aggregate call, with the call's arguments and FILTER clause. */

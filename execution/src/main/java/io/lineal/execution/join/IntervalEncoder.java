@@ -7,7 +7,7 @@ import io.lineal.core.plan.SortKey;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.PrunedExpressions;
 import io.lineal.execution.sort.SortPrefixes;
-import io.lineal.functions.PageProjector;
+import io.lineal.functions.expression.PageProjector;
 import io.lineal.functions.expression.Selections;
 import java.util.Arrays;
 

@@ -8,10 +8,11 @@ import io.lineal.core.task.BatchContext;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.type.DataType;
-import io.lineal.functions.Accumulator;
 import io.lineal.functions.Functions;
-import io.lineal.functions.PageProjector;
 import io.lineal.functions.RowSelector;
+import io.lineal.functions.catalog.Accumulator;
+import io.lineal.functions.expression.PageProjector;
+import io.lineal.functions.kernel.Environment;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class BatchResources implements AutoCloseable {
   private final BatchContext context;
   private final Functions functions;
-  private final Functions.Environment environment;
+  private final Environment environment;
   private final List<MemoryReservation> reservations = new ArrayList<>();
   private final Set<TaskInput> inputs = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Set<SpillFile> spillFiles = new HashSet<>();
@@ -34,8 +35,7 @@ public final class BatchResources implements AutoCloseable {
   private long spillFileCount;
   private long inputBytes;
 
-  public BatchResources(
-      BatchContext context, Functions functions, Functions.Environment environment) {
+  public BatchResources(BatchContext context, Functions functions, Environment environment) {
     this.context = context;
     this.functions = functions;
     this.environment = environment;

@@ -5,7 +5,7 @@ import io.lineal.core.plan.PlanNode;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Operator;
 import io.lineal.execution.runtime.PageSource;
-import io.lineal.functions.PageProjector;
+import io.lineal.functions.expression.PageProjector;
 import java.util.List;
 
 /** Emits each input page once per projection. */

@@ -6,8 +6,8 @@ import io.lineal.execution.runtime.Operator;
 import io.lineal.execution.runtime.PageSource;
 import io.lineal.execution.runtime.SlicedEvaluation;
 import io.lineal.functions.FunctionRegistry;
-import io.lineal.functions.PageProjector;
 import io.lineal.functions.catalog.FunctionProperties.Trait;
+import io.lineal.functions.expression.PageProjector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

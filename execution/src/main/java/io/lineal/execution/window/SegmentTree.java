@@ -1,7 +1,7 @@
 package io.lineal.execution.window;
 
 import io.lineal.core.column.Page;
-import io.lineal.functions.Accumulator;
+import io.lineal.functions.catalog.Accumulator;
 import java.util.ArrayList;
 import java.util.List;
 

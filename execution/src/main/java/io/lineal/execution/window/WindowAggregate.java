@@ -7,7 +7,7 @@ import io.lineal.core.plan.WindowCall;
 import io.lineal.core.type.DataType;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Columns;
-import io.lineal.functions.Accumulator;
+import io.lineal.functions.catalog.Accumulator;
 import java.util.List;
 
 /** An aggregate function over frames. Its accumulators and buffers serve all tasks of a batch. */

@@ -1,7 +1,6 @@
 package io.lineal.functions.catalog;
 
 import io.lineal.core.type.DataType;
-import io.lineal.functions.Accumulator;
 import java.util.List;
 
 /** Creates the accumulator of an aggregate overload. */

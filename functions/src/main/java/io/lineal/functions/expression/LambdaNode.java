@@ -7,7 +7,6 @@ import io.lineal.core.column.Int128Column;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.task.Cancellation;
-import io.lineal.functions.PageProjector;
 import java.util.Arrays;
 import java.util.List;
 

@@ -10,8 +10,8 @@ import io.lineal.core.column.JavaValues;
 import io.lineal.core.text.ValueParser;
 import io.lineal.core.time.Dates;
 import io.lineal.core.type.DataType;
-import io.lineal.functions.Functions;
 import io.lineal.functions.json.JsonText.Converter;
+import io.lineal.functions.kernel.Environment;
 import io.lineal.functions.kernel.RowErrors;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -37,7 +37,7 @@ final class JsonScalars {
 
   private JsonScalars() {}
 
-  static Converter createConverter(DataType type, Functions.Environment environment) {
+  static Converter createConverter(DataType type, Environment environment) {
     Function<String, Object> cast = createCast(type, environment);
     return switch (type.kind()) {
       case STRING ->
@@ -118,8 +118,7 @@ final class JsonScalars {
     return parser.hasToken(VALUE_STRING) ? conversion.apply(parser.getText()) : MISMATCH;
   }
 
-  private static Function<String, Object> createCast(
-      DataType type, Functions.Environment environment) {
+  private static Function<String, Object> createCast(DataType type, Environment environment) {
     ValueParser parser =
         ValueParser.createForJob(type, environment.timeZone(), environment.submitTimeMicros());
     ColumnBuilder result = ColumnBuilder.create(type);

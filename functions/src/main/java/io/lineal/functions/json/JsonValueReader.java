@@ -8,8 +8,8 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.TypeKind;
-import io.lineal.functions.Functions;
 import io.lineal.functions.json.JsonText.Converter;
+import io.lineal.functions.kernel.Environment;
 import io.lineal.functions.kernel.Slice;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -32,12 +32,12 @@ final class JsonValueReader {
   private static final String CORRUPT_RECORD_FIELD = "_corrupt_record";
 
   private final DataType type;
-  private final Functions.Environment environment;
+  private final Environment environment;
   private final int corruptRecordIndex;
   private final Converter root;
   private boolean hasMismatch;
 
-  JsonValueReader(DataType type, Functions.Environment environment) {
+  JsonValueReader(DataType type, Environment environment) {
     this.type = type;
     this.environment = environment;
     corruptRecordIndex =

@@ -3,7 +3,6 @@ package io.lineal.functions.kernel;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Lambdas;
 import io.lineal.core.type.DataType;
-import io.lineal.functions.Functions;
 import io.lineal.functions.expression.ConstantNode;
 import io.lineal.functions.expression.LetNode;
 import io.lineal.functions.expression.Node;
@@ -27,7 +26,7 @@ public record CallSite(
     List<Expression> arguments,
     List<Node> nodes,
     DataType resultType,
-    Functions.Environment environment,
+    Environment environment,
     boolean nullOnError,
     CompilationContext context) {
   public int getArgumentCount() {

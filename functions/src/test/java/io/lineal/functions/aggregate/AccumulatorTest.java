@@ -14,7 +14,7 @@ import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
-import io.lineal.functions.Accumulator;
+import io.lineal.functions.catalog.Accumulator;
 import io.lineal.functions.expression.Selections;
 import io.lineal.functions.value.Columns;
 import java.math.BigDecimal;

@@ -17,7 +17,8 @@ import java.util.function.Predicate;
 /**
  * Turns each seeded call into a function of its seed and of a key column that identifies the row.
  * It runs before the optimizer, so no rewrite or distribution can change a draw. The same keys
- * break the ties of {@link RepeatedOrderings}. See journal/bugs/determinism/seeded-draws-depend-on-plan.md.
+ * break the ties of {@link RepeatedOrderings}. See
+ * journal/bugs/determinism/seeded-draws-depend-on-plan.md.
  */
 public final class SeededDraws {
   private SeededDraws() {}

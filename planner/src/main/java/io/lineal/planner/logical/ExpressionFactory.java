@@ -15,6 +15,7 @@ import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.Functions;
 import java.time.ZoneId;
+import io.lineal.functions.kernel.Environment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -36,17 +37,15 @@ public final class ExpressionFactory {
   private static final int MAX_FOLDED_LENGTH = 1 << 16;
 
   private final Functions functions;
-  private final Functions.Environment environment;
+  private final Environment environment;
   private final Predicate<Literal> isComparedWithCast;
 
-  public ExpressionFactory(Functions functions, Functions.Environment environment) {
+  public ExpressionFactory(Functions functions, Environment environment) {
     this(functions, environment, _ -> true);
   }
 
   private ExpressionFactory(
-      Functions functions,
-      Functions.Environment environment,
-      Predicate<Literal> isComparedWithCast) {
+      Functions functions, Environment environment, Predicate<Literal> isComparedWithCast) {
     this.isComparedWithCast = isComparedWithCast;
     this.functions = functions;
     this.environment = environment;

@@ -1,4 +1,4 @@
-package io.lineal.functions;
+package io.lineal.functions.catalog;
 
 import io.lineal.core.column.Column;
 import io.lineal.core.column.Page;

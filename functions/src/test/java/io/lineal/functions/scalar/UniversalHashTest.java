@@ -1,4 +1,4 @@
-package io.lineal.functions.expression;
+package io.lineal.functions.scalar;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

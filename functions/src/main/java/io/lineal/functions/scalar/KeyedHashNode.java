@@ -1,4 +1,4 @@
-package io.lineal.functions.expression;
+package io.lineal.functions.scalar;
 
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
@@ -8,6 +8,8 @@ import io.lineal.core.column.Int128Column;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.StructColumn;
 import io.lineal.core.plan.Expression;
+import io.lineal.functions.expression.Frame;
+import io.lineal.functions.expression.Node;
 import io.lineal.functions.kernel.CallSite;
 import java.util.List;
 import java.util.stream.IntStream;

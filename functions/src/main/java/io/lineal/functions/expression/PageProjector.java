@@ -1,4 +1,4 @@
-package io.lineal.functions;
+package io.lineal.functions.expression;
 
 import io.lineal.core.column.Page;
 

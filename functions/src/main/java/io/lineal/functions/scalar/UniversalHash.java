@@ -1,4 +1,4 @@
-package io.lineal.functions.expression;
+package io.lineal.functions.scalar;
 
 import io.lineal.core.Digests;
 import io.lineal.core.codec.LittleEndian;

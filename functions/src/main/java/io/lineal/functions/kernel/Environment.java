@@ -1,0 +1,28 @@
+package io.lineal.functions.kernel;
+
+import java.time.ZoneId;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The context of one batch's expressions.
+ *
+ * @param nextRowId the next value of {@code monotonically_increasing_id}
+ */
+public record Environment(
+    ZoneId timeZone, long submitTimeMicros, long stageAttemptId, AtomicLong nextRowId) {
+  /** A batch may draw 2^36 row ids before it reaches those of another. */
+  private static final int ROW_ID_BITS = 36;
+
+  public Environment(ZoneId timeZone, long submitTimeMicros, long stageAttemptId) {
+    this(timeZone, submitTimeMicros, stageAttemptId, new AtomicLong());
+  }
+
+  /** Returns the environment of the batch that {@code batchIndex} identifies in its stage. */
+  public Environment withBatchIndex(int batchIndex) {
+    return new Environment(
+        timeZone,
+        submitTimeMicros,
+        stageAttemptId,
+        new AtomicLong((long) batchIndex << ROW_ID_BITS));
+  }
+}
