@@ -10,7 +10,9 @@ import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.CatalogChange;
+import io.lineal.core.table.CatalogUpdate;
 import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.Volume;
 import io.lineal.functions.FunctionRegistry;
 import io.lineal.planner.Planner;
 import io.lineal.planner.PlanningContext;
@@ -18,13 +20,13 @@ import io.lineal.planner.explain.Explainer;
 import io.lineal.planner.parser.ScriptSettings;
 import io.lineal.planner.stage.PlanLimits;
 import io.lineal.protocol.Addresses;
-import io.lineal.storage.ExpectedMount;
 import io.lineal.storage.HedgedStore;
 import io.lineal.storage.KnownMounts;
 import io.lineal.storage.PinnedObjects;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
+import io.lineal.table.OutputVolumes;
 import io.lineal.table.WarehouseCatalog;
 import io.lineal.transaction.Marker;
 import java.io.IOException;
@@ -33,8 +35,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +50,6 @@ public final class JobPlanner {
   private final Store store;
   private final @Nullable String defaultWarehouse;
   private final boolean hasRemoteWorkers;
-  private final KnownMounts mounts = KnownMounts.PROCESS_MOUNTS;
 
   public JobPlanner(Store store, @Nullable String defaultWarehouse, boolean hasRemoteWorkers) {
     this.hasRemoteWorkers = hasRemoteWorkers;
@@ -117,7 +119,7 @@ public final class JobPlanner {
     Settings settings =
         ScriptSettings.applyTimeZone(
             request.sql(), request.parameters(), Settings.parse(request.settings()));
-    String warehouse = request.warehouse() != null ? request.warehouse() : defaultWarehouse;
+    String warehouse = getWarehouse(request);
     WarehouseCatalog catalog = new WarehouseCatalog(store, request.tables(), warehouse, settings);
     List<Path> jars = new ArrayList<>();
     try {
@@ -152,26 +154,27 @@ public final class JobPlanner {
     }
   }
 
-  /** Returns the mounts of the plan's output, and refuses it while a known one is missing. */
-  public List<ExpectedMount> identifyMounts(JobPlan plan) {
-    List<String> directoryUris =
+  /** Separate from planning, which must write nothing for a refused or explained script. */
+  public JobPlan pinVolumes(JobRequest request, JobPlan plan) {
+    List<TableTarget> targets =
         plan.stages().stream()
             .flatMap(
                 stage ->
-                    stage.output() instanceof StageOutput.TableWrite(TableTarget target)
-                        ? Stream.of(target.location(), target.dataLocation())
-                        : Stream.<String>empty())
-            .distinct()
+                    stage.output() instanceof StageOutput.TableWrite write
+                        ? Stream.of(write.target())
+                        : Stream.empty())
             .toList();
-    List<ExpectedMount> expected =
-        directoryUris.stream()
-            .map(ExpectedMount::findMount)
-            .filter(Objects::nonNull)
-            .distinct()
-            .toList();
-    // Checked afterwards, so that the result does not describe an empty mount point.
-    directoryUris.forEach(mounts::checkMounted);
-    return expected;
+    Set<Volume> volumes =
+        new LinkedHashSet<>(OutputVolumes.pinVolumes(store, getWarehouse(request), targets));
+    CatalogUpdate update = plan.catalogUpdate();
+    if (update != null) {
+      volumes.addAll(OutputVolumes.pinWarehouse(store, update.warehouse()));
+    }
+    return plan.withVolumes(List.copyOf(volumes));
+  }
+
+  private @Nullable String getWarehouse(JobRequest request) {
+    return request.warehouse() != null ? request.warehouse() : defaultWarehouse;
   }
 
   /** A logged plan that cannot be decoded would stop every worker and every later leader. */

@@ -131,7 +131,6 @@ class SplitManifestTest {
   void consistencyRecordNamesAListOfTheInputFiles() throws InterruptedException, IOException {
     JobService service = startLeaderAndWorker();
     assertThat(runJob(service, COPY_SQL).state()).isEqualTo(JobState.SUCCEEDED);
-    waitUntil("the job is cleaned", () -> findTableFiles("_mount-probe").isEmpty());
 
     String listUri = findTableFiles("/inputs-").getFirst();
     assertThat(Files.readString(Uris.convertToPath(findTableFiles("/consistency-").getFirst())))

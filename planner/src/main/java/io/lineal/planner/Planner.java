@@ -129,7 +129,8 @@ public final class Planner {
             settings,
             context.submitTimeMicros(),
             context.jarUris(),
-            metastore == null ? null : metastore.createUpdate());
+            metastore == null ? null : metastore.createUpdate(),
+            List.of());
     return new PlannedStatements(plan, analyzer.getSession());
   }
 

@@ -168,13 +168,13 @@ final class ManualCluster {
       handleEvent(new Event.LogDurable(durableRecordCount));
     }
     for (Command command : released) {
-      if (command instanceof Command.WriteMountProbes write) {
-        String jobId = write.job().jobId();
+      if (command instanceof Command.CheckVolumes check) {
+        String jobId = check.job().jobId();
         handleEvent(
             isWarehouseMounted
-                ? new Event.MountProbesWritten(jobId, write.requestId())
+                ? new Event.VolumesChecked(jobId, check.requestId())
                 : new Event.PrepareFailed(
-                    jobId, write.requestId(), ErrorCode.STORE_UNAVAILABLE, "unmounted"));
+                    jobId, check.requestId(), ErrorCode.STORE_UNAVAILABLE, "unmounted"));
       } else if (command instanceof Command.RunTransaction run && run.updates().isEmpty()) {
         handleEvent(commitSearch.apply(run));
       }

@@ -7,15 +7,14 @@ import io.lineal.client.JobState;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.WorkerMessage;
-import io.lineal.core.table.JobLayout;
-import io.lineal.scheduler.api.Command;
+import io.lineal.core.table.Volume;
 import io.lineal.simulator.ManualCluster.Assignment;
 import io.lineal.simulator.plan.PlanBuilder;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Workers that miss a table's probe are misconfigured only if the leader has that mount. */
+/** Workers that miss a volume are misconfigured only if the leader has that mount. */
 class MountOutageTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 7})
@@ -24,7 +23,7 @@ class MountOutageTest {
 
     for (int outageSeconds : new int[] {60, 1, 60}) {
       cluster.setWarehouseMounted(false);
-      reportMissingProbes(cluster, outageSeconds);
+      reportMissingVolume(cluster, outageSeconds);
       cluster.setWarehouseMounted(true);
       cluster.advanceTime(1000);
       assertThat(cluster.getStatus().state()).isEqualTo(JobState.RUNNING);
@@ -34,9 +33,6 @@ class MountOutageTest {
     cluster.completeBatches(_ -> true);
     cluster.completeCommit();
     assertThat(cluster.getStatus().state()).isEqualTo(JobState.SUCCEEDED);
-    assertThat(cluster.getCommands(Command.WriteMountProbes.class))
-        .filteredOn(command -> !command.checksOnly())
-        .hasSize(1);
   }
 
   @ParameterizedTest
@@ -44,7 +40,7 @@ class MountOutageTest {
   void jobFailsIfOnlyTheLeaderHasTheMount(int workerCount) {
     ManualCluster cluster = startWrite(workerCount);
 
-    reportMissingProbes(cluster, 5);
+    reportMissingVolume(cluster, 5);
 
     assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.ACCESS_DENIED);
   }
@@ -58,7 +54,7 @@ class MountOutageTest {
     return cluster;
   }
 
-  private static void reportMissingProbes(ManualCluster cluster, int durationSeconds) {
+  private static void reportMissingVolume(ManualCluster cluster, int durationSeconds) {
     for (int tickIndex = 0; tickIndex < 4 * durationSeconds; tickIndex++) {
       for (Assignment assignment : List.copyOf(cluster.assignments)) {
         cluster.assignments.remove(assignment);
@@ -67,7 +63,7 @@ class MountOutageTest {
             new WorkerMessage.BatchFailed(
                 assignment.getBatch(),
                 ErrorCode.ACCESS_DENIED,
-                JobLayout.MISSING_PROBE_PREFIX + "file:///warehouse",
+                Volume.WORKER_ERROR_PREFIX + "file:///warehouse",
                 new BatchMetrics(0, 0, 0, 0, 0, 0, 0, 0, 0)));
       }
       cluster.advanceTime(250);

@@ -5,6 +5,7 @@ import io.lineal.core.error.LinealException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -101,7 +102,7 @@ final class IdentityCheck {
         Object actualKey =
             root.getFileAttributeView(BasicFileAttributeView.class).readAttributes().fileKey();
         if (isCreated && !actualKey.equals(expectedKey)) {
-          root.deleteFile(file);
+          deleteWithEmptyParents(root, file);
         }
         throw createInterruption();
       }
@@ -111,6 +112,18 @@ final class IdentityCheck {
           ErrorCode.STORE_UNAVAILABLE,
           "Cannot find %s after its write, as after a brief unmount: %s".formatted(uri, e),
           e);
+    }
+  }
+
+  private static void deleteWithEmptyParents(SecureDirectoryStream<Path> root, Path file)
+      throws IOException {
+    root.deleteFile(file);
+    try {
+      for (Path parent = file.getParent(); parent != null; parent = parent.getParent()) {
+        root.deleteDirectory(parent);
+      }
+    } catch (DirectoryNotEmptyException _) {
+      // The writer of the other entry deletes the rest.
     }
   }
 

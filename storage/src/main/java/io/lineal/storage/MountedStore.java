@@ -40,8 +40,16 @@ public final class MountedStore implements Store {
   }
 
   static Store guardVolumes(Store store, List<Volume> volumes, MountTable mountTable) {
+    Volumes finder = new Volumes(store, mountTable);
     return new MountedStore(
-        store, new VolumeChecks(new Volumes(store, mountTable), volumes)::findCheck);
+        store, new VolumeChecks(finder, volumes, finder::createCheck)::findCheck);
+  }
+
+  /** Guards the writes of a batch. Each failure is STORE_UNAVAILABLE, so the batch is repeated. */
+  public static Store guardWorkerVolumes(Store store, List<Volume> volumes) {
+    Volumes finder = new Volumes(store);
+    return new MountedStore(
+        store, new VolumeChecks(finder, volumes, finder::createTransientCheck)::findCheck);
   }
 
   /** Verifies put-if-absent in a state directory, whose probe then serves as its identity file. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /**
  * The checks of the pinned volumes, and of any other that a request finds above its URI. The latter
@@ -13,14 +14,17 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class VolumeChecks {
   private final Volumes volumes;
+  private final Function<Volume, IdentityCheck> checkFactory;
   private final Map<String, Optional<IdentityCheck>> checksByDirectoryUri =
       new ConcurrentHashMap<>();
 
-  VolumeChecks(Volumes volumes, List<Volume> pinnedVolumes) {
+  VolumeChecks(
+      Volumes volumes, List<Volume> pinnedVolumes, Function<Volume, IdentityCheck> checkFactory) {
+    this.checkFactory = checkFactory;
     this.volumes = volumes;
     pinnedVolumes.forEach(
         volume ->
-            checksByDirectoryUri.put(volume.rootUri(), Optional.of(volumes.createCheck(volume))));
+            checksByDirectoryUri.put(volume.rootUri(), Optional.of(checkFactory.apply(volume))));
   }
 
   /** Returns the check of the innermost volume above {@code uri}. */
@@ -37,7 +41,7 @@ final class VolumeChecks {
   private Optional<IdentityCheck> readCheck(String directoryUri) {
     // An unrelated ancestor may have another user's private file.
     return Files.isReadable(Uris.convertToPath(directoryUri).resolve(Volume.IDENTITY_FILE_NAME))
-        ? Optional.ofNullable(volumes.findVolume(directoryUri)).map(volumes::createCheck)
+        ? Optional.ofNullable(volumes.findVolume(directoryUri)).map(checkFactory)
         : Optional.empty();
   }
 }

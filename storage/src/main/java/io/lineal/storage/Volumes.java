@@ -51,6 +51,29 @@ public final class Volumes {
         : new Volume(rootUri, id, mountTable.findMount(Uris.convertToPath(rootUri)));
   }
 
+  /** Throws STORE_UNAVAILABLE for an unmounted volume, and TABLE_NOT_FOUND for a deleted one. */
+  public void checkPresent(Volume volume) {
+    createCheck(volume).checkBeforeRequest();
+  }
+
+  /** Returns false if this user may neither read nor create the identity file of a directory. */
+  public static boolean canPinVolume(String rootUri) {
+    Path root = Uris.convertToPath(rootUri);
+    Path file = root.resolve(Volume.IDENTITY_FILE_NAME);
+    return Files.notExists(root)
+        || (Files.isReadable(root)
+            && (Files.exists(file) ? Files.isReadable(file) : Files.isWritable(root)));
+  }
+
+  /** Unlike a listing, this reads only the first entry of a local directory. */
+  public static boolean hasEntries(String directoryUri) {
+    try (Stream<Path> entries = Files.list(Uris.convertToPath(directoryUri))) {
+      return entries.findAny().isPresent();
+    } catch (IOException | UncheckedIOException _) {
+      return false;
+    }
+  }
+
   public boolean isPresent(Volume volume) {
     return volume.id().equals(findId(volume.rootUri()));
   }
@@ -99,21 +122,24 @@ public final class Volumes {
     }
   }
 
-  IdentityCheck createCheck(Volume volume) {
-    return new IdentityCheck(
-        store,
-        getIdentityUri(volume.rootUri()),
-        volume.id().getBytes(UTF_8),
-        /* isOnDisk= */ true,
-        _ -> createFailure(volume));
-  }
-
-  static String getParentUri(String uri) {
+  public static String getParentUri(String uri) {
     return uri.substring(0, uri.lastIndexOf('/'));
   }
 
-  private LinealException createFailure(Volume volume) {
-    boolean isUnmounted = isUnmounted(volume);
+  IdentityCheck createCheck(Volume volume) {
+    return createCheck(volume, _ -> createFailure(volume, isUnmounted(volume)));
+  }
+
+  private IdentityCheck createCheck(Volume volume, IdentityCheck.FailurePolicy policy) {
+    String uri = getIdentityUri(volume.rootUri());
+    return new IdentityCheck(store, uri, volume.id().getBytes(UTF_8), /* isOnDisk= */ true, policy);
+  }
+
+  IdentityCheck createTransientCheck(Volume volume) {
+    return createCheck(volume, _ -> createFailure(volume, /* isUnmounted= */ true));
+  }
+
+  private LinealException createFailure(Volume volume, boolean isUnmounted) {
     // Read last, so that a remount in between does not look like a deletion.
     String actualId = findId(volume.rootUri());
     return new LinealException(

@@ -92,7 +92,7 @@ class VolumesTest {
 
     assertThatThrownBy(() -> guarded.putObject(rootUri + "/t/file", List.of()))
         .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
-    assertThat(root.resolve("t")).isEmptyDirectory();
+    assertThat(root).isEmptyDirectory();
   }
 
   @Test

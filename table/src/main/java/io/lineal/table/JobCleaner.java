@@ -164,14 +164,6 @@ public final class JobCleaner {
         candidateUris.stream().filter(PendingCreations::isMarkerUri).toList();
     candidateUris.removeIf(JobLayout::isTransactionObject);
     List<String> deletedUris = new ArrayList<>();
-    targets.stream()
-        .flatMap(
-            target ->
-                Stream.of(
-                    JobLayout.getMountProbeUri(target, job.id()),
-                    JobLayout.getMetadataProbeUri(target, job.id())))
-        .filter(candidateUris::remove)
-        .forEach(deletedUris::add);
     if (!candidateUris.isEmpty() || !creationUris.isEmpty()) {
       transactions.closeTransactions();
     }

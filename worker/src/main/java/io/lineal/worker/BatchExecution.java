@@ -16,6 +16,7 @@ import io.lineal.core.table.OutputFiles;
 import io.lineal.core.table.OutputManifest;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.Volume;
 import io.lineal.core.task.BatchContext;
 import io.lineal.core.task.Cancellation;
 import io.lineal.core.task.ExecutionId;
@@ -32,6 +33,7 @@ import io.lineal.format.scan.ScanMemory;
 import io.lineal.shuffle.api.ExchangeSink;
 import io.lineal.shuffle.api.ExchangeSource;
 import io.lineal.shuffle.api.JobExchange;
+import io.lineal.storage.MountedStore;
 import io.lineal.storage.file.Deletions;
 import io.lineal.table.commit.BatchManifests;
 import java.io.IOException;
@@ -57,6 +59,7 @@ final class BatchExecution {
   private final CoordinatorMessage.RunBatch command;
   private final StageState stage;
   private final MountCheck mountCheck;
+  private final List<Volume> volumes;
   private final JobExchange exchange;
   private final WorkerResources resources;
   private final BatchInputs inputs;
@@ -90,6 +93,7 @@ final class BatchExecution {
             resources.memory().getFetchBudget());
     inputs = new BatchInputs(command, job, scanMemory, this::checkNotCancelled);
     mountCheck = job.getMountCheck();
+    volumes = job.getPlan().volumes();
     stage = job.acquireStage(command.batch().stage(), command.attemptStartMillis());
   }
 
@@ -191,8 +195,8 @@ final class BatchExecution {
 
   private void checkMounts() {
     mountCheck.checkMount();
-    if (stage.getPlan().output() instanceof StageOutput.TableWrite write) {
-      mountCheck.checkTableMount(write.target(), getId().stage().jobId());
+    if (stage.getPlan().output() instanceof StageOutput.TableWrite) {
+      volumes.forEach(mountCheck::checkVolume);
     }
   }
 
@@ -217,7 +221,7 @@ final class BatchExecution {
       case StageOutput.TableWrite write ->
           writeFiles(
               DataFileWriter.createForTable(
-                  resources.store(),
+                  MountedStore.guardWorkerVolumes(resources.store(), volumes),
                   write.target(),
                   getOutputDirectory(),
                   executionId,

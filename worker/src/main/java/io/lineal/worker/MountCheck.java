@@ -2,13 +2,12 @@ package io.lineal.worker;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.table.JobLayout;
-import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.Volume;
 import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.KnownMounts;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import java.util.List;
+import io.lineal.storage.Volumes;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -23,7 +22,7 @@ final class MountCheck {
   private final Store store;
   private final String rootUri;
   private final MountHistory history;
-  private final Set<String> checkedDataLocations = ConcurrentHashMap.newKeySet();
+  private final Set<Volume> checkedVolumes = ConcurrentHashMap.newKeySet();
 
   /** Shared by all jobs of a worker, because a job's first batch may start during an outage. */
   record MountHistory(KnownMounts mounts, Set<String> probedRootUris) {
@@ -56,30 +55,22 @@ final class MountCheck {
   }
 
   /** A table may be on another file system than the coordinator's state. */
-  void checkTableMount(TableTarget target, String jobId) {
-    if (!target.dataLocation().startsWith(Uris.FILE_PREFIX)) {
-      return;
+  void checkVolume(Volume volume) {
+    boolean isPresent = new Volumes(store).isPresent(volume);
+    // The first check records a mount that is newer than the worker.
+    if (checkedVolumes.add(volume) || !isPresent) {
+      history.mounts().checkMounted(volume.rootUri());
     }
-    if (checkedDataLocations.add(target.dataLocation())) {
-      // Records a mount that is newer than the worker.
-      history.mounts().checkMounted(target.dataLocation());
-    }
-    Store.ObjectInfo probe = store.findObject(JobLayout.getMountProbeUri(target, jobId));
-    if (probe == null) {
-      // A deleted table also has no probe, so only the mount table shows an outage.
-      history.mounts().checkMounted(target.dataLocation());
-      throw createFailure(target.dataLocation());
-    }
-    if (probe.size() > 0) {
-      // A new leader asks for the confirmation that it has the workers' mount.
-      store.putObject(probe.uri(), List.of());
+    if (!isPresent) {
+      // The leader decides whether this is an outage, a deletion or this worker's fault.
+      throw createFailure(volume.rootUri());
     }
   }
 
   private static LinealException createFailure(String directoryUri) {
     return new LinealException(
         ErrorCode.ACCESS_DENIED,
-        JobLayout.MISSING_PROBE_PREFIX
+        Volume.WORKER_ERROR_PREFIX
             + directoryUri
             + ". Mount that file system at the same path on every node");
   }

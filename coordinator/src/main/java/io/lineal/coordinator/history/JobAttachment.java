@@ -7,7 +7,11 @@ import io.lineal.core.plan.JobPlan;
 import io.lineal.core.settings.SqlSettings;
 import io.lineal.planner.explain.Explainer;
 import io.lineal.protocol.MessageChannel;
-import io.lineal.storage.ExpectedMount;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import io.lineal.core.Serialization;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.core.table.Volume;
+import io.lineal.planner.explain.Explainer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -22,22 +26,22 @@ import org.jspecify.annotations.Nullable;
  * @param requestDigest detects the reuse of a submission key for another request
  * @param stagePlans the text of each stage's plan, in stage order
  * @param stateUri the state directory to which the job was submitted; null before release 0.3.0
- * @param mounts those of the job's output directories at its submit
+ * @param volumes those of the plan, which cleanup outlives
  */
+@JsonIgnoreProperties("mounts") // Stored by release 0.3.0.
 public record JobAttachment(
     String requestDigest,
     List<String> stagePlans,
     @Nullable String stateUri,
-    List<ExpectedMount> mounts) {
+    List<Volume> volumes) {
   /** Long IN lists and VALUES make long plans, and the scheduler retains many ended jobs. */
   private static final int MAX_TOTAL_PLAN_LENGTH = 256 << 10;
 
   public JobAttachment {
-    mounts = Objects.requireNonNullElse(mounts, List.of());
+    volumes = Objects.requireNonNullElse(volumes, List.of());
   }
 
-  public static JobAttachment describePlan(
-      String requestDigest, JobPlan plan, String stateUri, List<ExpectedMount> mounts) {
+  public static JobAttachment describePlan(String requestDigest, JobPlan plan, String stateUri) {
     int maxLength = MAX_TOTAL_PLAN_LENGTH / Math.max(plan.stages().size(), 1);
     return new JobAttachment(
         requestDigest,
@@ -45,7 +49,7 @@ public record JobAttachment(
             .map(stage -> Texts.abbreviateText(Explainer.formatStage(stage), maxLength))
             .toList(),
         stateUri,
-        mounts);
+        plan.volumes());
   }
 
   static JobAttachment describeRequest(String requestDigest) {

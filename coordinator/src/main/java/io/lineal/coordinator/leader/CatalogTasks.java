@@ -6,6 +6,7 @@ import io.lineal.core.table.CatalogUpdate;
 import io.lineal.core.table.JobLayout;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;
+import io.lineal.storage.MountedStore;
 import io.lineal.storage.Store;
 import io.lineal.table.Warehouse;
 import io.lineal.table.catalog.CatalogClient;
@@ -20,7 +21,8 @@ record CatalogTasks(Store store) {
     String jobId = command.job().jobId();
     CatalogUpdate update = getUpdate(command);
     try {
-      CatalogClient client = Warehouse.open(store, update.warehouse()).getClient();
+      Store jobStore = MountedStore.guardVolumes(store, command.job().plan().volumes());
+      CatalogClient client = Warehouse.open(jobStore, update.warehouse()).getClient();
       new CatalogUpdater(client, jobId, command.commits()).applyChanges(update.changes());
       Map.Entry<Integer, String> lastTransaction = command.job().listTransactionUris().lastEntry();
       if (lastTransaction != null) {

@@ -2,14 +2,20 @@ package io.lineal.coordinator.leader;
 
 import com.google.common.cache.CacheBuilder;
 import io.lineal.client.JobState;
+import io.lineal.coordinator.common.StateLayout;
+import io.lineal.coordinator.history.JobAttachment;
 import io.lineal.coordinator.history.JobHistory;
 import io.lineal.coordinator.history.JobRecord;
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.Volume;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.EndedJob;
 import io.lineal.scheduler.api.Event;
+import io.lineal.storage.MountedStore;
+import io.lineal.storage.Store;
+import io.lineal.storage.Volumes;
 import io.lineal.table.JobCleaner;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,7 +26,8 @@ import java.util.Set;
 final class CleanupTasks {
   private static final int MAX_SUBMITTED_JOB_COUNT = 10_000;
 
-  private final JobCleaner cleaner;
+  private final Store store;
+  private final CommitTimeouts timeouts;
   private final OriginalState originalState;
   private final JobHistory history;
   private final CoordinatorMetrics metrics;
@@ -34,10 +41,16 @@ final class CleanupTasks {
               .asMap());
 
   CleanupTasks(LeaderContext context) {
-    this.cleaner = new JobCleaner(context.store());
-    this.originalState = new OriginalState(context.store(), context.layout().rootUri());
-    this.history = new JobHistory(context.store(), context.layout());
-    this.metrics = context.metrics();
+    this(context.store(), context.layout(), context.metrics(), new CommitTimeouts());
+  }
+
+  CleanupTasks(
+      Store store, StateLayout layout, CoordinatorMetrics metrics, CommitTimeouts timeouts) {
+    this.store = store;
+    this.timeouts = timeouts;
+    this.originalState = new OriginalState(store, layout.rootUri());
+    this.history = new JobHistory(store, layout);
+    this.metrics = metrics;
   }
 
   /** Called before the job is logged. */
@@ -50,10 +63,8 @@ final class CleanupTasks {
     try {
       String attachment = readAttachment(command.job());
       originalState.checkInactive(attachment, command.job().rootUri());
-      // An empty mount point looks like a cleaned table.
-      MountProbes.checkMounts(attachment);
       deleteJobFiles(command.job(), command.deleteResult(), false);
-      MountProbes.checkMounts(attachment);
+      timeouts.removeJob(jobId);
       return new Event.CleanupFinished(jobId, true);
     } catch (RuntimeException e) {
       JobLogger.logFailure(jobId, "cleanup", e);
@@ -85,11 +96,27 @@ final class CleanupTasks {
             job.transactionUris(),
             logState,
             isOwnJob || areEarlierLeadersDead);
+    // An empty mount point looks like a cleaned table.
+    List<Volume> volumes = listAwaitedVolumes(job);
+    JobCleaner cleaner = new JobCleaner(MountedStore.guardVolumes(store, volumes));
     metrics.recordDeletedObjects(
         JobCleaner.runSteps(
             List.of(
                 () -> cleaner.cleanTables(cleanedJob),
                 () -> directoryUris.stream().mapToInt(cleaner::deleteDirectory).sum())));
+    volumes.forEach(new Volumes(store)::checkPresent);
+  }
+
+  /** Omits the volumes that have been deleted for longer than the timeout. */
+  private List<Volume> listAwaitedVolumes(EndedJob job) {
+    Volumes volumes = new Volumes(store);
+    return JobAttachment.decodeText(readAttachment(job)).volumes().stream()
+        .filter(
+            volume ->
+                volumes.isPresent(volume)
+                    || volumes.isUnmounted(volume)
+                    || !timeouts.recordFailure(job.status().jobId(), ErrorCode.TABLE_NOT_FOUND))
+        .toList();
   }
 
   /** Reads the attachment of an archived job from history, unless that object is damaged. */

@@ -82,7 +82,7 @@ public final class Leader implements AutoCloseable {
   private final CatalogTasks catalogTasks;
   private final LeaderContext context;
   private final SplitManifestStore splitManifests;
-  private final MountProbes mountProbes;
+  private final VolumeTasks volumeTasks;
   private final TransactionTasks transactionTasks;
   private final CleanupTasks cleanupTasks;
   private final CpuMeter cpuMeter = new CpuMeter();
@@ -134,7 +134,8 @@ public final class Leader implements AutoCloseable {
     this.connections = new WorkerConnections(events::postEvent);
     this.context = context;
     this.catalogTasks = new CatalogTasks(context.store());
-    this.mountProbes = new MountProbes(context);
+    this.volumeTasks =
+        new VolumeTasks(context.store(), context.layout().rootUri(), new CommitTimeouts());
     this.transactionTasks = new TransactionTasks(context, this::isOwnerAlive, new CommitTimeouts());
     this.cleanupTasks = new CleanupTasks(context);
   }
@@ -429,12 +430,12 @@ public final class Leader implements AutoCloseable {
       case Command.CloseConnection close -> connections.closeConnection(close.connectionId());
       case Command.Reply reply ->
           Objects.requireNonNull(replies.remove(reply.requestId())).complete(reply);
-      case Command.WriteMountProbes write ->
+      case Command.CheckVolumes check ->
           executeCommitTask(
               "probe",
-              write.job(),
+              check.job(),
               Stream.of(Uris.FILE_PREFIX),
-              () -> runWriteStep(write.job(), true, () -> mountProbes.writeProbes(write)));
+              () -> runWriteStep(check.job(), true, () -> volumeTasks.checkVolumes(check)));
       case Command.RunTransaction run -> {
         Supplier<Event> task = transactionTasks.createTask(run);
         executeCommitTask(
@@ -480,7 +481,7 @@ public final class Leader implements AutoCloseable {
       boolean isFirstWrite =
           isFirstStep && targets.stream().noneMatch(TableTarget::existedAtSubmit);
       lastWriteFailure.set(new WriteFailure(tableUris, isFirstWrite, System.nanoTime()));
-    } else if (event instanceof Event.MountProbesWritten
+    } else if (event instanceof Event.VolumesChecked
         || event instanceof Event.TransactionCommitted) {
       lastWriteFailure.updateAndGet(
           last ->

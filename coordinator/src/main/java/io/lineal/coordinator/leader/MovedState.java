@@ -35,7 +35,7 @@ final class MovedState {
                     attachment.requestDigest(),
                     attachment.stagePlans(),
                     stateUri,
-                    attachment.mounts())
+                    attachment.volumes())
                 .encodeText()));
   }
 

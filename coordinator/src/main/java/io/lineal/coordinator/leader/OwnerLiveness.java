@@ -3,6 +3,7 @@ package io.lineal.coordinator.leader;
 import io.lineal.coordinator.common.RunLock;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.core.error.LinealException;
+import io.lineal.storage.MountedStore;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreErrors;
 import io.lineal.table.commit.IcebergCatalog;
@@ -10,6 +11,7 @@ import io.lineal.transaction.TransactionContext;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 
 /** Estimates whether the cluster or standalone run of another state directory is alive. */
 public final class OwnerLiveness {
@@ -18,11 +20,12 @@ public final class OwnerLiveness {
 
   private OwnerLiveness() {}
 
-  /** Returns the context of a process that runs no job itself. */
+  /** Returns the context for one command of a process that runs no job itself. */
   public static TransactionContext createContext(Store store) {
+    Store tableStore = MountedStore.guardVolumes(store, List.of());
     return new TransactionContext(
-        store,
-        new IcebergCatalog(store),
+        tableStore,
+        new IcebergCatalog(tableStore),
         job -> isAlive(store, job.stateUri()),
         System::currentTimeMillis);
   }

@@ -13,6 +13,7 @@ import io.lineal.protocol.MessageChannel;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;
 import io.lineal.scheduler.api.JobSubmission;
+import io.lineal.storage.MountedStore;
 import io.lineal.storage.Store;
 import io.lineal.table.commit.BatchManifests;
 import io.lineal.table.commit.IcebergCatalog;
@@ -91,9 +92,8 @@ final class TransactionTasks {
   }
 
   /** All requests to a job's tables go through this store. */
-  @SuppressWarnings("UnusedVariable")
   private Store getJobStore(JobSubmission job) {
-    return context.store();
+    return MountedStore.guardVolumes(context.store(), job.plan().volumes());
   }
 
   private OpenTransaction openTransaction(Command.RunTransaction command) {

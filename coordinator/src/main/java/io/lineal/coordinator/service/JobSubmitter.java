@@ -17,6 +17,8 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.task.Cancellation;
 import io.lineal.scheduler.api.JobSubmission;
+import io.lineal.storage.MountedStore;
+import io.lineal.storage.Store;
 import io.lineal.table.commit.IcebergCatalog;
 import io.lineal.transaction.TransactionContext;
 import java.nio.charset.StandardCharsets;
@@ -121,10 +123,11 @@ final class JobSubmitter {
         request.jars().stream()
             .map(jar -> UserJars.pinJar(context.store(), context.layout(), jar))
             .toList();
+    Store tableStore = MountedStore.guardVolumes(context.store(), List.of());
     TransactionContext transactions =
         new TransactionContext(
-            context.store(),
-            new IcebergCatalog(context.store()),
+            tableStore,
+            new IcebergCatalog(tableStore),
             job -> leaderSupplier.get().isOwnerAlive(job),
             System::currentTimeMillis);
     EarlierTransactions.Verdict verdict =
@@ -143,7 +146,12 @@ final class JobSubmitter {
         yield markAttached(job);
       }
       case EarlierTransactions.Run(JobPlan plan) ->
-          submitPlan(request, plan, submitTime, startCpuNanos, leaderSupplier);
+          submitPlan(
+              request,
+              planner.pinVolumes(request, plan),
+              submitTime,
+              startCpuNanos,
+              leaderSupplier);
     };
   }
 
@@ -154,11 +162,7 @@ final class JobSubmitter {
       long startCpuNanos,
       Supplier<Leader> leaderSupplier) {
     JobAttachment attachment =
-        JobAttachment.describePlan(
-            JobAttachment.digestRequest(request),
-            plan,
-            context.layout().rootUri(),
-            planner.identifyMounts(plan));
+        JobAttachment.describePlan(JobAttachment.digestRequest(request), plan, context.layout().rootUri());
     JobSubmission submission =
         new JobSubmission(
             JobIds.generateJobId(submitTime),

@@ -1,7 +1,9 @@
 package io.lineal.core.plan;
 
 import io.lineal.core.table.CatalogUpdate;
+import io.lineal.core.table.Volume;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param submitTimeMicros the value of CURRENT_TIMESTAMP
  * @param jarUris the archives of user functions, in the store
+ * @param volumes the local directories of the job's tables, which are pinned after planning
  */
 public record JobPlan(
     String sql,
@@ -16,7 +19,12 @@ public record JobPlan(
     Settings settings,
     long submitTimeMicros,
     List<String> jarUris,
-    @Nullable CatalogUpdate catalogUpdate) {
+    @Nullable CatalogUpdate catalogUpdate,
+    List<Volume> volumes) {
+  public JobPlan {
+    volumes = Objects.requireNonNullElse(volumes, List.of());
+  }
+
   /** Describes a job that changes only tables. */
   public JobPlan(
       String sql,
@@ -24,7 +32,11 @@ public record JobPlan(
       Settings settings,
       long submitTimeMicros,
       List<String> jarUris) {
-    this(sql, stages, settings, submitTimeMicros, jarUris, null);
+    this(sql, stages, settings, submitTimeMicros, jarUris, null, List.of());
+  }
+
+  public JobPlan withVolumes(List<Volume> newVolumes) {
+    return new JobPlan(sql, stages, settings, submitTimeMicros, jarUris, catalogUpdate, newVolumes);
   }
 
   public StagePlan getStage(int stageId) {

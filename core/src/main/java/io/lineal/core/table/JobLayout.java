@@ -31,24 +31,10 @@ public final class JobLayout {
   private static final String SPLITS = "/splits";
   private static final Pattern JOB_ID = Pattern.compile("[A-Za-z0-9][\\w-]*");
 
-  /** Starts the error of a worker that misses a probe, by which the leader recognizes it. */
-  public static final String MISSING_PROBE_PREFIX =
-      "The worker does not see the coordinator's files in ";
-
   private JobLayout() {}
 
   public static String getDataDirectory(TableTarget target, String jobId) {
     return target.dataLocation() + "/" + JOB_DIRECTORY_PREFIX + checkJobId(jobId);
-  }
-
-  /** Returns the file by which a worker recognizes the table's file system. Cleanup deletes it. */
-  public static String getMountProbeUri(TableTarget target, String jobId) {
-    return getDataDirectory(target, jobId) + "/_mount-probe";
-  }
-
-  /** Returns the probe of a new table whose data files are elsewhere. Cleanup deletes it. */
-  public static String getMetadataProbeUri(TableTarget target, String jobId) {
-    return getMetadataDirectory(target, jobId) + "/_mount-probe";
   }
 
   /** Returns the directory of the job's manifests, manifest lists and consistency records. */

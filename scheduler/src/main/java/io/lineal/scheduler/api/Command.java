@@ -32,12 +32,10 @@ public sealed interface Command {
   record Reply(long requestId, @Nullable String jobId) implements Command {}
 
   /**
-   * Writes the files by which workers recognize the file systems of the job's tables.
-   *
-   * @param checksOnly whether they were written before; a second write could go to a mount point
+   * Checks that the leader has the volumes of a job, which tells an outage from a misconfigured
+   * worker. Answered by {@link Event.VolumesChecked} or {@link Event.PrepareFailed}.
    */
-  record WriteMountProbes(JobSubmission job, long requestId, boolean checksOnly)
-      implements Command {}
+  record CheckVolumes(JobSubmission job, long requestId) implements Command {}
 
   /**
    * Runs the transaction of one commit group. A STOP may be issued while a COMMIT still runs.

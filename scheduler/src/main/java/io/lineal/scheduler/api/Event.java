@@ -29,10 +29,10 @@ public sealed interface Event {
   record CatalogUpdateFinished(
       String jobId, long requestId, @Nullable ErrorCode code, String message) implements Event {}
 
-  /** Answers {@link Command.WriteMountProbes}. */
-  record MountProbesWritten(String jobId, long requestId) implements Event {}
+  /** Answers {@link Command.CheckVolumes}. */
+  record VolumesChecked(String jobId, long requestId) implements Event {}
 
-  /** Answers {@link Command.WriteMountProbes}. The scheduler retries a transient {@code code}. */
+  /** Answers {@link Command.CheckVolumes}. The scheduler retries a transient {@code code}. */
   record PrepareFailed(String jobId, long requestId, ErrorCode code, String message)
       implements Event {}
 

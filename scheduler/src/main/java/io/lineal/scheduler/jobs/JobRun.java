@@ -57,8 +57,8 @@ public final class JobRun {
   /** Whether some process may write into the job's directories after the job has ended. */
   private boolean lateWritesPossible;
 
-  /** Whether this leader has written the mount probes, before which no table stage runs. */
-  private boolean mountProbesWritten;
+  /** Whether this leader has found the job's volumes, before which no table stage runs. */
+  private boolean volumesChecked;
 
   private boolean mountSuspected;
   private boolean mountRechecked;
@@ -308,16 +308,12 @@ public final class JobRun {
     }
   }
 
-  public boolean areMountProbesWritten() {
-    return mountProbesWritten;
-  }
-
   public boolean isMountConfirmed() {
-    return mountProbesWritten && !mountSuspected;
+    return volumesChecked && !mountSuspected;
   }
 
   /**
-   * Suspends the table stages until the leader has found its probes again. Returns false if its
+   * Suspends the table stages until the leader has found the volumes again. Returns false if its
    * last such check found them at once, so that the workers are at fault.
    */
   public boolean tryRecheckMount() {
@@ -336,9 +332,9 @@ public final class JobRun {
     mountRechecked = false;
   }
 
-  public void markMountProbesWritten() {
+  public void markVolumesChecked() {
     mountSuspected = false;
-    mountProbesWritten = true;
+    volumesChecked = true;
   }
 
   public boolean isAwaitingAdoption() {

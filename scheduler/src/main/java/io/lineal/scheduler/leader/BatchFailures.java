@@ -6,7 +6,7 @@ import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.settings.RecoverySettings;
-import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.Volume;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.RunningJobs;
@@ -95,7 +95,7 @@ final class BatchFailures {
     if (WORKER_INDEPENDENT_CODES.contains(code)
         || (!transientFailure
             && run.failures.hasQuorum(batch.tasks(), code)
-            && !(isMissingProbe(run, message) && run.job.tryRecheckMount()))) {
+            && !(isMissingVolume(run, message) && run.job.tryRecheckMount()))) {
       lifecycle.stopJob(run.job, code, message);
       return;
     }
@@ -145,8 +145,8 @@ final class BatchFailures {
   }
 
   /** A worker cannot always tell its own misconfiguration from an outage of the table's mount. */
-  private static boolean isMissingProbe(StageRun run, String message) {
-    return run.stage.findTarget() != null && message.startsWith(JobLayout.MISSING_PROBE_PREFIX);
+  private static boolean isMissingVolume(StageRun run, String message) {
+    return run.stage.findTarget() != null && message.startsWith(Volume.WORKER_ERROR_PREFIX);
   }
 
   /** Fails a job that no deletion of other files can resume. */

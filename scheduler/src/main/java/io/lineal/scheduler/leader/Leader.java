@@ -191,7 +191,7 @@ public final class Leader {
         }
       }
       case Event.CatalogUpdateFinished finished -> commits.handleCatalogUpdate(finished);
-      case Event.MountProbesWritten written -> commits.handleMountProbes(written);
+      case Event.VolumesChecked checked -> commits.handleVolumesChecked(checked);
       case Event.PrepareFailed failed -> commits.handlePrepareFailure(failed);
       case Event.TransactionCommitted committed -> commits.handleCommit(committed);
       case Event.TransactionAborted aborted -> commits.handleAbort(aborted);

@@ -98,8 +98,7 @@ public final class Commits {
     } else if (!staged && nextTable != null && !job.isMountConfirmed()) {
       job.setCommitRequestId(ids.allocateSequence());
       job.channel.issueCommand(
-          new Command.WriteMountProbes(
-              job.state.getSubmission(), job.getCommitRequestId(), job.areMountProbesWritten()));
+          new Command.CheckVolumes(job.state.getSubmission(), job.getCommitRequestId()));
     } else if (staged && (job.state.isPublishing() || verifyConsistency(job))) {
       if (nextTable == null) {
         completeJob(job);
@@ -248,10 +247,10 @@ public final class Commits {
     }
   }
 
-  public void handleMountProbes(Event.MountProbesWritten event) {
+  public void handleVolumesChecked(Event.VolumesChecked event) {
     JobRun job = takeRequest(event.jobId(), event.requestId());
     if (job != null) {
-      job.markMountProbesWritten();
+      job.markVolumesChecked();
     }
   }
 

@@ -111,7 +111,7 @@ public final class InvariantChecker {
           case Command.SendMessage send -> isJustified(send.message());
           case Command.Reply reply ->
               reply.jobId() == null || durable.findJob(reply.jobId()) != null;
-          case Command.WriteMountProbes write -> durable.findJob(write.job().jobId()) != null;
+          case Command.CheckVolumes check -> durable.findJob(check.job().jobId()) != null;
           case Command.RunTransaction run -> {
             LogModel.Job job = durable.findJob(run.job().jobId());
             yield job != null

@@ -293,7 +293,7 @@ public final class SimulatedCoordinator {
           client.receiveEnd(announce.job());
         }
       }
-      case Command.WriteMountProbes write -> writeMountProbes(write);
+      case Command.CheckVolumes check -> checkVolumes(check);
       case Command.RunTransaction run ->
           runInBackground(
               () -> committer.runTransaction(run), () -> committer.repeatTransaction(run));
@@ -331,12 +331,12 @@ public final class SimulatedCoordinator {
         holder.getId());
   }
 
-  private void writeMountProbes(Command.WriteMountProbes command) {
+  private void checkVolumes(Command.CheckVolumes command) {
     String jobId = command.job().jobId();
     runInBackground(
         () -> {
           world.store.injectError(jobId);
-          return new Event.MountProbesWritten(jobId, command.requestId());
+          return new Event.VolumesChecked(jobId, command.requestId());
         },
         () ->
             new Event.PrepareFailed(

@@ -185,8 +185,8 @@ public final class TimedCluster {
   private void executeCommand(Command command) {
     switch (command) {
       case Command.SendMessage send -> sendMessage(send);
-      case Command.WriteMountProbes write ->
-          postEvent(new Event.MountProbesWritten(JOB_ID, write.requestId()));
+      case Command.CheckVolumes check ->
+          postEvent(new Event.VolumesChecked(JOB_ID, check.requestId()));
       case Command.RunTransaction run -> {
         commitListener.run();
         List<TableCommit> commits =

@@ -2,9 +2,9 @@ package io.lineal.table.maintenance;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.storage.DirectoryIdentity;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.storage.Volumes;
 import io.lineal.table.commit.ConsistencyRecord;
 import io.lineal.table.commit.RecordCopies;
 import io.lineal.table.iceberg.ExpiryIntents;
@@ -189,7 +189,7 @@ final class ExpiredFiles {
   /** A deletion below an empty mount point succeeds, after which nothing would name the file. */
   private static void checkMounted(Set<String> retainedUris) {
     for (String uri : retainedUris.stream().map(JobRecords::getDirectoryUri).distinct().toList()) {
-      if (DirectoryIdentity.mayBeUnmounted(uri)) {
+      if (Volumes.resemblesMountPoint(uri)) {
         throw new LinealException(
             ErrorCode.STORE_UNAVAILABLE,
             "No expired file was deleted, because the table's directory %s is empty or missing. Mount it and repeat the command; if its files are lost, create any file there"

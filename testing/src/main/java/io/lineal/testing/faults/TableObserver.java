@@ -3,6 +3,7 @@ package io.lineal.testing.faults;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.Volume;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.PendingCreations;
@@ -112,6 +113,7 @@ final class TableObserver {
         file ->
             Warehouse.VERSION_FILE.matcher(file).matches()
                 || file.endsWith("/metadata/version-hint.text")
+                || file.endsWith("/" + Volume.IDENTITY_FILE_NAME)
                 || isOfDecidedTransaction(file));
     for (String tableUri : store.listDirectory(warehouse.directoryUri()).directoryUris()) {
       Table table = warehouse.loadTable(store, Uris.getFileName(tableUri));
