@@ -39,9 +39,10 @@
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
+    <lineal.build.directory>target</lineal.build.directory>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- The disabled rules are matters of style, or need a further dependency. -->
-    <errorprone.flags>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated.* -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF -Xep:EnumOrdinal:OFF -Xep:AnnotateFormatMethod:OFF -Xep:BadImport:OFF -Xep:InlineFormatString:OFF</errorprone.flags>
+    <errorprone.flags>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/(check/)?generated.* -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF -Xep:EnumOrdinal:OFF -Xep:AnnotateFormatMethod:OFF -Xep:BadImport:OFF -Xep:InlineFormatString:OFF</errorprone.flags>
   </properties>
 
   <dependencyManagement>
@@ -121,6 +122,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${lineal.build.directory}</directory>
     <plugins>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>
