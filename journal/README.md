@@ -27,6 +27,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [row-level-statements](row-level-statements.md) | `DELETE`, `UPDATE` and `MERGE` |
 | [delete-files](delete-files.md) | Reading Iceberg's deletes |
 | [table-directories](table-directories.md) | Table directories that other engines change |
+| [volume-identity](volume-identity.md) | Recognizing a warehouse whose mount may be missing |
 | [closed-defaults](closed-defaults.md) | Tokens by default, private files and renewable credentials |
 
 ## Planning and execution
@@ -105,3 +106,4 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [query-review](query-review.md) | Wrong answers in the planner, and spilling queries compared with DuckDB |
 | [checkpoint-policy](checkpoint-policy.md), [batch-size](batch-size.md), [recovery-tuning](recovery-tuning.md) | The scheduler's trade-offs |
 | [cluster-scale](cluster-scale.md) | From 10 to 1,000 machines |
+| [test-runner](test-runner.md) | Running the tests of all modules from one queue |
