@@ -16,13 +16,15 @@ of a batch's writer, a transaction, a catalog update and a cleanup. The commit p
 | The volumes in each transaction's record | Recovery reads a table before it writes, so the store instead guards every root from its first request |
 | Writing through an open directory, which would close every race | Java has no `linkat` or `mkdirat` |
 
-**What stayed.** The scheduler still asks the leader before it blames workers that lack a volume (`CheckVolumes`, which writes nothing), because a worker that starts
+**What stayed.** The scheduler still asks the leader before it blames workers that lack a volume (`CheckVolumes`), because a worker that starts
 during an outage cannot tell it from its own misconfiguration. `KnownMounts` still covers inputs, and submits during an unmount. The election's write probe tests something else, whether a leader can write.
 
 **Files below a mount point.** A batch checked its mount only at its start and end, so each file that it finished in between could land below the mount point, and stayed there.
 Now each write is checked first, and one that races with the unmount is deleted through the open mount point. A file still stays if the mount vanishes and returns within one write.
 
-**Wrong guess.** Deleting only that file seemed enough. `VanishingMountTest`, which unmounts at every request of a commit, failed at request 54: the write's directories made the mount point look like a replaced warehouse.
+**Wrong guesses.** The first version refused a submit that could not create the file. Three tests of `JobLogTest` failed, because a standby replaces a leader that cannot write
+only when an accepted job's step fails. Such a job now has a volume without an id, whose file its leader creates.
+Deleting only the file of an interrupted write seemed enough. `VanishingMountTest`, which unmounts at every request of a commit, failed at request 54: the write's directories made the mount point look like a replaced warehouse.
 
 **Limits.** A process that never had the mount still takes the mount point for a new warehouse. A file system that is mounted over the right one counts as a replacement, so the job ends after 20 s.
 A pending job of an earlier release has no pinned volume.

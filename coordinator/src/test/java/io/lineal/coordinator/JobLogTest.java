@@ -285,7 +285,7 @@ class JobLogTest {
     for (int index = 0; index < 16; index++) {
       service.submitJob(new JobRequest(KEYED_APPEND.sql(), Map.of(), cluster.getUri("hung")));
     }
-    waitUntil("all mount probes hang", () -> leaderStore.getBlockedWriteCount() >= 16);
+    waitUntil("all volume checks hang", () -> leaderStore.getBlockedWriteCount() >= 16);
 
     runJob(KEYED_APPEND);
   }
@@ -308,7 +308,7 @@ class JobLogTest {
   void copyOfTheStateCleansACancelledJobOnlyAfterTheOriginalHasStopped(@TempDir Path copyDirectory)
       throws Exception {
     String jobId = service.submitJob(KEYED_APPEND).jobId();
-    waitUntil("the mount probe exists", () -> !cluster.listFiles("warehouse").isEmpty());
+    cluster.stageFile("t", jobId);
     try (TestCluster copy = new TestCluster(copyDirectory)) {
       JobService copyService = startCopy(copy).getJobService();
 
@@ -326,7 +326,7 @@ class JobLogTest {
   void copyOfTheStateResumesAJobOfAnExitedCoordinator(@TempDir Path copyDirectory)
       throws Exception {
     String jobId = service.submitJob(KEYED_APPEND).jobId();
-    waitUntil("the mount probe exists", () -> !cluster.listFiles("warehouse").isEmpty());
+    cluster.stageFile("t", jobId);
     leaderStore.crashNow();
     try (TestCluster copy = new TestCluster(copyDirectory)) {
       Coordinator copyLeader = startCopy(copy);

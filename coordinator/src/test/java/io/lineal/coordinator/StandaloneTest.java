@@ -51,7 +51,7 @@ class StandaloneTest {
       assertTableComplete(coordinator.getJobService());
     }
     try (Stream<Path> children = Files.list(directory.resolve("warehouse"))) {
-      assertThat(children).containsExactly(directory.resolve("warehouse/t"));
+      assertThat(children).containsExactlyInAnyOrder(directory.resolve("warehouse/t"), directory.resolve("warehouse/.lineal-volume"));
     }
   }
 

@@ -129,14 +129,13 @@ class StrayFileTest {
     deletion.get(2 * EXPECTED_FAILURE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
   }
 
-  /** Returns the id of a job that has written its mount probe, and has no worker. */
-  private String submitWaitingJob(Coordinator leader, String table, int timeoutSeconds)
-      throws InterruptedException {
+  /** Returns the id of a job that has a staged file and no worker. */
+  private String submitWaitingJob(Coordinator leader, String table, int timeoutSeconds) {
     JobRequest request =
         createRequest("INSERT INTO " + table + " SELECT 1 a")
             .withSettings(Map.of("progress.timeout_seconds", String.valueOf(timeoutSeconds)));
     String jobId = leader.getJobService().submitJob(request).jobId();
-    waitUntil("the mount probe exists", () -> !cluster.listFiles("warehouse/" + table).isEmpty());
+    cluster.stageFile(table, jobId);
     return jobId;
   }
 
@@ -166,8 +165,7 @@ class StrayFileTest {
     JobService service = cluster.startLeader(leaderStore).getJobService();
     List<String> jobIds = new ArrayList<>();
     for (String table : List.of("hung_1", "hung_2", "hung_3", "hung_4", "t")) {
-      jobIds.add(service.submitJob(createRequest("INSERT INTO " + table + " SELECT 1 a")).jobId());
-      waitUntil("the mount probe exists", () -> !cluster.listFiles("warehouse/" + table).isEmpty());
+      jobIds.add(service.submitJob(createRequest("INSERT INTO " + table + " SELECT 1 a")).jobId()); cluster.stageFile(table, jobIds.getLast());
     }
     leaderStore.blockWritesTo("/warehouse/hung_");
 
@@ -264,8 +262,7 @@ class StrayFileTest {
         String table = index == 0 ? "t" : "slow_" + index;
         String jobId =
             service.submitJob(createRequest("INSERT INTO " + table + " SELECT 1 a")).jobId();
-        waitUntil(
-            "the mount probe exists", () -> !cluster.listFiles("warehouse/" + table).isEmpty());
+        cluster.stageFile(table, jobId);
         service.cancelJob(jobId);
         service.waitForJob(jobId, TestCluster.TIMEOUT);
       }

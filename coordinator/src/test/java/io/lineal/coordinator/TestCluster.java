@@ -1,5 +1,6 @@
 package io.lineal.coordinator;
 
+import io.lineal.core.table.Volume;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.JobRequest;
@@ -94,9 +95,17 @@ final class TestCluster implements AutoCloseable {
     return Uris.convertToUri(directory.resolve(name));
   }
 
+  /** Writes a data file as a worker of the job would, so that cleanup has something to delete. */
+  void stageFile(String table, String jobId) {
+    try (Stores store = Stores.create()) {
+      store.putObject(getUri("warehouse/%s/data/lineal-%s/0.parquet".formatted(table, jobId)), List.of());
+    }
+  }
+
+  /** Omits the identity files, which are permanent. */
   List<String> listFiles(String name) {
     try (Stores store = Stores.create()) {
-      return store.listObjects(getUri(name)).stream().map(Store.ObjectInfo::uri).toList();
+      return store.listObjects(getUri(name)).stream().map(Store.ObjectInfo::uri).filter(uri -> !uri.endsWith("/" + Volume.IDENTITY_FILE_NAME)).toList();
     }
   }
 

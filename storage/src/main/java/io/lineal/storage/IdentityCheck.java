@@ -33,7 +33,7 @@ final class IdentityCheck {
   private final String uriPrefix;
   private final Path directory;
   private final String fileName;
-  private final byte[] content;
+  private final byte @Nullable [] content;
   private final FailurePolicy policy;
   private final AtomicReference<@Nullable Long> outageStartNanos = new AtomicReference<>();
 
@@ -41,7 +41,7 @@ final class IdentityCheck {
   private final boolean isOnDisk;
 
   IdentityCheck(
-      Store store, String identityUri, byte[] content, boolean isOnDisk, FailurePolicy policy) {
+      Store store, String identityUri, byte @Nullable [] content, boolean isOnDisk, FailurePolicy policy) {
     this.store = store;
     this.uriPrefix = Volumes.getParentUri(identityUri) + "/";
     this.directory = Uris.convertToPath(uriPrefix);
@@ -128,16 +128,21 @@ final class IdentityCheck {
   }
 
   private boolean hasIdentity() {
-    return Arrays.equals(store.readObject(uriPrefix + fileName), content);
+    return matchesContent(store.readObject(uriPrefix + fileName));
   }
 
   private boolean hasIdentity(SecureDirectoryStream<Path> root) throws IOException {
     try (InputStream input =
         Channels.newInputStream(root.newByteChannel(Path.of(fileName), Set.of()))) {
-      return Arrays.equals(input.readAllBytes(), content);
+      return matchesContent(input.readAllBytes());
     } catch (NoSuchFileException _) {
       return false;
     }
+  }
+
+  /** Without an expected {@code content}, the file only has to exist. */
+  private boolean matchesContent(byte @Nullable [] actualContent) {
+    return actualContent != null && (content == null || Arrays.equals(actualContent, content));
   }
 
   private LinealException createInterruption() {

@@ -1,5 +1,9 @@
 package io.lineal.storage;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.core.error.ErrorCode;
@@ -17,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates and reads the identity files of local directories. See journal/volume-identity.md. */
 public final class Volumes {
+  private static final int CREATION_TIMEOUT_SECONDS = 2;
+
+  /** So that a hung directory blocks one thread, and delays one submit. */
+  private static final Map<String, CompletableFuture<Boolean>> CREATIONS_BY_ROOT_URI = new ConcurrentHashMap<>();
+
   private final Store store;
   private final MountTable mountTable;
 
@@ -42,6 +51,29 @@ public final class Volumes {
           "Cannot read %s after its creation".formatted(getIdentityUri(rootUri)));
     }
     return volume;
+  }
+
+  /**
+   * Like {@link #pinVolume}, but returns a volume without an id if the creation fails or hangs. The
+   * job is then accepted, and its failing {@link #completeVolume} lets a standby take over.
+   */
+  public Volume tryPinVolume(String rootUri) {
+    if (findId(rootUri) == null) {
+      CompletableFuture<Boolean> creation = new CompletableFuture<>();
+      CompletableFuture<Boolean> earlierCreation = CREATIONS_BY_ROOT_URI.putIfAbsent(rootUri, creation);
+      if (earlierCreation == null) {
+        Thread.ofPlatform().daemon().name("volume-creation").start(() -> createIdentity(rootUri, creation));
+      }
+      Objects.requireNonNullElse(earlierCreation, creation).completeOnTimeout(false, CREATION_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    }
+    return new Volume(rootUri, findId(rootUri), mountTable.findMount(Uris.convertToPath(rootUri)));
+  }
+
+  /** Creates the identity file that the submit could not, unless its mount is absent here. */
+  public void completeVolume(Volume volume) {
+    if (volume.id() == null && !mountTable.lacksMount(volume.mount())) {
+      pinVolume(volume.rootUri());
+    }
   }
 
   public @Nullable Volume findVolume(String rootUri) {
@@ -75,7 +107,7 @@ public final class Volumes {
   }
 
   public boolean isPresent(Volume volume) {
-    return volume.id().equals(findId(volume.rootUri()));
+    return matchesId(volume, findId(volume.rootUri()));
   }
 
   /**
@@ -132,7 +164,8 @@ public final class Volumes {
 
   private IdentityCheck createCheck(Volume volume, IdentityCheck.FailurePolicy policy) {
     String uri = getIdentityUri(volume.rootUri());
-    return new IdentityCheck(store, uri, volume.id().getBytes(UTF_8), /* isOnDisk= */ true, policy);
+ String id = volume.id();
+    return new IdentityCheck(store, uri, id == null ? null : id.getBytes(UTF_8), /* isOnDisk= */ true, policy);
   }
 
   IdentityCheck createTransientCheck(Volume volume) {
@@ -143,21 +176,35 @@ public final class Volumes {
     // Read last, so that a remount in between does not look like a deletion.
     String actualId = findId(volume.rootUri());
     return new LinealException(
-        isUnmounted || volume.id().equals(actualId)
+        isUnmounted || matchesId(volume, actualId)
             ? ErrorCode.STORE_UNAVAILABLE
             : ErrorCode.TABLE_NOT_FOUND,
         "%s was unmounted, deleted or replaced: its %s is %s, expected %s. Mount or restore %s"
             .formatted(
                 volume.rootUri(),
                 Volume.IDENTITY_FILE_NAME,
-                Objects.requireNonNullElse(actualId, "missing"),
-                volume.id(),
+                Objects.requireNonNullElse(actualId, "missing"), Objects.requireNonNullElse(volume.id(), "any id"),
                 Objects.requireNonNullElse(volume.mount(), "the directory")));
+  }
+
+  private static boolean matchesId(Volume volume, @Nullable String actualId) {
+    return actualId != null && (volume.id() == null || actualId.equals(volume.id()));
   }
 
   private @Nullable String findId(String rootUri) {
     byte[] content = store.readObject(getIdentityUri(rootUri));
     return content == null ? null : new String(content, UTF_8);
+  }
+
+  private void createIdentity(String rootUri, CompletableFuture<Boolean> creation) {
+    try {
+      pinVolume(rootUri);
+    } catch (LinealException e) {
+      System.getLogger(Volumes.class.getName()).log(System.Logger.Level.INFO, "Cannot create " + getIdentityUri(rootUri) + ": " + e);
+    } finally {
+      CREATIONS_BY_ROOT_URI.remove(rootUri);
+      creation.complete(true);
+    }
   }
 
   private static String getIdentityUri(String rootUri) {

@@ -53,7 +53,7 @@ public final class OutputVolumes {
     String uri = TableDefinition.normalizeWarehouse(warehouse);
     KnownMounts.PROCESS_MOUNTS.checkMounted(uri);
     return uri.startsWith(Uris.FILE_PREFIX) && Volumes.canPinVolume(uri)
-        ? List.of(new Volumes(store).pinVolume(uri))
+        ? List.of(new Volumes(store).tryPinVolume(uri))
         : List.of();
   }
 
@@ -64,7 +64,7 @@ public final class OutputVolumes {
     KnownMounts.PROCESS_MOUNTS.checkMounted(directoryUri);
     checkTableVisible(target, directoryUri);
     volumesByRootUri.computeIfAbsent(
-        volumes.selectRoot(selectAncestor(target, directoryUri), directoryUri), volumes::pinVolume);
+        volumes.selectRoot(selectAncestor(target, directoryUri), directoryUri), volumes::tryPinVolume);
     // After an unmount in between, the identity is that of the mount point.
     KnownMounts.PROCESS_MOUNTS.checkMounted(directoryUri);
   }

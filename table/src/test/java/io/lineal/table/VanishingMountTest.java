@@ -1,5 +1,9 @@
 package io.lineal.table;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import io.lineal.core.table.TableUpdate;
+import io.lineal.storage.Volumes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.error.ErrorCode;
@@ -78,6 +82,58 @@ class VanishingMountTest {
       assertThat(warehouse.readIds())
           .containsExactlyInAnyOrderElementsOf(tableExists ? List.of(1L, 2L) : List.of(2L));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, UNINTERRUPTED", "false, INHERITED", "true, UNINTERRUPTED", "true, INHERITED"})
+  void emptyCommitWritesNothingBelowAnEmptyMountPoint(boolean tableExists, TransactionOwner.History history) throws IOException {
+    Path mountPoint = directory.resolve("warehouse");
+    TestWarehouse warehouse = new TestWarehouse(store, Uris.convertToUri(mountPoint));
+    if (tableExists) {
+      warehouse.commitRow(WriteMode.CREATE, "a", 1);
+    }
+
+    assertCommitWaitsForMount(warehouse, history, TestWarehouse.createUpdate(warehouse.planWrite(WriteMode.OVERWRITE)), Map.of());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void newTableWithADataDirectoryIsNotWrittenBelowAnEmptyMountPoint(TransactionOwner.History history) throws IOException {
+    TestWarehouse warehouse = new TestWarehouse(store, Uris.convertToUri(directory.resolve("warehouse")));
+    TableTarget target = planAppend("%s/warehouse/t?data_directory=%s/bulk".formatted(directory, directory));
+
+    assertCommitWaitsForMount(warehouse, history, TestWarehouse.createUpdate(target, warehouse.stageFile(target, "b", 1)), Map.of());
+    assertThat(warehouse.readIds()).containsExactly(1L);
+  }
+
+  @Test
+  void strayVersionsBelowAMountPointAreNoTable() throws IOException {
+    TestWarehouse warehouse = new TestWarehouse(store, Uris.convertToUri(directory.resolve("warehouse")));
+    warehouse.commitRow(WriteMode.CREATE, "a", 1);
+    TableTarget target = warehouse.planWrite(WriteMode.APPEND);
+    String firstUri = target.location() + "/metadata/v1.metadata.json";
+    byte[] content = store.readObject(firstUri);
+
+    assertCommitWaitsForMount(warehouse, TransactionOwner.History.UNINTERRUPTED, TestWarehouse.createUpdate(target, warehouse.stageFile(target, "b", 2)), Map.of(firstUri, content, firstUri.replace("/v1.", "/v2."), content));
+    assertThat(warehouse.readIds()).containsExactlyInAnyOrder(1L, 2L);
+  }
+
+  private void assertCommitWaitsForMount(TestWarehouse warehouse, TransactionOwner.History history, TableUpdate update, Map<String, byte[]> strayFiles) throws IOException {
+    Path mountPoint = Uris.convertToPath(warehouse.location);
+    TransactionRecord record = warehouse.createRecord("b", List.of(), update);
+    Store guarded = MountedStore.guardVolumes(store, OutputVolumes.pinVolumes(store, null, List.of(update.target())));
+    TransactionOwner owner = new TransactionOwner(TestWarehouse.createContext(guarded), record.getUri(), history, /* hasTimedOut= */ _ -> strayFiles.isEmpty());
+    unmountDirectory(mountPoint);
+    strayFiles.forEach(store::putIfAbsent);
+
+    assertThat(owner.commitTransaction(record.outputDigest(), () -> record))
+        .isInstanceOfSatisfying(StepResult.Interrupted.class, result -> assertThat(result.failure()).hasMessageContaining("mount"));
+    assertThat(store.listObjects(warehouse.location)).hasSize(strayFiles.size());
+    assertThat(Volumes.hasEntries(warehouse.location)).isEqualTo(!strayFiles.isEmpty());
+
+    Directories.deleteRecursively(mountPoint);
+    Files.move(getDisk(mountPoint), mountPoint);
+    assertThat(owner.commitTransaction(record.outputDigest(), () -> record)).isInstanceOf(StepResult.Committed.class);
   }
 
   @Test

@@ -2,25 +2,18 @@ package io.lineal.coordinator.service;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.table.Volume;
 import io.lineal.storage.KnownMounts;
 import io.lineal.table.TableDefinition;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the submits that were refused for lack of their warehouse's mount or identity file. They
- * start no job whose failed write would make a standby take over, so {@code failureListener} gets
- * the warehouse's URI.
+ * Finds the submits that were refused for lack of their warehouse's mount. They start no job whose
+ * failed write would make a standby take over, so {@code failureListener} gets the warehouse's URI.
  */
 record WarehouseMountCheck(KnownMounts mounts, Consumer<String> failureListener) {
   /** Returns the error for the client. */
   LinealException explainRefusal(LinealException refusal, @Nullable String warehouse) {
-    if (warehouse != null
-        && String.valueOf(refusal.getMessage()).contains(Volume.IDENTITY_FILE_NAME)) {
-      failureListener.accept(TableDefinition.normalizeWarehouse(warehouse));
-      return refusal;
-    }
     if (warehouse == null
         || (refusal.getCode() != ErrorCode.TABLE_NOT_FOUND
             && refusal.getCode() != ErrorCode.STORE_UNAVAILABLE)) {

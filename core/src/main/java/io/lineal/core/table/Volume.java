@@ -6,10 +6,11 @@ import org.jspecify.annotations.Nullable;
  * A local directory below which a job writes, as it was at the job's submit. A process has the same
  * directory if its identity file holds {@code id}.
  *
+ * @param id null if the submit could not create the file. A leader then does, and any id matches
  * @param mount describes the mount that held the directory; null for the root file system. It only
  *     tells an unmount from a deletion, once the identity file is missing
  */
-public record Volume(String rootUri, String id, @Nullable String mount) {
+public record Volume(String rootUri, @Nullable String id, @Nullable String mount) {
   public static final String IDENTITY_FILE_NAME = ".lineal-volume";
 
   /** Starts the error of a worker that lacks a volume, by which the leader recognizes it. */
