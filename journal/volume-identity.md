@@ -27,6 +27,6 @@ only when an accepted job's step fails. Such a job now has a volume without an i
 Deleting only the file of an interrupted write seemed enough. `VanishingMountTest`, which unmounts at every request of a commit, failed at request 54: the write's directories made the mount point look like a replaced warehouse.
 
 **Limits.** A process that never had the mount still takes the mount point for a new warehouse. A file system that is mounted over the right one counts as a replacement, so the job ends after 20 s.
-A pending job of an earlier release has no pinned volume.
+A pending job of an earlier release gets its volumes when it is planned again.
 
 **Cost.** Two reads of 36 bytes per guarded request, against one synced write and one deletion per job and table before; not timed.

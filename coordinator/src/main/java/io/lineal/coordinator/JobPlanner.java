@@ -21,7 +21,6 @@ import io.lineal.planner.parser.ScriptSettings;
 import io.lineal.planner.stage.PlanLimits;
 import io.lineal.protocol.Addresses;
 import io.lineal.storage.HedgedStore;
-import io.lineal.storage.KnownMounts;
 import io.lineal.storage.PinnedObjects;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;

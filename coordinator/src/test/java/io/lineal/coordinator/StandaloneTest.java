@@ -51,7 +51,9 @@ class StandaloneTest {
       assertTableComplete(coordinator.getJobService());
     }
     try (Stream<Path> children = Files.list(directory.resolve("warehouse"))) {
-      assertThat(children).containsExactlyInAnyOrder(directory.resolve("warehouse/t"), directory.resolve("warehouse/.lineal-volume"));
+      assertThat(children)
+          .containsExactlyInAnyOrder(
+              directory.resolve("warehouse/t"), directory.resolve("warehouse/.lineal-volume"));
     }
   }
 

@@ -165,7 +165,8 @@ class StrayFileTest {
     JobService service = cluster.startLeader(leaderStore).getJobService();
     List<String> jobIds = new ArrayList<>();
     for (String table : List.of("hung_1", "hung_2", "hung_3", "hung_4", "t")) {
-      jobIds.add(service.submitJob(createRequest("INSERT INTO " + table + " SELECT 1 a")).jobId()); cluster.stageFile(table, jobIds.getLast());
+      jobIds.add(service.submitJob(createRequest("INSERT INTO " + table + " SELECT 1 a")).jobId());
+      cluster.stageFile(table, jobIds.getLast());
     }
     leaderStore.blockWritesTo("/warehouse/hung_");
 

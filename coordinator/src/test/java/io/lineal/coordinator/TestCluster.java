@@ -1,6 +1,5 @@
 package io.lineal.coordinator;
 
-import io.lineal.core.table.Volume;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.JobRequest;
@@ -8,6 +7,7 @@ import io.lineal.client.JobService;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.client.LinealClient;
+import io.lineal.core.table.Volume;
 import io.lineal.protocol.Secret;
 import io.lineal.protocol.TransportSecurity;
 import io.lineal.storage.Store;
@@ -98,14 +98,18 @@ final class TestCluster implements AutoCloseable {
   /** Writes a data file as a worker of the job would, so that cleanup has something to delete. */
   void stageFile(String table, String jobId) {
     try (Stores store = Stores.create()) {
-      store.putObject(getUri("warehouse/%s/data/lineal-%s/0.parquet".formatted(table, jobId)), List.of());
+      store.putObject(
+          getUri("warehouse/%s/data/lineal-%s/0.parquet".formatted(table, jobId)), List.of());
     }
   }
 
   /** Omits the identity files, which are permanent. */
   List<String> listFiles(String name) {
     try (Stores store = Stores.create()) {
-      return store.listObjects(getUri(name)).stream().map(Store.ObjectInfo::uri).filter(uri -> !uri.endsWith("/" + Volume.IDENTITY_FILE_NAME)).toList();
+      return store.listObjects(getUri(name)).stream()
+          .map(Store.ObjectInfo::uri)
+          .filter(uri -> !uri.endsWith("/" + Volume.IDENTITY_FILE_NAME))
+          .toList();
     }
   }
 

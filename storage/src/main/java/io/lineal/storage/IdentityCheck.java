@@ -41,7 +41,11 @@ final class IdentityCheck {
   private final boolean isOnDisk;
 
   IdentityCheck(
-      Store store, String identityUri, byte @Nullable [] content, boolean isOnDisk, FailurePolicy policy) {
+      Store store,
+      String identityUri,
+      byte @Nullable [] content,
+      boolean isOnDisk,
+      FailurePolicy policy) {
     this.store = store;
     this.uriPrefix = Volumes.getParentUri(identityUri) + "/";
     this.directory = Uris.convertToPath(uriPrefix);

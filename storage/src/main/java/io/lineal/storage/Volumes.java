@@ -1,9 +1,5 @@
 package io.lineal.storage;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.core.error.ErrorCode;
@@ -14,8 +10,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,8 @@ public final class Volumes {
   private static final int CREATION_TIMEOUT_SECONDS = 2;
 
   /** So that a hung directory blocks one thread, and delays one submit. */
-  private static final Map<String, CompletableFuture<Boolean>> CREATIONS_BY_ROOT_URI = new ConcurrentHashMap<>();
+  private static final Map<String, CompletableFuture<Boolean>> CREATIONS_BY_ROOT_URI =
+      new ConcurrentHashMap<>();
 
   private final Store store;
   private final MountTable mountTable;
@@ -60,11 +61,17 @@ public final class Volumes {
   public Volume tryPinVolume(String rootUri) {
     if (findId(rootUri) == null) {
       CompletableFuture<Boolean> creation = new CompletableFuture<>();
-      CompletableFuture<Boolean> earlierCreation = CREATIONS_BY_ROOT_URI.putIfAbsent(rootUri, creation);
+      CompletableFuture<Boolean> earlierCreation =
+          CREATIONS_BY_ROOT_URI.putIfAbsent(rootUri, creation);
       if (earlierCreation == null) {
-        Thread.ofPlatform().daemon().name("volume-creation").start(() -> createIdentity(rootUri, creation));
+        Thread.ofPlatform()
+            .daemon()
+            .name("volume-creation")
+            .start(() -> createIdentity(rootUri, creation));
       }
-      Objects.requireNonNullElse(earlierCreation, creation).completeOnTimeout(false, CREATION_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+      Objects.requireNonNullElse(earlierCreation, creation)
+          .completeOnTimeout(false, CREATION_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+          .join();
     }
     return new Volume(rootUri, findId(rootUri), mountTable.findMount(Uris.convertToPath(rootUri)));
   }
@@ -164,8 +171,9 @@ public final class Volumes {
 
   private IdentityCheck createCheck(Volume volume, IdentityCheck.FailurePolicy policy) {
     String uri = getIdentityUri(volume.rootUri());
- String id = volume.id();
-    return new IdentityCheck(store, uri, id == null ? null : id.getBytes(UTF_8), /* isOnDisk= */ true, policy);
+    String id = volume.id();
+    return new IdentityCheck(
+        store, uri, id == null ? null : id.getBytes(UTF_8), /* isOnDisk= */ true, policy);
   }
 
   IdentityCheck createTransientCheck(Volume volume) {
@@ -183,7 +191,8 @@ public final class Volumes {
             .formatted(
                 volume.rootUri(),
                 Volume.IDENTITY_FILE_NAME,
-                Objects.requireNonNullElse(actualId, "missing"), Objects.requireNonNullElse(volume.id(), "any id"),
+                Objects.requireNonNullElse(actualId, "missing"),
+                Objects.requireNonNullElse(volume.id(), "any id"),
                 Objects.requireNonNullElse(volume.mount(), "the directory")));
   }
 
@@ -200,7 +209,8 @@ public final class Volumes {
     try {
       pinVolume(rootUri);
     } catch (LinealException e) {
-      System.getLogger(Volumes.class.getName()).log(System.Logger.Level.INFO, "Cannot create " + getIdentityUri(rootUri) + ": " + e);
+      System.getLogger(Volumes.class.getName())
+          .log(System.Logger.Level.INFO, "Cannot create " + getIdentityUri(rootUri) + ": " + e);
     } finally {
       CREATIONS_BY_ROOT_URI.remove(rootUri);
       creation.complete(true);

@@ -64,7 +64,8 @@ public final class OutputVolumes {
     KnownMounts.PROCESS_MOUNTS.checkMounted(directoryUri);
     checkTableVisible(target, directoryUri);
     volumesByRootUri.computeIfAbsent(
-        volumes.selectRoot(selectAncestor(target, directoryUri), directoryUri), volumes::tryPinVolume);
+        volumes.selectRoot(selectAncestor(target, directoryUri), directoryUri),
+        volumes::tryPinVolume);
     // After an unmount in between, the identity is that of the mount point.
     KnownMounts.PROCESS_MOUNTS.checkMounted(directoryUri);
   }

@@ -1,20 +1,18 @@
 package io.lineal.table;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.lineal.core.table.TableUpdate;
-import io.lineal.storage.Volumes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableTarget.WriteMode;
+import io.lineal.core.table.TableUpdate;
 import io.lineal.core.table.Volume;
 import io.lineal.storage.MountedStore;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.Uris;
+import io.lineal.storage.Volumes;
 import io.lineal.storage.file.Directories;
 import io.lineal.storage.file.FileStore;
 import io.lineal.transaction.StepResult;
@@ -30,6 +28,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A directory is unmounted by moving it, and creating an empty one at its path. */
@@ -50,9 +50,7 @@ class VanishingMountTest {
       TableTarget target = warehouse.planWrite(WriteMode.APPEND);
       TransactionRecord record =
           warehouse.createRecord(
-              "b",
-              List.of(),
-              TestWarehouse.createUpdate(target, warehouse.stageFile(target, "b", 2)));
+              "b", List.of(), warehouse.createUpdate(target, warehouse.stageFile(target, "b", 2)));
       AtomicInteger remainingCount = new AtomicInteger(index);
       Store guarded =
           MountedStore.guardVolumes(
@@ -86,54 +84,86 @@ class VanishingMountTest {
 
   @ParameterizedTest
   @CsvSource({"false, UNINTERRUPTED", "false, INHERITED", "true, UNINTERRUPTED", "true, INHERITED"})
-  void emptyCommitWritesNothingBelowAnEmptyMountPoint(boolean tableExists, TransactionOwner.History history) throws IOException {
+  void emptyCommitWritesNothingBelowAnEmptyMountPoint(
+      boolean tableExists, TransactionOwner.History history) throws IOException {
     Path mountPoint = directory.resolve("warehouse");
     TestWarehouse warehouse = new TestWarehouse(store, Uris.convertToUri(mountPoint));
     if (tableExists) {
       warehouse.commitRow(WriteMode.CREATE, "a", 1);
     }
 
-    assertCommitWaitsForMount(warehouse, history, TestWarehouse.createUpdate(warehouse.planWrite(WriteMode.OVERWRITE)), Map.of());
+    assertCommitWaitsForMount(
+        warehouse,
+        history,
+        warehouse.createUpdate(warehouse.planWrite(WriteMode.OVERWRITE)),
+        Map.of());
   }
 
   @ParameterizedTest
   @EnumSource
-  void newTableWithADataDirectoryIsNotWrittenBelowAnEmptyMountPoint(TransactionOwner.History history) throws IOException {
-    TestWarehouse warehouse = new TestWarehouse(store, Uris.convertToUri(directory.resolve("warehouse")));
-    TableTarget target = planAppend("%s/warehouse/t?data_directory=%s/bulk".formatted(directory, directory));
+  void newTableWithADataDirectoryIsNotWrittenBelowAnEmptyMountPoint(
+      TransactionOwner.History history) throws IOException {
+    TestWarehouse warehouse =
+        new TestWarehouse(store, Uris.convertToUri(directory.resolve("warehouse")));
+    TableTarget target =
+        planAppend("%s/warehouse/t?data_directory=%s/bulk".formatted(directory, directory));
 
-    assertCommitWaitsForMount(warehouse, history, TestWarehouse.createUpdate(target, warehouse.stageFile(target, "b", 1)), Map.of());
+    assertCommitWaitsForMount(
+        warehouse,
+        history,
+        warehouse.createUpdate(target, warehouse.stageFile(target, "b", 1)),
+        Map.of());
     assertThat(warehouse.readIds()).containsExactly(1L);
   }
 
   @Test
   void strayVersionsBelowAMountPointAreNoTable() throws IOException {
-    TestWarehouse warehouse = new TestWarehouse(store, Uris.convertToUri(directory.resolve("warehouse")));
+    TestWarehouse warehouse =
+        new TestWarehouse(store, Uris.convertToUri(directory.resolve("warehouse")));
     warehouse.commitRow(WriteMode.CREATE, "a", 1);
     TableTarget target = warehouse.planWrite(WriteMode.APPEND);
     String firstUri = target.location() + "/metadata/v1.metadata.json";
     byte[] content = store.readObject(firstUri);
 
-    assertCommitWaitsForMount(warehouse, TransactionOwner.History.UNINTERRUPTED, TestWarehouse.createUpdate(target, warehouse.stageFile(target, "b", 2)), Map.of(firstUri, content, firstUri.replace("/v1.", "/v2."), content));
+    assertCommitWaitsForMount(
+        warehouse,
+        TransactionOwner.History.UNINTERRUPTED,
+        warehouse.createUpdate(target, warehouse.stageFile(target, "b", 2)),
+        Map.of(firstUri, content, firstUri.replace("/v1.", "/v2."), content));
     assertThat(warehouse.readIds()).containsExactlyInAnyOrder(1L, 2L);
   }
 
-  private void assertCommitWaitsForMount(TestWarehouse warehouse, TransactionOwner.History history, TableUpdate update, Map<String, byte[]> strayFiles) throws IOException {
+  private void assertCommitWaitsForMount(
+      TestWarehouse warehouse,
+      TransactionOwner.History history,
+      TableUpdate update,
+      Map<String, byte[]> strayFiles)
+      throws IOException {
     Path mountPoint = Uris.convertToPath(warehouse.location);
     TransactionRecord record = warehouse.createRecord("b", List.of(), update);
-    Store guarded = MountedStore.guardVolumes(store, OutputVolumes.pinVolumes(store, null, List.of(update.target())));
-    TransactionOwner owner = new TransactionOwner(TestWarehouse.createContext(guarded), record.getUri(), history, /* hasTimedOut= */ _ -> strayFiles.isEmpty());
+    Store guarded =
+        MountedStore.guardVolumes(
+            store, OutputVolumes.pinVolumes(store, null, List.of(update.target())));
+    TransactionOwner owner =
+        new TransactionOwner(
+            TestWarehouse.createContext(guarded),
+            record.getUri(),
+            history,
+            /* hasTimedOut= */ _ -> strayFiles.isEmpty());
     unmountDirectory(mountPoint);
     strayFiles.forEach(store::putIfAbsent);
 
     assertThat(owner.commitTransaction(record.outputDigest(), () -> record))
-        .isInstanceOfSatisfying(StepResult.Interrupted.class, result -> assertThat(result.failure()).hasMessageContaining("mount"));
+        .isInstanceOfSatisfying(
+            StepResult.Interrupted.class,
+            result -> assertThat(result.failure()).hasMessageContaining("mount"));
     assertThat(store.listObjects(warehouse.location)).hasSize(strayFiles.size());
     assertThat(Volumes.hasEntries(warehouse.location)).isEqualTo(!strayFiles.isEmpty());
 
     Directories.deleteRecursively(mountPoint);
     Files.move(getDisk(mountPoint), mountPoint);
-    assertThat(owner.commitTransaction(record.outputDigest(), () -> record)).isInstanceOf(StepResult.Committed.class);
+    assertThat(owner.commitTransaction(record.outputDigest(), () -> record))
+        .isInstanceOf(StepResult.Committed.class);
   }
 
   @Test

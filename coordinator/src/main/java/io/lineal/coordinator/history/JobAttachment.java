@@ -1,17 +1,14 @@
 package io.lineal.coordinator.history;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.lineal.client.JobRequest;
 import io.lineal.core.Digests;
 import io.lineal.core.Serialization;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.settings.SqlSettings;
-import io.lineal.planner.explain.Explainer;
-import io.lineal.protocol.MessageChannel;
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import io.lineal.core.Serialization;
-import io.lineal.core.plan.JobPlan;
 import io.lineal.core.table.Volume;
 import io.lineal.planner.explain.Explainer;
+import io.lineal.protocol.MessageChannel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;

@@ -125,12 +125,10 @@ final class JobUpgrade {
       throw new IllegalStateException(
           "The job's tables have other locations now, so cleanup would miss its earlier files");
     }
+    plan = jobPlanner.pinVolumes(request, plan);
     JobAttachment attachment =
         JobAttachment.describePlan(
-            JobAttachment.digestRequest(request),
-            plan,
-            context.layout().rootUri(),
-            jobPlanner.identifyMounts(plan));
+            JobAttachment.digestRequest(request), plan, context.layout().rootUri());
     return new LogRecord.JobSubmitted(
         jobId,
         new JobSubmission(

@@ -26,7 +26,7 @@ final class VolumeTasks {
       // A copy would not delete its files, and the original may have cleaned the job already.
       originalState.checkInactive(command.job().attachment(), command.job().rootUri());
       command.job().plan().volumes().forEach(volumes::completeVolume);
-command.job().plan().volumes().forEach(volumes::checkPresent);
+      command.job().plan().volumes().forEach(volumes::checkPresent);
       timeouts.removeJob(jobId);
       return new Event.VolumesChecked(jobId, command.requestId());
     } catch (LinealException e) {

@@ -162,7 +162,8 @@ final class JobSubmitter {
       long startCpuNanos,
       Supplier<Leader> leaderSupplier) {
     JobAttachment attachment =
-        JobAttachment.describePlan(JobAttachment.digestRequest(request), plan, context.layout().rootUri());
+        JobAttachment.describePlan(
+            JobAttachment.digestRequest(request), plan, context.layout().rootUri());
     JobSubmission submission =
         new JobSubmission(
             JobIds.generateJobId(submitTime),
