@@ -1,5 +1,6 @@
 package io.lineal.core.plan;
 
+import java.util.function.IntUnaryOperator;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.type.DataType;
 import java.util.List;
@@ -56,6 +57,17 @@ public sealed interface PlanNode {
   record JoinKey(int probeColumn, int buildColumn, boolean nullSafe) {}
 
   /**
+   * Makes an as-of join. {@code keys} are columns of one side, which the join must not preserve,
+   * indexed like the residual's. Each row of the other side keeps exactly those of its matches in
+   * the task whose RANK by {@code keys} is at most {@code limit}.
+   */
+  record Nearest(List<SortKey> keys, int limit) {
+    public Nearest mapColumns(IntUnaryOperator mapping) {
+      return new Nearest(keys.stream().map(key -> new SortKey(mapping.applyAsInt(key.column()), key.descending(), key.nullsFirst())).toList(), limit);
+    }
+  }
+
+  /**
    * A hash join, or a nested loop join if {@code keys} is empty. {@code residual} and {@code
    * outputColumns} index the probe columns, followed by the build columns, followed by the mark. A
    * build side that is a {@code BroadcastRead} is hashed once per worker.
@@ -66,9 +78,14 @@ public sealed interface PlanNode {
       JoinType type,
       List<JoinKey> keys,
       @Nullable Expression residual,
+      @Nullable Nearest nearest,
       List<Integer> outputColumns,
       List<DataType> outputTypes)
-      implements PlanNode {}
+      implements PlanNode {
+    public Join(PlanNode probe, PlanNode build, JoinType type, List<JoinKey> keys, @Nullable Expression residual, List<Integer> outputColumns, List<DataType> outputTypes) {
+      this(probe, build, type, keys, residual, null, outputColumns, outputTypes);
+    }
+  }
 
   /**
    * Emits the input columns, followed by the row of {@code scan} whose last column equals the row

@@ -1,5 +1,6 @@
 package io.lineal.execution.join;
 
+import io.lineal.core.plan.SortKey;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.JoinType;
 import io.lineal.core.plan.PlanNode;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the join operators derive from a plan node. Immutable. */
 final class JoinLayout {
+  final PlanNode.Join node;
   final JoinType type;
   final List<DataType> probeTypes;
   final List<DataType> buildTypes;
@@ -35,7 +37,15 @@ final class JoinLayout {
 
   final List<Integer> outputColumns;
 
+  /** The sort keys of an as-of join, over the columns of the side that it ranks; otherwise none. */
+  final List<SortKey> rankKeys;
+
+  final int rankLimit;
+  final boolean ranksBuildRows;
+  final boolean ranksProbeRows;
+
   JoinLayout(PlanNode.Join node) {
+    this.node = node;
     type = node.type();
     probeTypes = node.probe().outputTypes();
     buildTypes = node.build().outputTypes();
@@ -52,6 +62,12 @@ final class JoinLayout {
             ? null
             : OverlapCondition.findCondition(predicate, probeTypes.size(), buildTypes.size());
     outputColumns = node.outputColumns();
+    PlanNode.Nearest nearest = node.nearest();
+    ranksBuildRows = nearest != null && nearest.keys().getFirst().column() >= probeTypes.size();
+    ranksProbeRows = nearest != null && !ranksBuildRows;
+    int keyOffset = ranksBuildRows ? probeTypes.size() : 0;
+    rankKeys = nearest == null ? List.of() : nearest.mapColumns(column -> column - keyOffset).keys();
+    rankLimit = nearest == null ? 0 : nearest.limit();
   }
 
   /** Returns whether the output has a row per matching pair, not just per matching row. */

@@ -23,6 +23,7 @@ final class JoinTable {
   private Page rows = NO_ROWS;
   private Page keys = NO_ROWS;
   private SharedValue<IntervalIndex> intervalIndex = new SharedValue<>();
+  private SharedValue<RankedIndex> rankedIndex = new SharedValue<>();
   private final Map<Integer, ColumnValues> valuesByColumn = new ConcurrentHashMap<>();
   private boolean isIndexed;
 
@@ -73,6 +74,7 @@ final class JoinTable {
     rows = NO_ROWS;
     keys = NO_ROWS;
     intervalIndex = new SharedValue<>();
+    rankedIndex = new SharedValue<>();
     valuesByColumn.clear();
   }
 
@@ -105,6 +107,11 @@ final class JoinTable {
         () -> new IntervalIndex(index, encoder.encodeRows(rows, getRowCount())));
   }
 
+  /** Like {@link #getIntervalIndex}, for an as-of join that ranks these rows. */
+  RankedIndex getRankedIndex(IntervalEncoder encoder) {
+    return rankedIndex.getValue(() -> new RankedIndex(layout, index, rows, encoder.encodeRows(rows, getRowCount())));
+  }
+
   ColumnValues getValues(int column) {
     return valuesByColumn.computeIfAbsent(
         column,
@@ -122,8 +129,8 @@ final class JoinTable {
         buildRows.selectColumns(layout.buildKeyColumns).getRetainedBytes()
             + (long) JoinIndex.BYTES_PER_ROW * buildRows.rowCount();
     int indexCount = layout.type == JoinType.NULL_AWARE_MARK ? 2 : 1;
-    long intervalBytes =
-        layout.overlap == null ? 0 : (long) IntervalIndex.BYTES_PER_ROW * buildRows.rowCount();
+    long intervalBytesPerRow = layout.overlap == null ? 0 : IntervalIndex.BYTES_PER_ROW;
+    long intervalBytes = (layout.ranksBuildRows ? RankedIndex.BYTES_PER_ROW : intervalBytesPerRow) * buildRows.rowCount();
     return buildRows.getRetainedBytes()
         + intervalBytes
         + Math.max(getIndexBytes(), indexCount * indexBytes);

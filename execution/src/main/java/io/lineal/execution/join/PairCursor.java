@@ -18,22 +18,18 @@ import org.jspecify.annotations.Nullable;
 final class PairCursor {
   private static final int MAX_PAIR_COUNT = Page.TARGET_ROW_COUNT;
 
-  private final @Nullable RowSelector residual;
-  private final List<Integer> residualColumns;
+  private final ResidualFilter residual;
   private final CandidateRanges candidates;
   private int[] probeRows = new int[MAX_PAIR_COUNT + 1];
   private int[] buildRows = new int[MAX_PAIR_COUNT + 1];
-  private int[] selectedPairs = new int[0];
   private int[] positionShifts = new int[0];
   private int pairCount;
   private int nextRow;
   private int nextMatch;
 
   PairCursor(BatchResources resources, JoinLayout layout) {
-    PrunedExpressions pruned = layout.residual;
-    residual = pruned == null ? null : resources.compilePredicate(pruned.expressions().getFirst());
-    residualColumns = pruned == null ? List.of() : pruned.columns();
-    candidates = new CandidateRanges(resources, layout.overlap);
+    residual = new ResidualFilter(resources, layout);
+    candidates = new CandidateRanges(resources, layout, residual);
   }
 
   /**
@@ -46,7 +42,6 @@ final class PairCursor {
     int rowCount = probePage.rowCount();
     probeRows = Columns.ensureLength(probeRows, rowCount + 1);
     buildRows = Columns.ensureLength(buildRows, rowCount + 1);
-    selectedPairs = Columns.ensureLength(selectedPairs, probeRows.length);
     positionShifts = Columns.ensureLength(positionShifts, rowCount);
     nextRow = 0;
     nextMatch = 0;
@@ -69,10 +64,13 @@ final class PairCursor {
       assignPositions(probePage.rowCount(), groupIds, candidates.getOffsets());
       fillPairs(candidates.getRows());
     }
-    if (residual != null && pairCount > 0) {
-      applyResidual(residual, probePage, buildPage);
-    }
+    pairCount = residual.filterPairs(probePage, probeRows, buildPage, buildRows, pairCount);
     return true;
+  }
+
+  /** Returns the pairs to evaluate for an element of the array that {@link #startPage} got. */
+  int countCandidates(int groupId) {
+    return candidates.getOffsets()[groupId + 1] - candidates.getOffsets()[Math.max(0, groupId)];
   }
 
   int getPairCount() {
@@ -135,33 +133,6 @@ final class PairCursor {
       row ^= (row ^ ~rows[i]) & isFirstPair;
       rows[i] = row;
       buildRows[i] = groupRows[positionShifts[row] + i];
-    }
-  }
-
-  private void applyResidual(RowSelector selector, Page probePage, Page buildPage) {
-    Page arguments =
-        JoinOutput.gatherColumns(
-            residualColumns, probePage, probeRows, buildPage, buildRows, pairCount);
-    // The columns are views, and a function may copy a long value once per pair.
-    int rowCount = pairCount;
-    PageSource slices =
-        RowSizes.sliceRows(
-            arguments,
-            rowCount,
-            row -> row,
-            rowCount,
-            RowSizes.MAX_PAGE_BYTES,
-            (start, count) -> count == rowCount ? arguments : arguments.copyRange(start, count));
-    pairCount = 0;
-    int start = 0;
-    for (Page slice = slices.nextPage(); slice != null; slice = slices.nextPage()) {
-      int selectedCount = selector.selectRows(slice, selectedPairs);
-      for (int i = 0; i < selectedCount; i++) {
-        probeRows[pairCount + i] = probeRows[start + selectedPairs[i]];
-        buildRows[pairCount + i] = buildRows[start + selectedPairs[i]];
-      }
-      pairCount += selectedCount;
-      start += slice.rowCount();
     }
   }
 }

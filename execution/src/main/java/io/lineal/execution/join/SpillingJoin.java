@@ -24,6 +24,8 @@ final class SpillingJoin {
   private final JoinLayout layout;
   private final TableProber prober;
   private final MemoryReservation reservation;
+  private final @Nullable RankedProbeJoin rankedProbeJoin;
+  private @Nullable NearestPassMerger passMerger;
   private JoinTable table;
 
   SpillingJoin(BatchResources resources, JoinLayout layout) {
@@ -31,6 +33,7 @@ final class SpillingJoin {
     this.layout = layout;
     prober = new TableProber(resources, layout);
     reservation = resources.createReservation();
+    rankedProbeJoin = layout.ranksProbeRows ? new RankedProbeJoin(resources, layout, prober) : null;
     table = new JoinTable(layout);
   }
 
@@ -43,7 +46,27 @@ final class SpillingJoin {
     if (buildTable.getRowCount() == 0 && !layout.emitsUnmatchedProbeRows()) {
       return PageSource.EMPTY;
     }
-    return prober.joinPages(new TableProber.Pass(buildTable, null, null), openProbe.get());
+    return rankedProbeJoin != null ? rankedProbeJoin.joinTable(buildTable, openProbe.get()) : prober.joinPages(new TableProber.Pass(buildTable, null, null), openProbe.get());
+  }
+
+  /**
+   * Joins without partitioning.
+   *
+   * @param openProbe opens the probe rows if all build rows fit in memory
+   * @param reopenProbe otherwise opens them for each pass, with the same pages
+   */
+  PageSource joinInPasses(PeekingSource build, Supplier<PageSource> openProbe, Supplier<PageSource> reopenProbe) {
+    if (table.loadRows(build, reservation)) {
+      return joinTable(table, openProbe).runAtEnd(this::releaseTable);
+    }
+    if (!layout.ranksBuildRows) {
+      return PageSource.concatenate(new PassSequence(prober, build, reopenProbe)::openNextPass);
+    }
+    if (passMerger == null) {
+      passMerger = new NearestPassMerger(resources, layout);
+    }
+    PassSequence passes = new PassSequence(passMerger.getProber(), build, () -> NearestPassMerger.numberRows(reopenProbe.get()));
+    return passMerger.mergePasses(PageSource.concatenate(passes::openNextPass));
   }
 
   private PageSource joinSources(PeekingSource build, Supplier<PageSource> openProbe, int level) {
@@ -78,7 +101,7 @@ final class SpillingJoin {
     if (probe.getRowCount() == 0 && !layout.emitsUnmatchedBuildRows()) {
       result = PageSource.EMPTY;
     } else if (build.getRowCount() > parentRowCount / 2 || level == SpillPartitioner.MAX_LEVEL) {
-      result = PageSource.concatenate(new PassSequence(buildPages, probe)::openNextPass);
+      result = joinInPasses(buildPages, probe::readPages, probe::readPages);
     } else {
       result = joinSources(buildPages, probe::consumePages, level);
     }
@@ -92,29 +115,37 @@ final class SpillingJoin {
     }
   }
 
-  /** The passes of a block nested loop join. */
+  /** The passes of a block nested loop join, whose first part is already in the table. */
   private final class PassSequence {
     private final PeekingSource buildPages;
-    private final SpillFile probe;
+    private final TableProber passProber;
+    private final Supplier<PageSource> openProbe;
+    private boolean isFirstPass = true;
     private @Nullable SpillFile marks;
     private boolean isFinished;
 
-    PassSequence(PeekingSource buildPages, SpillFile probe) {
+    PassSequence(TableProber passProber, PeekingSource buildPages, Supplier<PageSource> openProbe) {
+ this.passProber = passProber;
       this.buildPages = buildPages;
-      this.probe = probe;
+      this.openProbe = openProbe;
     }
 
     @Nullable PageSource openNextPass() {
       if (isFinished) {
         return null;
       }
-      isFinished = table.loadRows(buildPages, reservation);
+      isFinished = !isFirstPass && table.loadRows(buildPages, reservation);
+      isFirstPass = false;
+      if (layout.ranksProbeRows) {
+        // The result of each build row is independent of the other build rows.
+        return joinTable(table, openProbe).runAtEnd(SpillingJoin.this::releaseTable);
+      }
       SpillFile savedMarks = marks;
       marks = isFinished ? null : resources.createSpillFile();
       TableProber.Pass pass =
           new TableProber.Pass(table, savedMarks == null ? null : savedMarks.readPages(), marks);
       PageSource output =
-          prober.joinPages(pass, probe.readPages()).runAtEnd(SpillingJoin.this::releaseTable);
+          passProber.joinPages(pass, openProbe.get()).runAtEnd(SpillingJoin.this::releaseTable);
       return savedMarks == null ? output : output.runAtEnd(savedMarks::delete);
     }
   }

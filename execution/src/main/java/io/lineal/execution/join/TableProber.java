@@ -58,13 +58,18 @@ final class TableProber {
         : probeOutput;
   }
 
-  private PageSource joinPage(Pass pass, Page page) {
-    JoinTable table = pass.table();
+  /** Returns the group of each row of {@code page}, or -1, in an array that the next call reuses. */
+  int[] findPageGroups(JoinTable table, Page page) {
     table.indexRows();
     groupIds = Columns.ensureLength(groupIds, page.rowCount());
     rows = Columns.ensureLength(rows, page.rowCount());
-    Page keys = page.selectColumns(layout.probeKeyColumns);
-    findGroups(lookup, table.getIndex(), keys);
+    findGroups(lookup, table.getIndex(), page.selectColumns(layout.probeKeyColumns));
+    return groupIds;
+  }
+
+  private PageSource joinPage(Pass pass, Page page) {
+    JoinTable table = pass.table();
+    findPageGroups(table, page);
     boolean isOnlyPass = pass.savedMarks() == null && pass.nextMarks() == null;
     if (layout.emitsNullBuildColumns() && table.getIndex().isUnique() && isOnlyPass) {
       return PageSource.of(extendProbeRows(table, page));
@@ -85,7 +90,7 @@ final class TableProber {
       return PageSource.EMPTY;
     }
     if (layout.type == JoinType.NULL_AWARE_MARK) {
-      markNullAware(table, page, keys);
+      markNullAware(table, page, page.selectColumns(layout.probeKeyColumns));
     } else {
       markProbeRows(table, table.getIndex(), page, MatchMarks.MATCHED);
     }

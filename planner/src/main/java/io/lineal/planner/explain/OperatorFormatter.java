@@ -130,7 +130,7 @@ final class OperatorFormatter {
 
   private static String formatJoin(PlanNode.Join join) {
     int buildOffset = join.probe().outputTypes().size();
-    return "Join %s on %s%s, output %s"
+    return "Join %s on %s%s%s, output %s"
         .formatted(
             join.type(),
             formatList(
@@ -141,6 +141,7 @@ final class OperatorFormatter {
                         + (key.nullSafe() ? " <=> $" : " = $")
                         + (buildOffset + key.buildColumn())),
             join.residual() == null ? "" : " where " + formatExpression(join.residual()),
+            join.nearest() == null ? "" : ", nearest " + join.nearest().limit() + " by " + formatSortKeys(join.nearest().keys()),
             formatColumns(join.outputColumns()));
   }
 

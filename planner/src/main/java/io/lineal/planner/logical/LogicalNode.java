@@ -73,6 +73,12 @@ public sealed interface LogicalNode {
       implements LogicalNode {}
 
   /**
+   * Permits a join to keep, for each row of one side, only the matches whose RANK by {@code
+   * orderings}, which are columns of the other side, is at most {@code limit}. A rewrite may drop it.
+   */
+  record Nearest(List<Ordering> orderings, int limit) {}
+
+  /**
    * A join on the conjunction of {@code conditions}.
    *
    * @param mark the result column of a MARK join
@@ -84,14 +90,23 @@ public sealed interface LogicalNode {
       LogicalNode right,
       List<Expression> conditions,
       @Nullable ColumnReference mark,
-      @Nullable Call membership)
+      @Nullable Call membership,
+      @Nullable Nearest nearest)
       implements LogicalNode {
+    public Join(JoinKind kind, LogicalNode left, LogicalNode right, List<Expression> conditions, @Nullable ColumnReference mark, @Nullable Call membership) {
+      this(kind, left, right, conditions, mark, membership, null);
+    }
+
     public Join(JoinKind kind, LogicalNode left, LogicalNode right, List<Expression> conditions) {
       this(kind, left, right, conditions, null, null);
     }
 
     public Join with(LogicalNode newLeft, LogicalNode newRight, List<Expression> newConditions) {
-      return new Join(kind, newLeft, newRight, newConditions, mark, membership);
+      return new Join(kind, newLeft, newRight, newConditions, mark, membership, nearest);
+    }
+
+    public Join withNearest(Nearest newNearest) {
+      return new Join(kind, left, right, conditions, mark, membership, newNearest);
     }
   }
 

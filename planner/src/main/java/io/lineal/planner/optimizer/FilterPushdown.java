@@ -203,7 +203,7 @@ record FilterPushdown(ExpressionFactory factory) {
     return Lists.concat(sources, Lists.map(copies, Assignment::column));
   }
 
-  private static long findUpperBound(Expression conjunct, ColumnReference column) {
+  static long findUpperBound(Expression conjunct, ColumnReference column) {
     if (conjunct instanceof Call call && call.arguments().size() == 2) {
       int index = call.arguments().indexOf(column);
       if (index >= 0

@@ -47,7 +47,8 @@ public final class Optimizer {
         ColumnPruner::pruneOutputs,
         createJoinOptimization(estimator),
         shareGroups,
-        ColumnPruner::pruneOutputs);
+        ColumnPruner::pruneOutputs,
+        PlanRule.applyBottomUp(NearestMatches::rewritePlan));
   }
 
   /** {@code ordered} says whether the plan's consumer observes the order of its rows. */

@@ -1,5 +1,7 @@
 package io.lineal.planner.stage;
 
+import io.lineal.planner.logical.Ordering;
+import io.lineal.core.plan.SortKey;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
@@ -283,6 +285,7 @@ final class JoinPlanner {
             residual.isEmpty()
                 ? null
                 : Fragment.bindExpression(Expressions.combineConjuncts(residual), layout),
+ bindNearest(layout),
             Lists.map(columns, column -> Fragment.getIndex(column, layout)),
             Fragment.getTypes(columns));
     return probe
@@ -290,6 +293,14 @@ final class JoinPlanner {
         .withRoot(node, columns)
         .addStep(
             join.kind() == JoinKind.LEFT || join.kind() == JoinKind.FULL ? "outer join" : "join");
+  }
+
+  private PlanNode.@Nullable Nearest bindNearest(List<ColumnReference> layout) {
+    LogicalNode.Nearest nearest = join.nearest();
+    if (nearest == null || !layout.containsAll(Ordering.getColumns(nearest.orderings()))) {
+      return null;
+    }
+    return new PlanNode.Nearest(Lists.map(nearest.orderings(), key -> new SortKey(Fragment.getIndex(key.column(), layout), key.descending(), key.nullsFirst())), nearest.limit());
   }
 
   private JoinType getJoinType(boolean leftIsBuilt) {
