@@ -1,9 +1,9 @@
 package io.lineal.core.plan;
 
-import java.util.function.IntUnaryOperator;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.type.DataType;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** An operator tree that each task of a stage evaluates. Columns are referenced by index. */
@@ -63,7 +63,14 @@ public sealed interface PlanNode {
    */
   record Nearest(List<SortKey> keys, int limit) {
     public Nearest mapColumns(IntUnaryOperator mapping) {
-      return new Nearest(keys.stream().map(key -> new SortKey(mapping.applyAsInt(key.column()), key.descending(), key.nullsFirst())).toList(), limit);
+      return new Nearest(
+          keys.stream()
+              .map(
+                  key ->
+                      new SortKey(
+                          mapping.applyAsInt(key.column()), key.descending(), key.nullsFirst()))
+              .toList(),
+          limit);
     }
   }
 
@@ -82,7 +89,14 @@ public sealed interface PlanNode {
       List<Integer> outputColumns,
       List<DataType> outputTypes)
       implements PlanNode {
-    public Join(PlanNode probe, PlanNode build, JoinType type, List<JoinKey> keys, @Nullable Expression residual, List<Integer> outputColumns, List<DataType> outputTypes) {
+    public Join(
+        PlanNode probe,
+        PlanNode build,
+        JoinType type,
+        List<JoinKey> keys,
+        @Nullable Expression residual,
+        List<Integer> outputColumns,
+        List<DataType> outputTypes) {
       this(probe, build, type, keys, residual, null, outputColumns, outputTypes);
     }
   }

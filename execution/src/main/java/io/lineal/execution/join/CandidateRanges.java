@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The build rows that each row of a probe page can match: its group, or the part of it that an
- * {@link OverlapCondition} and the limit of an as-of join leave. It holds one thread's buffers. See journal/range-joins.md.
+ * {@link OverlapCondition} and the limit of an as-of join leave. It holds one thread's buffers. See
+ * journal/range-joins.md.
  */
 final class CandidateRanges {
   /** With fewer pairs per probe row, evaluating the residual costs less than searching. */
@@ -35,12 +36,16 @@ final class CandidateRanges {
     offsets = index.getOffsets();
     rows = index.getRows();
     int rowCount = page.rowCount();
-    if (index.isUnique() || (nearestSearch == null && (overlap == null || !hasManyPairs(groupIds, rowCount)))) {
+    if (index.isUnique()
+        || (nearestSearch == null && (overlap == null || !hasManyPairs(groupIds, rowCount)))) {
       return;
     }
     if (encoders == null) {
       OverlapCondition condition = overlap == null ? OverlapCondition.UNBOUNDED : overlap;
-      encoders = new Encoders(new IntervalEncoder(resources, condition.probeBounds()), new IntervalEncoder(resources, condition.buildBounds()));
+      encoders =
+          new Encoders(
+              new IntervalEncoder(resources, condition.probeBounds()),
+              new IntervalEncoder(resources, condition.buildBounds()));
     }
     int[] firsts = new int[rowCount];
     int[] limits = new int[rowCount];

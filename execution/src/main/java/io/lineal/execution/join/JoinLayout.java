@@ -1,9 +1,9 @@
 package io.lineal.execution.join;
 
-import io.lineal.core.plan.SortKey;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.JoinType;
 import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.SortKey;
 import io.lineal.core.type.DataType;
 import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.PrunedExpressions;
@@ -66,7 +66,8 @@ final class JoinLayout {
     ranksBuildRows = nearest != null && nearest.keys().getFirst().column() >= probeTypes.size();
     ranksProbeRows = nearest != null && !ranksBuildRows;
     int keyOffset = ranksBuildRows ? probeTypes.size() : 0;
-    rankKeys = nearest == null ? List.of() : nearest.mapColumns(column -> column - keyOffset).keys();
+    rankKeys =
+        nearest == null ? List.of() : nearest.mapColumns(column -> column - keyOffset).keys();
     rankLimit = nearest == null ? 0 : nearest.limit();
   }
 

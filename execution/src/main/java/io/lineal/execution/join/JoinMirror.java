@@ -31,7 +31,7 @@ final class JoinMirror {
             .map(key -> new PlanNode.JoinKey(key.buildColumn(), key.probeColumn(), key.nullSafe()))
             .toList(),
         residual == null ? null : PrunedExpressions.remapColumns(residual, oldColumns),
- node.nearest() == null ? null : node.nearest().mapColumns(oldColumns::indexOf),
+        node.nearest() == null ? null : node.nearest().mapColumns(oldColumns::indexOf),
         node.outputColumns().stream().map(oldColumns::indexOf).toList(),
         node.outputTypes());
   }

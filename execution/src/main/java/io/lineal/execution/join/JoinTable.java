@@ -109,7 +109,8 @@ final class JoinTable {
 
   /** Like {@link #getIntervalIndex}, for an as-of join that ranks these rows. */
   RankedIndex getRankedIndex(IntervalEncoder encoder) {
-    return rankedIndex.getValue(() -> new RankedIndex(layout, index, rows, encoder.encodeRows(rows, getRowCount())));
+    return rankedIndex.getValue(
+        () -> new RankedIndex(layout, index, rows, encoder.encodeRows(rows, getRowCount())));
   }
 
   ColumnValues getValues(int column) {
@@ -130,7 +131,9 @@ final class JoinTable {
             + (long) JoinIndex.BYTES_PER_ROW * buildRows.rowCount();
     int indexCount = layout.type == JoinType.NULL_AWARE_MARK ? 2 : 1;
     long intervalBytesPerRow = layout.overlap == null ? 0 : IntervalIndex.BYTES_PER_ROW;
-    long intervalBytes = (layout.ranksBuildRows ? RankedIndex.BYTES_PER_ROW : intervalBytesPerRow) * buildRows.rowCount();
+    long intervalBytes =
+        (layout.ranksBuildRows ? RankedIndex.BYTES_PER_ROW : intervalBytesPerRow)
+            * buildRows.rowCount();
     return buildRows.getRetainedBytes()
         + intervalBytes
         + Math.max(getIndexBytes(), indexCount * indexBytes);

@@ -1,9 +1,10 @@
 package io.lineal.execution.join;
 
-import io.lineal.functions.expression.Selections;
-import io.lineal.execution.runtime.BatchResources;
 import io.lineal.core.column.Page;
+import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.sort.RowComparator;
+import io.lineal.functions.expression.Selections;
+
 /**
  * Ends each probe row's range of ranked build rows after its best matches and their ties. It
  * evaluates the residual in rounds of doubling length, so at most about twice as often as needed.
@@ -52,7 +53,9 @@ final class NearestSearch {
     void runRounds() {
       int[] activeRows = Selections.selectAll(firsts.length);
       int activeCount = activeRows.length;
-      for (int step = Math.min(rankLimit, MAX_PAIR_COUNT); activeCount > 0; step = Math.min(2 * step, MAX_PAIR_COUNT)) {
+      for (int step = Math.min(rankLimit, MAX_PAIR_COUNT);
+          activeCount > 0;
+          step = Math.min(2 * step, MAX_PAIR_COUNT)) {
         evaluateRound(activeRows, activeCount, step);
         int keptCount = 0;
         for (int i = 0; i < activeCount; i++) {
@@ -97,13 +100,16 @@ final class NearestSearch {
       }
     }
 
-    /** Returns the position after the rows that tie with {@code buildRow}, which is in the range. */
+    /**
+     * Returns the position after the rows that tie with {@code buildRow}, which is in the range.
+     */
     private int findEndOfTies(int buildRow, int start, int limit) {
       int end = start + 1;
       while (rankedRows[end - 1] != buildRow) {
         end++;
       }
-      while (end < limit && comparator.compareKeys(0, buildPage, buildRow, buildPage, rankedRows[end]) == 0) {
+      while (end < limit
+          && comparator.compareKeys(0, buildPage, buildRow, buildPage, rankedRows[end]) == 0) {
         end++;
       }
       return end;

@@ -24,7 +24,9 @@ record OverlapCondition(PrunedExpressions probeBounds, PrunedExpressions buildBo
   private static final Inequality ALWAYS_TRUE = new Inequality(ZERO, ZERO);
 
   /** Holds for every pair. */
-  static final OverlapCondition UNBOUNDED = new OverlapCondition(createBounds(ZERO, ZERO, List.of()), createBounds(ZERO, ZERO, List.of()));
+  static final OverlapCondition UNBOUNDED =
+      new OverlapCondition(
+          createBounds(ZERO, ZERO, List.of()), createBounds(ZERO, ZERO, List.of()));
 
   /** Returns null if no conjunct of {@code residual} orders a probe value and a build value. */
   static @Nullable OverlapCondition findCondition(

@@ -4,12 +4,6 @@ import io.lineal.core.column.Page;
 import io.lineal.execution.key.RowSelections;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Columns;
-import io.lineal.execution.runtime.PageSource;
-import io.lineal.execution.runtime.PrunedExpressions;
-import io.lineal.execution.runtime.RowSizes;
-import io.lineal.functions.RowSelector;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Enumerates the (probe row, build row) pairs of one probe page that have equal keys and satisfy

@@ -1,10 +1,10 @@
 package io.lineal.execution.join;
 
-import io.lineal.execution.sort.RowSorter;
-import io.lineal.core.column.Page;
 import io.lineal.core.Heap;
-import java.util.Arrays;
+import io.lineal.core.column.Page;
 import io.lineal.execution.join.IntervalEncoder.Intervals;
+import io.lineal.execution.sort.RowSorter;
+import java.util.Arrays;
 
 /**
  * The groups of a {@link JoinIndex}, each sorted by the keys of an as-of join. Running extremes of
@@ -74,7 +74,8 @@ final class RankedIndex {
       return findPosition(suffixMaximums, minimum, false, low, high);
     }
 
-    private static int findPosition(long[] values, long minimum, boolean ascending, int start, int end) {
+    private static int findPosition(
+        long[] values, long minimum, boolean ascending, int start, int end) {
       int low = start;
       int high = end;
       while (low < high) {

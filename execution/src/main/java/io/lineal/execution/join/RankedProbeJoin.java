@@ -1,24 +1,25 @@
 package io.lineal.execution.join;
 
+import io.lineal.core.Heap;
+import io.lineal.core.column.Page;
+import io.lineal.core.plan.SortKey;
+import io.lineal.execution.runtime.BatchResources;
+import io.lineal.execution.runtime.Columns;
+import io.lineal.execution.runtime.MemoryReservation;
+import io.lineal.execution.runtime.PageSource;
+import io.lineal.execution.runtime.PeekingSource;
+import io.lineal.execution.runtime.RowSizes;
+import io.lineal.execution.sort.SortPrefixes;
+import io.lineal.functions.expression.Selections;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import io.lineal.execution.runtime.BatchResources;
-import io.lineal.execution.sort.SortPrefixes;
-import io.lineal.core.Heap;
-import io.lineal.execution.runtime.PeekingSource;
-import io.lineal.core.column.Page;
-import io.lineal.execution.runtime.Columns;
-import java.util.Arrays;
-import io.lineal.execution.runtime.MemoryReservation;
-import io.lineal.core.plan.SortKey;
-import io.lineal.functions.expression.Selections;
-import java.util.BitSet;
-import io.lineal.execution.runtime.PageSource;
-import io.lineal.execution.runtime.RowSizes;
+
 /**
  * An as-of join that keeps the best probe rows of each build row, such as the latest of many clicks
- * for each of few orders. The table filters the probe rows down to those that may be among the best.
- * Those become the build side of the mirrored join, which decides exactly.
+ * for each of few orders. The table filters the probe rows down to those that may be among the
+ * best. Those become the build side of the mirrored join, which decides exactly.
  */
 final class RankedProbeJoin {
   /** Sorting a probe row with more candidates costs less than evaluating its pairs. */
@@ -45,7 +46,9 @@ final class RankedProbeJoin {
     this.layout = layout;
     this.prober = prober;
     pairs = new PairCursor(resources, layout);
-    mirroredJoin = new SpillingJoin(resources, new JoinLayout(Objects.requireNonNull(JoinMirror.mirrorJoin(layout.node))));
+    mirroredJoin =
+        new SpillingJoin(
+            resources, new JoinLayout(Objects.requireNonNull(JoinMirror.mirrorJoin(layout.node))));
     reservation = resources.createReservation();
   }
 
@@ -66,7 +69,12 @@ final class RankedProbeJoin {
   private PageSource readMatchedRows(JoinTable table) {
     int[] rows = matchedRows.stream().toArray();
     Page page = table.getRows();
-    return RowSizes.sliceRows(page, rows.length, index -> rows[index], Page.TARGET_ROW_COUNT, RowSizes.MAX_PAGE_BYTES,
+    return RowSizes.sliceRows(
+        page,
+        rows.length,
+        index -> rows[index],
+        Page.TARGET_ROW_COUNT,
+        RowSizes.MAX_PAGE_BYTES,
         (start, count) -> page.gatherRows(rows, start, count));
   }
 
@@ -101,7 +109,12 @@ final class RankedProbeJoin {
     long[] prefixes = new long[page.rowCount()];
     if (layout.rankLimit == 1) {
       SortKey key = layout.rankKeys.getFirst();
-      SortPrefixes.encodeFirstPrefixes(key, layout.probeTypes.get(key.column()), page.getColumn(key.column()).flatten(), allRows, prefixes);
+      SortPrefixes.encodeFirstPrefixes(
+          key,
+          layout.probeTypes.get(key.column()),
+          page.getColumn(key.column()).flatten(),
+          allRows,
+          prefixes);
     }
     return prefixes;
   }

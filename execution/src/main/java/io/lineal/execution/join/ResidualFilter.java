@@ -1,14 +1,15 @@
 package io.lineal.execution.join;
 
-import io.lineal.functions.RowSelector;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import io.lineal.execution.runtime.BatchResources;
 import io.lineal.core.column.Page;
+import io.lineal.execution.runtime.BatchResources;
+import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.PageSource;
 import io.lineal.execution.runtime.PrunedExpressions;
-import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.RowSizes;
+import io.lineal.functions.RowSelector;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Evaluates a join's residual on pairs of row indexes. It holds one thread's buffers. */
 final class ResidualFilter {
   private final @Nullable RowSelector selector;
@@ -27,10 +28,16 @@ final class ResidualFilter {
       return pairCount;
     }
     selectedPairs = Columns.ensureLength(selectedPairs, pairCount + 1);
-    Page arguments = JoinOutput.gatherColumns(columns, probePage, probeRows, buildPage, buildRows, pairCount);
+    Page arguments =
+        JoinOutput.gatherColumns(columns, probePage, probeRows, buildPage, buildRows, pairCount);
     // The columns are views, and a function may copy a long value once per pair.
     PageSource slices =
-        RowSizes.sliceRows(arguments, pairCount, row -> row, pairCount, RowSizes.MAX_PAGE_BYTES,
+        RowSizes.sliceRows(
+            arguments,
+            pairCount,
+            row -> row,
+            pairCount,
+            RowSizes.MAX_PAGE_BYTES,
             (start, count) -> count == pairCount ? arguments : arguments.copyRange(start, count));
     int keptCount = 0;
     int start = 0;

@@ -46,7 +46,9 @@ final class SpillingJoin {
     if (buildTable.getRowCount() == 0 && !layout.emitsUnmatchedProbeRows()) {
       return PageSource.EMPTY;
     }
-    return rankedProbeJoin != null ? rankedProbeJoin.joinTable(buildTable, openProbe.get()) : prober.joinPages(new TableProber.Pass(buildTable, null, null), openProbe.get());
+    return rankedProbeJoin != null
+        ? rankedProbeJoin.joinTable(buildTable, openProbe.get())
+        : prober.joinPages(new TableProber.Pass(buildTable, null, null), openProbe.get());
   }
 
   /**
@@ -55,7 +57,8 @@ final class SpillingJoin {
    * @param openProbe opens the probe rows if all build rows fit in memory
    * @param reopenProbe otherwise opens them for each pass, with the same pages
    */
-  PageSource joinInPasses(PeekingSource build, Supplier<PageSource> openProbe, Supplier<PageSource> reopenProbe) {
+  PageSource joinInPasses(
+      PeekingSource build, Supplier<PageSource> openProbe, Supplier<PageSource> reopenProbe) {
     if (table.loadRows(build, reservation)) {
       return joinTable(table, openProbe).runAtEnd(this::releaseTable);
     }
@@ -65,7 +68,9 @@ final class SpillingJoin {
     if (passMerger == null) {
       passMerger = new NearestPassMerger(resources, layout);
     }
-    PassSequence passes = new PassSequence(passMerger.getProber(), build, () -> NearestPassMerger.numberRows(reopenProbe.get()));
+    PassSequence passes =
+        new PassSequence(
+            passMerger.getProber(), build, () -> NearestPassMerger.numberRows(reopenProbe.get()));
     return passMerger.mergePasses(PageSource.concatenate(passes::openNextPass));
   }
 
@@ -125,7 +130,7 @@ final class SpillingJoin {
     private boolean isFinished;
 
     PassSequence(TableProber passProber, PeekingSource buildPages, Supplier<PageSource> openProbe) {
- this.passProber = passProber;
+      this.passProber = passProber;
       this.buildPages = buildPages;
       this.openProbe = openProbe;
     }

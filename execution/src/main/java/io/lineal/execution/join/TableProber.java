@@ -58,7 +58,9 @@ final class TableProber {
         : probeOutput;
   }
 
-  /** Returns the group of each row of {@code page}, or -1, in an array that the next call reuses. */
+  /**
+   * Returns the group of each row of {@code page}, or -1, in an array that the next call reuses.
+   */
   int[] findPageGroups(JoinTable table, Page page) {
     table.indexRows();
     groupIds = Columns.ensureLength(groupIds, page.rowCount());

@@ -141,7 +141,12 @@ final class OperatorFormatter {
                         + (key.nullSafe() ? " <=> $" : " = $")
                         + (buildOffset + key.buildColumn())),
             join.residual() == null ? "" : " where " + formatExpression(join.residual()),
-            join.nearest() == null ? "" : ", nearest " + join.nearest().limit() + " by " + formatSortKeys(join.nearest().keys()),
+            join.nearest() == null
+                ? ""
+                : ", nearest "
+                    + join.nearest().limit()
+                    + " by "
+                    + formatSortKeys(join.nearest().keys()),
             formatColumns(join.outputColumns()));
   }
 

@@ -74,7 +74,8 @@ public sealed interface LogicalNode {
 
   /**
    * Permits a join to keep, for each row of one side, only the matches whose RANK by {@code
-   * orderings}, which are columns of the other side, is at most {@code limit}. A rewrite may drop it.
+   * orderings}, which are columns of the other side, is at most {@code limit}. A rewrite may drop
+   * it.
    */
   record Nearest(List<Ordering> orderings, int limit) {}
 
@@ -93,7 +94,13 @@ public sealed interface LogicalNode {
       @Nullable Call membership,
       @Nullable Nearest nearest)
       implements LogicalNode {
-    public Join(JoinKind kind, LogicalNode left, LogicalNode right, List<Expression> conditions, @Nullable ColumnReference mark, @Nullable Call membership) {
+    public Join(
+        JoinKind kind,
+        LogicalNode left,
+        LogicalNode right,
+        List<Expression> conditions,
+        @Nullable ColumnReference mark,
+        @Nullable Call membership) {
       this(kind, left, right, conditions, mark, membership, null);
     }
 

@@ -1,18 +1,12 @@
 package io.lineal.planner.optimizer;
 
-import io.lineal.planner.logical.Ordering;
-import io.lineal.planner.logical.Lists;
-import io.lineal.planner.logical.JoinKind;
-import io.lineal.planner.logical.Fallibility;
-import java.util.Set;
-import io.lineal.planner.logical.Plans;
-import java.util.Map;
 import io.lineal.core.plan.Expression;
-import java.util.List;
-import io.lineal.planner.logical.LogicalNode;
-import io.lineal.planner.logical.Expressions;
-import java.util.ArrayList;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Fallibility;
+import io.lineal.planner.logical.JoinKind;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Filter;
 import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.LogicalNode.Nearest;
@@ -20,6 +14,12 @@ import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.TopN;
 import io.lineal.planner.logical.LogicalNode.Union;
 import io.lineal.planner.logical.LogicalNode.Window;
+import io.lineal.planner.logical.Ordering;
+import io.lineal.planner.logical.Plans;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Turns a range join below a bound on ROW_NUMBER or RANK into an as-of join:
@@ -38,7 +38,11 @@ final class NearestMatches {
   private static final Set<String> INEQUALITIES = Set.of("<", "<=", ">", ">=");
 
   /** {@code orderValues} has the value of each of {@code orderings} over some node's columns. */
-  private record Ranking(List<Expression> partitionValues, List<Ordering> orderings, List<Expression> orderValues, int limit) {
+  private record Ranking(
+      List<Expression> partitionValues,
+      List<Ordering> orderings,
+      List<Expression> orderValues,
+      int limit) {
     Ranking substituteColumns(Map<ColumnReference, Expression> definitions) {
       return new Ranking(
           Lists.map(partitionValues, value -> Expressions.substituteColumns(value, definitions)),
@@ -58,23 +62,43 @@ final class NearestMatches {
     if (plan instanceof TopN top) {
       return limitInput(top, top.partitionKeys(), top.orderings(), top.limit());
     }
-    if (plan instanceof Filter filter
-        && filter.input() instanceof Window window
+    return plan instanceof Filter filter && !Plans.hasVolatileCall(filter)
+        ? filter.mapInputs(input -> pushRankBound(input, filter.conjuncts()))
+        : plan;
+  }
+
+  private static LogicalNode pushRankBound(LogicalNode plan, List<Expression> conjuncts) {
+    if (plan instanceof Project && !Plans.hasVolatileCall(plan)) {
+      return plan.mapInputs(input -> pushRankBound(input, conjuncts));
+    }
+    if (plan instanceof Window window
         && window.functions().size() == 1
-        && window.functions().getFirst().name().equals("rank")
-        && !Plans.hasVolatileCall(filter)) {
+        && window.functions().getFirst().name().equals("rank")) {
       ColumnReference rank = window.functions().getFirst().column();
-      long limit = filter.conjuncts().stream().mapToLong(conjunct -> FilterPushdown.findUpperBound(conjunct, rank)).min().orElse(Long.MAX_VALUE);
-      return filter.withInputs(List.of(limitInput(window, window.partitionKeys(), window.orderings(), limit)));
+      long limit =
+          conjuncts.stream()
+              .mapToLong(conjunct -> FilterPushdown.findUpperBound(conjunct, rank))
+              .min()
+              .orElse(Long.MAX_VALUE);
+      return limitInput(window, window.partitionKeys(), window.orderings(), limit);
     }
     return plan;
   }
 
-  private static LogicalNode limitInput(LogicalNode window, List<ColumnReference> partitionKeys, List<Ordering> orderings, long limit) {
+  private static LogicalNode limitInput(
+      LogicalNode window,
+      List<ColumnReference> partitionKeys,
+      List<Ordering> orderings,
+      long limit) {
     if (limit < 1 || limit > MAX_LIMIT) {
       return window;
     }
-    Ranking ranking = new Ranking(List.copyOf(partitionKeys), orderings, List.copyOf(Ordering.getColumns(orderings)), (int) limit);
+    Ranking ranking =
+        new Ranking(
+            List.copyOf(partitionKeys),
+            orderings,
+            List.copyOf(Ordering.getColumns(orderings)),
+            (int) limit);
     return window.mapInputs(input -> pushRanking(input, ranking));
   }
 
@@ -83,11 +107,14 @@ final class NearestMatches {
       return plan;
     }
     return switch (plan) {
-      case Project project -> project.mapInputs(input -> pushRanking(input, ranking.substituteColumns(project.getDefinitions())));
+      case Project project ->
+          project.mapInputs(
+              input -> pushRanking(input, ranking.substituteColumns(project.getDefinitions())));
       case Union union -> {
         List<LogicalNode> inputs = new ArrayList<>();
         for (int i = 0; i < union.inputs().size(); i++) {
-          Map<ColumnReference, Expression> sources = Lists.zipToMap(union.columns(), union.inputColumns().get(i));
+          Map<ColumnReference, Expression> sources =
+              Lists.zipToMap(union.columns(), union.inputColumns().get(i));
           inputs.add(pushRanking(union.inputs().get(i), ranking.substituteColumns(sources)));
         }
         yield union.withInputs(inputs);
@@ -104,7 +131,8 @@ final class NearestMatches {
   }
 
   /** Returns the columns of {@code ranked} that order the pairs of one row of {@code other}. */
-  private static List<Ordering> findRankKeys(Join join, LogicalNode ranked, LogicalNode other, Ranking ranking) {
+  private static List<Ordering> findRankKeys(
+      Join join, LogicalNode ranked, LogicalNode other, Ranking ranking) {
     Set<ColumnReference> otherColumns = Set.copyOf(other.getColumns());
     if (!otherColumns.containsAll(Expressions.getColumns(ranking.partitionValues()))) {
       return List.of();
@@ -118,18 +146,24 @@ final class NearestMatches {
         break;
       }
     }
-    boolean isRangeJoin = !keys.isEmpty()
-        && join.conditions().stream().anyMatch(condition -> boundsColumn(condition, keys.getFirst().column(), otherColumns));
+    boolean isRangeJoin =
+        !keys.isEmpty()
+            && join.conditions().stream()
+                .anyMatch(
+                    condition -> boundsColumn(condition, keys.getFirst().column(), otherColumns));
     return isRangeJoin ? keys : List.of();
   }
 
-  private static boolean boundsColumn(Expression condition, ColumnReference column, Set<ColumnReference> otherColumns) {
+  private static boolean boundsColumn(
+      Expression condition, ColumnReference column, Set<ColumnReference> otherColumns) {
     if (!(condition instanceof Expression.Call call)) {
       return false;
     }
     if (Set.of(Fallibility.PREFILTER, Fallibility.RECHECK).contains(call.function())) {
       return boundsColumn(call.arguments().getFirst(), column, otherColumns);
     }
-    return INEQUALITIES.contains(call.function()) && Expressions.usesAny(call, Set.of(column)) && Expressions.usesAny(call, otherColumns);
+    return INEQUALITIES.contains(call.function())
+        && Expressions.usesAny(call, Set.of(column))
+        && Expressions.usesAny(call, otherColumns);
   }
 }

@@ -151,7 +151,7 @@ record Fragment(
               join.type(),
               join.keys(),
               join.residual(),
- join.nearest(),
+              join.nearest(),
               Lists.select(join.outputColumns(), indexes),
               types);
       default -> new PlanNode.Project(root, expressions, types);

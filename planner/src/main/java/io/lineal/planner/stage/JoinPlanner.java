@@ -1,12 +1,11 @@
 package io.lineal.planner.stage;
 
-import io.lineal.planner.logical.Ordering;
-import io.lineal.core.plan.SortKey;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.JoinType;
 import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.SortKey;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.EquiCondition;
 import io.lineal.planner.logical.Expressions;
@@ -19,6 +18,7 @@ import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
+import io.lineal.planner.logical.Ordering;
 import io.lineal.planner.logical.SharedPlan;
 import java.util.ArrayList;
 import java.util.List;
@@ -285,7 +285,7 @@ final class JoinPlanner {
             residual.isEmpty()
                 ? null
                 : Fragment.bindExpression(Expressions.combineConjuncts(residual), layout),
- bindNearest(layout),
+            bindNearest(layout),
             Lists.map(columns, column -> Fragment.getIndex(column, layout)),
             Fragment.getTypes(columns));
     return probe
@@ -300,7 +300,13 @@ final class JoinPlanner {
     if (nearest == null || !layout.containsAll(Ordering.getColumns(nearest.orderings()))) {
       return null;
     }
-    return new PlanNode.Nearest(Lists.map(nearest.orderings(), key -> new SortKey(Fragment.getIndex(key.column(), layout), key.descending(), key.nullsFirst())), nearest.limit());
+    return new PlanNode.Nearest(
+        Lists.map(
+            nearest.orderings(),
+            key ->
+                new SortKey(
+                    Fragment.getIndex(key.column(), layout), key.descending(), key.nullsFirst())),
+        nearest.limit());
   }
 
   private JoinType getJoinType(boolean leftIsBuilt) {
