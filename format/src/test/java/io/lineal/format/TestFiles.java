@@ -61,8 +61,8 @@ final class TestFiles {
     List<InputFile> files = Arrays.stream(paths).map(TestFiles::pinFile).toList();
     FileFormat format = FileSample.detectFormat(files.getFirst().uri());
     FileSample sample = FileSample.read(STORE, format, options, files, ZoneOffset.UTC);
-    if (sample.guesses().layout() instanceof LayoutGuess guess
-        && guess.error().getCode() == ErrorCode.CORRUPT_INPUT) {
+    LayoutGuess guess = sample.guesses().layout();
+    if (guess != null && guess.error().getCode() == ErrorCode.CORRUPT_INPUT) {
       throw guess.error();
     }
     sample.checkEmptyFiles(format, files);

@@ -281,7 +281,7 @@ class InferredTypeTest {
   }
 
   private void writePartitions(String values) throws IOException {
-    for (String value : values.split("\\|")) {
+    for (String value : values.split("\\|", -1)) {
       writeFile("v=" + value + "/a.json", "{\"n\":1}");
     }
   }
@@ -295,7 +295,7 @@ class InferredTypeTest {
   }
 
   private static String formatLines(String template, String values) {
-    return Stream.of(values.split("\\|")).map(template::formatted).collect(Collectors.joining());
+    return Stream.of(values.split("\\|", -1)).map(template::formatted).collect(Collectors.joining());
   }
 
   private void writeFile(String relativePath, String text) throws IOException {
