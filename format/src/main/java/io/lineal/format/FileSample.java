@@ -3,6 +3,7 @@ package io.lineal.format;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.Catalog;
+import io.lineal.core.table.CsvLayout;
 import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.SchemaGuesses;
@@ -39,7 +40,8 @@ public record FileSample(
     Map<String, String> options,
     long rowCount,
     List<Catalog.ColumnStatistics> statistics,
-    SchemaGuesses guesses) {
+    SchemaGuesses guesses,
+    @Nullable CsvLayout csvLayout) {
   private static final int PARQUET_FILE_COUNT = 64;
   private static final int TEXT_FILE_COUNT = 16;
   private static final Pattern COMPRESSION_SUFFIX =
@@ -50,7 +52,7 @@ public record FileSample(
       Map<String, String> options,
       long rowCount,
       List<Catalog.ColumnStatistics> statistics) {
-    this(schema, options, rowCount, statistics, SchemaGuesses.NONE);
+    this(schema, options, rowCount, statistics, SchemaGuesses.NONE, null);
   }
 
   /**
@@ -104,9 +106,9 @@ public record FileSample(
    * from the column's index if the files have none.
    */
   public boolean confirmsFirstRow(int column) {
-    return column < schema.size()
-        && CsvSampler.isHeaderName(schema.get(column).name(), column)
-            == new ReadOptions(options).getFlag("header", true);
+    return csvLayout != null
+        && column < schema.size()
+        && CsvSampler.isHeaderName(schema.get(column).name(), column) == csvLayout.hasHeader();
   }
 
   /** Throws for a file of 0 bytes, unless that is valid in its format or an option allows it. */
@@ -165,6 +167,7 @@ public record FileSample(
         options,
         Math.round(scale * summaries.stream().mapToLong(FileSummary::rowCount).sum()),
         statistics,
-        sampledBytes == totalBytes ? sample.guesses() : sample.guesses().removeMasks());
+        sampledBytes == totalBytes ? sample.guesses() : sample.guesses().removeMasks(),
+        sample.csvLayout());
   }
 }

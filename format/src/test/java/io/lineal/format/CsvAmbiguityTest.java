@@ -73,7 +73,7 @@ class CsvAmbiguityTest {
         planScan(
             writeText(directory.resolve("a.csv"), "id,name\n"),
             writeText(directory.resolve("b.csv"), "id,name\n1,a\n"),
-            writeText(directory.resolve("c.csv"), "Name;ID\nb;\n"));
+            writeText(directory.resolve("c.csv"), "Name,ID\nb,\n"));
 
     assertThat(readRows(scan)).containsExactly(createRow(1L, "a"), createRow(null, "b"));
   }

@@ -138,7 +138,7 @@ class CsvReaderTest {
             Map.of("header", "true"),
             writeText(directory.resolve("a.csv"), "id,name\n1,a\n"),
             writeText(directory.resolve("b.csv"), ""),
-            writeText(directory.resolve("c.csv"), "NAME;size;id\nb;7;2.5\n"),
+            writeText(directory.resolve("c.csv"), "NAME,size,id\nb,7,2.5\n"),
             writeText(directory.resolve("d.csv"), "id,name\n"));
 
     assertThat(readRows(scan, 5, 2))

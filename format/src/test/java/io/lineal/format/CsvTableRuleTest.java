@@ -53,6 +53,40 @@ class CsvTableRuleTest {
   }
 
   @Test
+  void readsLogsThatGainTrailingFields() {
+    String options = "header=false&schema=n INT, s STRING, added STRING";
+
+    assertThat(readTexts(options, "1,a\n", "2,b,x\n"))
+        .containsExactly(createRow(1L, "a", null), createRow(2L, "b", "x"));
+    assertRefused(options, "2 fields", "2,b,x\n1,a\n");
+    assertRefused(options + "&sample_files=1", "1 fields", "2,b,x\n", "1;a;y\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sample_files=1", "sample_files=all", "sample_files=1&header=true"})
+  void failsOnFileWithAnotherDialect(String options) {
+    String escaped = "id,s\n1,\"5\\\" x\"\n";
+
+    assertRefused(options, "1.csv", escaped, "id;s\n2;b\n");
+    assertRefused(options, "1.csv", escaped, "sep=;\nid;s\n2;b\n");
+    assertRefused(options, "escape=none", escaped, "id,s\n2,\"a\"\"b\\\\c\"\n");
+  }
+
+  @Test
+  void describesTheLayoutWithOptionNames() {
+    Path file = writeText(directory.resolve("t.csv"), "Report\nid\tname\n1\ta\n");
+
+    assertThat(planScan(file).csvLayout())
+        .hasToString(
+            "delimiter=tab quote=\" escape=unknown trim=false trailing_delimiter=false header=true below a title");
+  }
+
+  @Test
+  void skipsNoTitleThatTheSampleLacks() {
+    assertRefused("header=true&sample_files=1", "1.csv", "a,b\n1,2\n", "x\na,b\n3,4\n");
+  }
+
+  @Test
   void readsDelimiterAtTheEndOfEveryRow() {
     List<List<Object>> expected = List.of(createRow(1L, "a", "b"), createRow(2L, "c", null));
 

@@ -115,7 +115,7 @@ class JsonReaderTest {
       {"id":1.5}         | column 7  | '1.5' in column 'id'
       {"id":[1]}         | column 7  | not a valid BIGINT
       {"id":true}        | column 7  | not a valid BIGINT
-      {"id":1,"ID":2}    | column 9  | twice
+      {"id":1,"id":2}    | column 9  | twice
       """)
   void reportsFileLineAndColumnOfMalformedRow(String line, String column, String reason) {
     String text = "{\"id\":0}\n" + line + "\n{\"id\":2}\n";

@@ -246,16 +246,17 @@ class RemoteStoreTest {
                         Map.of()))
             .toList();
     return new TableScan(
-        "t",
-        "",
-        null,
-        scan.format(),
-        scan.options(),
-        scan.schema(),
-        Map.of(),
-        files,
-        scan.columns(),
-        null);
+            "t",
+            "",
+            null,
+            scan.format(),
+            scan.options(),
+            scan.schema(),
+            Map.of(),
+            files,
+            scan.columns(),
+            null)
+        .withCsvLayout(scan.csvLayout());
   }
 
   private static long[] readFirstColumn(Store store, TableScan scan) {

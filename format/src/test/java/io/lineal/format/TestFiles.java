@@ -67,16 +67,17 @@ final class TestFiles {
     }
     sample.checkEmptyFiles(format, files);
     return new TableScan(
-        "t",
-        "",
-        null,
-        format,
-        sample.options(),
-        sample.schema(),
-        Map.of(),
-        files,
-        listIndexes(sample.schema()),
-        null);
+            "t",
+            "",
+            null,
+            format,
+            sample.options(),
+            sample.schema(),
+            Map.of(),
+            files,
+            listIndexes(sample.schema()),
+            null)
+        .withCsvLayout(sample.csvLayout());
   }
 
   static TableScan planScan(Path... paths) {
@@ -102,17 +103,7 @@ final class TestFiles {
   }
 
   static TableScan selectColumns(TableScan scan, Integer... columns) {
-    return new TableScan(
-        "t",
-        "",
-        null,
-        scan.format(),
-        scan.options(),
-        scan.schema(),
-        scan.fieldIds(),
-        scan.getFileList().decodeFiles(),
-        List.of(columns),
-        scan.pruningPredicate());
+    return scan.withColumns(List.of(columns));
   }
 
   static List<List<Object>> readRows(TableScan scan) {

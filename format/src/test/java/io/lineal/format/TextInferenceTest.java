@@ -13,9 +13,7 @@ import io.lineal.core.table.TableScan;
 import io.lineal.core.task.Cancellation;
 import io.lineal.core.text.TypeParser;
 import java.nio.file.Path;
-import java.time.LocalDate;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -117,47 +115,6 @@ class TextInferenceTest {
         "'format.zipp' names no column");
     assertThat(readRows(planFiles("csv", Map.of("format.ZIP", "text"), text, text)))
         .contains(createRow(1L, "75001"));
-  }
-
-  @Test
-  void keepsTheHeaderCheckOfAStoredPlan() {
-    String schema = "id INT, v INT";
-    TableScan scan = planFiles("csv", Map.of("schema", schema), "id,v\n1,5\n", "1,5\n2,6\n");
-    Map<String, String> stored =
-        Map.of("schema", schema, "header", "true", "sample.detected_header", "true");
-
-    assertFailure(
-        () -> readRows(replaceOptions(scan, stored)), ErrorCode.CORRUPT_INPUT, "b.csv", "header");
-  }
-
-  @Test
-  void keepsTheDateOrderCheckOfAStoredPlan() {
-    Map<String, String> stored =
-        Map.of("header", "true", "format.d", "d/M/yyyy", "sample.unknown_date_order.d", "true");
-    Map<String, String> options = Map.of("date_format", "d/M/yyyy");
-    String sampled = "d\n01/1/2024\n13/01/2024\n";
-
-    assertThat(readRows(replaceOptions(planFiles("csv", options, sampled, "d\n"), stored)))
-        .map(List::getFirst)
-        .containsExactly(LocalDate.of(2024, 1, 1), LocalDate.of(2024, 1, 13));
-    assertFailure(
-        () -> readRows(replaceOptions(planFiles("csv", options, sampled, "d\n02/03/2024"), stored)),
-        ErrorCode.CORRUPT_INPUT,
-        "date_format");
-  }
-
-  private static TableScan replaceOptions(TableScan scan, Map<String, String> options) {
-    return new TableScan(
-        "t",
-        "",
-        null,
-        scan.format(),
-        options,
-        scan.schema(),
-        Map.of(),
-        scan.getFileList().decodeFiles(),
-        scan.columns(),
-        null);
   }
 
   private TableScan planFiles(

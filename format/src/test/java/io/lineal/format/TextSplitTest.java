@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.github.luben.zstd.Zstd;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.CsvLayout;
 import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.TableScan;
@@ -80,6 +81,8 @@ class TextSplitTest {
             "\"",
             ",");
     Map<String, String> options = Map.of("header", "false", "delimiter", ",", "escape", "\"");
+    CsvLayout layout =
+        planScan(options, writeText(directory.resolve("t.csv"), "p,q\n")).csvLayout();
     int successCount = 0;
     for (int i = 0; i < Integer.getInteger("fuzz", 300); i++) {
       String text =
@@ -91,16 +94,17 @@ class TextSplitTest {
       List<InputFile> files = List.of(pinFile(writeText(directory.resolve("t.csv"), text)));
       TableScan scan =
           new TableScan(
-              "t",
-              "",
-              null,
-              FileFormat.CSV,
-              options,
-              TypeParser.parseSchema("_c0 STRING, _c1 STRING"),
-              Map.of(),
-              files,
-              List.of(0, 1),
-              null);
+                  "t",
+                  "",
+                  null,
+                  FileFormat.CSV,
+                  options,
+                  TypeParser.parseSchema("_c0 STRING, _c1 STRING"),
+                  Map.of(),
+                  files,
+                  List.of(0, 1),
+                  null)
+              .withCsvLayout(layout);
 
       Optional<List<List<Object>>> expected = tryReadRows(scan, 1);
 

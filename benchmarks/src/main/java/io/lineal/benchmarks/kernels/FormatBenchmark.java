@@ -160,15 +160,16 @@ public class FormatBenchmark {
     scans.put(
         format,
         new TableScan(
-            "clicks",
-            DIRECTORY_URI,
-            null,
-            format,
-            sample.options(),
-            sample.schema(),
-            Map.of(),
-            files,
-            COLUMNS,
-            null));
+                "clicks",
+                DIRECTORY_URI,
+                null,
+                format,
+                sample.options(),
+                sample.schema(),
+                Map.of(),
+                files,
+                COLUMNS,
+                null)
+            .withCsvLayout(sample.csvLayout()));
   }
 }

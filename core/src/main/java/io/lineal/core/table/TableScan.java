@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param pairedColumns null unless the scan appends a column of {@link RowIds}; then the columns
  *     that an earlier scan read from the same rows
  * @param deletes null if no file has deletes
+ * @param csvLayout null for other formats
  */
 public record TableScan(
     String tableName,
@@ -39,7 +40,8 @@ public record TableScan(
     List<Integer> columns,
     @Nullable Expression pruningPredicate,
     @Nullable List<Integer> pairedColumns,
-    @Nullable ScanDeletes deletes) {
+    @Nullable ScanDeletes deletes,
+    @Nullable CsvLayout csvLayout) {
   /** An Iceberg scan's option: the comma-separated ids of the fields that each file must have. */
   public static final String REQUIRED_FIELD_IDS = "required_field_ids";
 
@@ -70,6 +72,7 @@ public record TableScan(
         columns,
         pruningPredicate,
         null,
+        null,
         null);
   }
 
@@ -79,6 +82,23 @@ public record TableScan(
       return files;
     }
     throw new IllegalStateException("The files of table " + tableName + " are in " + splits);
+  }
+
+  public TableScan withCsvLayout(@Nullable CsvLayout newLayout) {
+    return new TableScan(
+        tableName,
+        location,
+        snapshotId,
+        format,
+        options,
+        schema,
+        fieldIds,
+        splits,
+        columns,
+        pruningPredicate,
+        pairedColumns,
+        deletes,
+        newLayout);
   }
 
   public TableScan withSplits(SplitSource newSplits) {
@@ -150,7 +170,8 @@ public record TableScan(
         newColumns,
         newPredicate,
         newPairedColumns,
-        newDeletes);
+        newDeletes,
+        csvLayout);
   }
 
   /** Returns whether the field at a dotted path is NOT NULL in an Iceberg table. */
@@ -175,7 +196,8 @@ public record TableScan(
         columns,
         pruningPredicate,
         pairedColumns,
-        deletes);
+        deletes,
+        csvLayout);
   }
 
   /** Returns whether the job's result depends on no file that only this scan lists. */

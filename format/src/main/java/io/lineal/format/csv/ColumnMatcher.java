@@ -2,6 +2,7 @@ package io.lineal.format.csv;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.CsvLayout;
 import io.lineal.core.type.Field;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.schema.FieldNames;
@@ -9,10 +10,10 @@ import io.lineal.format.text.TextInput;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Matches the fields of a CSV file to the table's columns: all files by name or all by position.
@@ -32,11 +33,11 @@ final class ColumnMatcher {
   private ColumnMatcher() {}
 
   /**
-   * Returns the value of {@link ReadOptions#POSITIONAL_HEADER} for files with {@code headers}.
-   * Throws CORRUPT_INPUT if a declared name is in none of them, and they match both by name and by
-   * position, match in neither way, or have another spelling of that name.
+   * Returns {@link CsvLayout#positionalHeader} for files with {@code headers}. Throws CORRUPT_INPUT
+   * if a declared name is in none of them, and they match both by name and by position, match in
+   * neither way, or have another spelling of that name.
    */
-  static String detectPositionalHeader(
+  static @Nullable List<String> detectPositionalHeader(
       String uri, List<List<String>> headers, List<Field> declared) {
     List<String> names = headers.stream().flatMap(List::stream).distinct().toList();
     List<String> missing =
@@ -49,18 +50,18 @@ final class ColumnMatcher {
             .flatMap(header -> removeTrailingField(header).stream())
             .anyMatch(name -> FieldNames.findField(declared, name) < 0);
     if (missing.isEmpty() || !hasUndeclaredName) {
-      return "";
+      return null;
     }
     List<String> first = headers.getFirst();
     if (missing.size() == declared.size()) {
       if (matchesByPosition(first, declared)) {
-        return first.toString();
+        return first;
       }
     } else if (headers.stream().noneMatch(header -> matchesByPosition(header, declared))) {
       names.stream()
           .filter(name -> FieldNames.findField(declared, name) < 0)
           .forEach(name -> missing.forEach(column -> refuseMisspelling(uri, column, name)));
-      return "";
+      return null;
     }
     throw new LinealException(
         ErrorCode.CORRUPT_INPUT,
@@ -116,24 +117,23 @@ final class ColumnMatcher {
 
   /** Returns the table's name for each column of the file. */
   static List<String> matchNames(
-      TextInput input, CsvLayout layout, ReadOptions options, List<Field> schema) {
-    List<String> names = layout.names();
+      TextInput input,
+      List<String> names,
+      CsvLayout layout,
+      ReadOptions options,
+      List<Field> schema) {
     List<Field> declared = options.findSchema();
     if (names.isEmpty() || (declared == null && !layout.hasHeader())) {
       return names;
     }
     if (declared != null) {
-      String positionalHeader =
-          layout.hasHeader()
-              ? Objects.requireNonNullElseGet(
-                  options.values().get(ReadOptions.POSITIONAL_HEADER),
-                  () -> detectPositionalHeader(input.getFile().getUri(), List.of(names), declared))
-              : names.toString();
-      if (positionalHeader.equalsIgnoreCase(names.toString())) {
+      List<String> positionalHeader = layout.hasHeader() ? layout.positionalHeader() : names;
+      if (positionalHeader != null
+          && positionalHeader.toString().equalsIgnoreCase(names.toString())) {
         return IntStream.range(0, names.size())
             .mapToObj(i -> i < declared.size() ? declared.get(i).name() : NO_COLUMN)
             .toList();
-      } else if (!positionalHeader.isEmpty()) {
+      } else if (positionalHeader != null) {
         throw input.createError(
             input.getPosition(),
             "the header %s differs from the header %s, which matches the option schema by position. %s"
@@ -183,7 +183,7 @@ final class ColumnMatcher {
   /** Removes the unnamed field after a delimiter at the end of the header. */
   private static List<String> removeTrailingField(List<String> header) {
     int last = header.size() - 1;
-    return header.getLast().equals(CsvLayout.createDefaultName(last))
+    return header.getLast().equals(FileLayout.createDefaultName(last))
         ? header.subList(0, last)
         : header;
   }

@@ -1,5 +1,7 @@
 package io.lineal.format.csv;
 
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.CsvDialect;
 import io.lineal.format.text.TextInput;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,6 +90,20 @@ final class CsvPreview {
       }
     }
     return false;
+  }
+
+  /** A syntax error explains more than the header that it may hide. */
+  void checkFirstRows(TextInput input) {
+    if (rows.size() < 2 && lastResult < 0) {
+      throw CsvRecords.createQuoteError(input, tokenizer, lastResult);
+    }
+  }
+
+  LinealException createRowError(TextInput input, int rowIndex, String reason) {
+    Row row = rows.get(rowIndex);
+    return input.createError(
+        row.start(),
+        "the row %s %s".formatted(TextInput.quoteText(bytes, row.start(), row.end() - 1), reason));
   }
 
   int getLastResult() {

@@ -3,6 +3,7 @@ package io.lineal.format.csv;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.Page;
+import io.lineal.core.table.CsvLayout;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.format.scan.FileReader;
@@ -12,6 +13,7 @@ import io.lineal.format.schema.FieldNames;
 import io.lineal.format.text.TextInput;
 import io.lineal.format.text.TextReader;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,14 +34,15 @@ public final class CsvReader {
 
   private CsvReader(FileRequest request, TextInput input) {
     ReadOptions options = new ReadOptions(request.scan().options());
-    CsvLayout layout =
-        new LayoutDetector(input, options)
-            .readLayout(countPositionalColumns(request.scan().schema(), options));
+    CsvLayout tableLayout = Objects.requireNonNull(request.scan().csvLayout());
+    FileLayout layout = new LayoutValidator(input, tableLayout, options).readHeader();
     this.input = input;
     records = new CsvRecords(input, layout, options);
     checker = new RowChecker(input, layout, records, options);
     fields = request.columns().stream().map(request.scan().schema()::get).toList();
-    names = ColumnMatcher.matchNames(input, layout, options, request.scan().schema());
+    names =
+        ColumnMatcher.matchNames(
+            input, layout.names(), tableLayout, options, request.scan().schema());
     List<Field> fileFields = names.stream().map(name -> new Field(name, DataType.STRING)).toList();
     columns = new CsvColumn[fields.size()];
     for (int i = 0; i < columns.length; i++) {
@@ -63,17 +66,6 @@ public final class CsvReader {
       input.close();
       throw e;
     }
-  }
-
-  /** Returns the number of fields in a row without a header; {@code schema} may add partitions. */
-  private static int countPositionalColumns(List<Field> schema, ReadOptions options) {
-    List<Field> declared = options.findSchema();
-    return declared != null
-        ? declared.size()
-        : (int)
-            IntStream.range(0, schema.size())
-                .filter(i -> schema.get(i).name().equals(CsvLayout.createDefaultName(i)))
-                .count();
   }
 
   private Page buildPage(int rowCount) {

@@ -26,14 +26,14 @@ final class CsvRecords implements RecordSource {
   }
 
   private final TextInput input;
-  private final CsvLayout layout;
+  private final FileLayout layout;
   private final CsvTokenizer tokenizer;
   private final int columnCount;
 
   /** The option skip_empty_rows; null if it is not set. */
   private final @Nullable Boolean skipsEmptyRows;
 
-  CsvRecords(TextInput input, CsvLayout layout, ReadOptions options) {
+  CsvRecords(TextInput input, FileLayout layout, ReadOptions options) {
     this.input = input;
     this.layout = layout;
     tokenizer = new CsvTokenizer(layout.dialect());
@@ -89,7 +89,7 @@ final class CsvRecords implements RecordSource {
       return;
     }
     input.seekTo(offset - 1);
-    input.skipLine(LayoutDetector.LINE_ENDS);
+    input.skipLine(FilePrefix.LINE_ENDS);
     while (input.getLimit() - input.getPosition() < LOOKAHEAD_BYTES && !input.isAtEnd()) {
       input.readMore();
     }

@@ -5,6 +5,7 @@ import io.lineal.core.column.BytesColumnBuilder;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.Catalog;
+import io.lineal.core.table.CsvLayout;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.SchemaGuesses;
 import io.lineal.core.table.SchemaGuesses.LayoutGuess;
@@ -23,12 +24,9 @@ import io.lineal.format.text.TextInput;
 import io.lineal.format.text.TextSampling;
 import io.lineal.storage.Store;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,12 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class CsvSampler {
   /** The sampled values of a file as text, by field. */
   private record FileRows(
-      String uri,
-      CsvLayout layout,
-      @Nullable LayoutGuess guess,
-      List<String> names,
-      List<BytesColumn> columns,
-      TextSampling.Extent extent) {
+      String uri, List<String> names, List<BytesColumn> columns, TextSampling.Extent extent) {
     Stream<BytesColumn> findColumn(String name) {
       return IntStream.range(0, names.size())
           .filter(i -> names.get(i).equalsIgnoreCase(name))
@@ -50,67 +43,51 @@ public final class CsvSampler {
     }
   }
 
+  private final CsvLayout layout;
   private final ReadOptions options;
   private final List<FileRows> samples;
 
-  private CsvSampler(ReadOptions options, List<FileRows> samples) {
+  private CsvSampler(Store store, List<InputFile> files, CsvLayout layout, ReadOptions options) {
+    this.layout = layout;
     this.options = options;
-    this.samples = samples;
+    long byteCount = TextSampling.getBytesPerFile(options, files.size());
+    samples =
+        ParallelReads.readFiles(store, files, file -> readRows(file, layout, options, byteCount))
+            .stream()
+            .filter(sample -> !sample.names().isEmpty())
+            .toList();
   }
 
-  /**
-   * Takes an ambiguous first row for a header, on the condition {@link ReadOptions#HEADER_ERROR}.
-   */
   public static TableSample sampleFiles(Store store, List<InputFile> files, ReadOptions options) {
+    LayoutDetector detector = new LayoutDetector(store, files, options);
     try {
-      return readSample(store, files, options);
-    } catch (AmbiguousHeaderException ambiguity) {
-      if (options.hasDeclaredSchema()) {
-        throw ambiguity;
+      return new CsvSampler(store, files, detector.detectLayout(), options)
+          .inferSchema(detector.findGuess());
+    } catch (LinealException e) {
+      if (e.getCode() == ErrorCode.CORRUPT_INPUT || e.getCode() == ErrorCode.INVALID_ARGUMENT) {
+        // A row of data that was taken for a header is the more likely cause.
+        detector.checkAmbiguity();
       }
-      Map<String, String> values = new TreeMap<>(options.values());
-      values.put("header", "true");
-      values.put(ReadOptions.DETECTED_HEADER, ambiguity.getHeader());
-      values.put(ReadOptions.HEADER_ERROR, String.valueOf(ambiguity.getMessage()));
-      try {
-        return readSample(store, files, new ReadOptions(values));
-      } catch (LinealException e) {
-        throw e.getCode() == ErrorCode.CORRUPT_INPUT || e.getCode() == ErrorCode.INVALID_ARGUMENT
-            ? ambiguity
-            : e;
-      }
+      throw e;
     }
   }
 
   /** Returns whether {@code name}, at {@code index} of an inferred schema, comes from a header. */
   public static boolean isHeaderName(String name, int index) {
-    return !name.equals(CsvLayout.createDefaultName(index));
+    return !name.equals(FileLayout.createDefaultName(index));
   }
 
-  private static TableSample readSample(
-      Store store, List<InputFile> files, ReadOptions userOptions) {
-    TableRules rules = TableRules.detectRules(store, files, userOptions);
-    ReadOptions options = rules.options();
-    long byteCount = TextSampling.getBytesPerFile(options, files.size());
-    List<FileRows> samples =
-        ParallelReads.readFiles(store, files, file -> readRows(file, rules, byteCount));
-    return new CsvSampler(
-            options, samples.stream().filter(sample -> !sample.names().isEmpty()).toList())
-        .inferSchema();
-  }
-
-  private static FileRows readRows(PinnedFile file, TableRules rules, long byteCount) {
-    ReadOptions options = rules.options();
+  private static FileRows readRows(
+      PinnedFile file, CsvLayout tableLayout, ReadOptions options, long byteCount) {
     try (TextInput input = new TextInput(file, options)) {
-      LayoutDetector detector = new LayoutDetector(input, options);
-      CsvLayout layout = detector.readLayout(rules.columnCount());
-      LayoutGuess guess = detector.findGuess(layout.hasHeader());
+      LayoutValidator validator = new LayoutValidator(input, tableLayout, options);
+      FileLayout layout = validator.readHeader();
       if (layout.hasHeader() && options.checksRows() && !options.hasDeclaredSchema()) {
-        detector.checkSecondRow();
+        validator.checkSecondRow();
       }
       List<String> names =
           options.hasDeclaredSchema()
-              ? ColumnMatcher.matchNames(input, layout, options, List.of())
+              ? ColumnMatcher.matchNames(input, layout.names(), tableLayout, options, List.of())
               : layout.names();
       CsvRecords records = new CsvRecords(input, layout, options);
       RowChecker checker = new RowChecker(input, layout, records, options);
@@ -137,27 +114,19 @@ public final class CsvSampler {
                 checker.checkTotals(rowCount);
               });
       return new FileRows(
-          file.getUri(),
-          layout,
-          guess,
-          names,
-          builders.stream().map(BytesColumnBuilder::build).toList(),
-          extent);
+          file.getUri(), names, builders.stream().map(BytesColumnBuilder::build).toList(), extent);
     }
   }
 
-  private TableSample inferSchema() {
-    Map<String, String> detected = new TreeMap<>(options.values());
+  private TableSample inferSchema(@Nullable LayoutGuess guess) {
+    Map<String, String> detected = new TreeMap<>();
     List<Field> declared = options.findSchema();
-    Set<Byte> delimiters =
-        samples.stream()
-            .map(sample -> sample.layout().dialect().delimiter())
-            .collect(Collectors.toSet());
     List<Field> schema = new ArrayList<>();
     Map<String, MixedText> mixedTexts = new TreeMap<>();
     for (Field field : declared != null ? declared : listColumns()) {
       String name = field.name();
-      TypeDetector detector = new TypeDetector(name, collectValues(name), delimiters, options);
+      TypeDetector detector =
+          new TypeDetector(name, collectValues(name), layout.dialect().delimiter(), options);
       Spelling spelling = detector.detectSpelling(declared == null ? null : field.type());
       schema.add(new Field(name, spelling.type()));
       if (declared == null && detector.hasUnknownType()) {
@@ -176,17 +145,8 @@ public final class CsvSampler {
         schema,
         detected,
         samples.stream().map(sample -> summarizeFile(sample, schema)).toList(),
-        new SchemaGuesses(mixedTexts, findGuess()));
-  }
-
-  private @Nullable LayoutGuess findGuess() {
-    String error = options.values().get(ReadOptions.HEADER_ERROR);
-    return error != null
-        ? new LayoutGuess(new LinealException(ErrorCode.CORRUPT_INPUT, error), false)
-        : samples.stream()
-            .flatMap(sample -> Stream.ofNullable(sample.guess()))
-            .min(Comparator.comparing(LayoutGuess::isDisplayable))
-            .orElse(null);
+        new SchemaGuesses(mixedTexts, guess),
+        layout);
   }
 
   /** Returns the columns of all files, except an empty one after the header's last delimiter. */
@@ -204,8 +164,8 @@ public final class CsvSampler {
           .forEach(name -> TypeWidening.mergeField(fields, new Field(name, DataType.STRING)));
     }
     while (fields.size() > 1
-        && samples.getFirst().layout().hasHeader()
-        && fields.getLast().name().equals(CsvLayout.createDefaultName(fields.size() - 1))
+        && layout.hasHeader()
+        && fields.getLast().name().equals(FileLayout.createDefaultName(fields.size() - 1))
         && collectValues(fields.getLast().name()).stream()
             .allMatch(part -> part.offsets()[part.rowCount()] == 0)) {
       fields.removeLast();

@@ -1,5 +1,6 @@
 package io.lineal.format.csv;
 
+import io.lineal.core.table.CsvDialect;
 import io.lineal.format.text.ByteSearch;
 import io.lineal.format.text.TextInput;
 import java.nio.charset.StandardCharsets;

@@ -1,5 +1,6 @@
 package io.lineal.format.csv;
 
+import io.lineal.core.table.CsvDialect;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.text.TextInput;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ final class DialectDetector {
   private static final List<Byte> DELIMITERS =
       List.of((byte) ',', (byte) ';', (byte) '\t', (byte) '|');
 
-  private static final int MAX_ROW_COUNT = 2000;
+  static final int MAX_ROW_COUNT = 2000;
 
   /** A header and the rows that show it to be one. */
   private static final int MIN_ROW_COUNT = 3;
@@ -107,10 +108,11 @@ final class DialectDetector {
   }
 
   private CsvPreview parsePreview(CsvDialect dialect, int maxRowCount) {
-    boolean declaresNoHeader =
-        Boolean.FALSE.equals(options.findFlag("header")) && options.findDetectedHeader() == null;
     return new CsvPreview(
-        input, dialect, maxRowCount, options.findSkippedRowCount() == null && !declaresNoHeader);
+        input,
+        dialect,
+        maxRowCount,
+        options.findSkippedRowCount() == null && options.getFlag("header", true));
   }
 
   /** A file has one column only if no delimiter divides its first row. */
@@ -131,7 +133,7 @@ final class DialectDetector {
         && candidates.stream().noneMatch(item -> isConclusive(item) && isPlausible(item));
   }
 
-  private static boolean lacksRows(CsvPreview preview) {
+  static boolean lacksRows(CsvPreview preview) {
     return preview.getRows().size() < MIN_ROW_COUNT
         && preview.getLastResult() >= CsvTokenizer.INCOMPLETE;
   }

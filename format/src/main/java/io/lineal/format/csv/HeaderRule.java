@@ -1,9 +1,12 @@
 package io.lineal.format.csv;
 
+import io.lineal.core.error.LinealException;
 import io.lineal.core.type.Field;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.schema.TextProfile;
+import io.lineal.format.text.TextInput;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -59,6 +62,31 @@ final class HeaderRule {
 
   static boolean isTyped(String cell) {
     return CellKind.classifyCell(cell).isTyped();
+  }
+
+  /** Returns a header in a form that ignores column order and letter case. */
+  static List<String> normalizeNames(List<String> cells) {
+    return cells.stream()
+        .filter(cell -> !cell.isEmpty())
+        .map(cell -> cell.toLowerCase(Locale.ROOT))
+        .sorted()
+        .toList();
+  }
+
+  void checkTitle(TextInput input) {
+    if (preview.hasTitle() && (classifyFirstRow() != RowKind.HEADER || preview.mayTitleBeData())) {
+      throw preview.createRowError(
+          input,
+          0,
+          "follows lines that can be a title or data. Set the option skip_rows, delimiter or header=false");
+    }
+  }
+
+  LinealException createAmbiguityError(TextInput input) {
+    return preview.createRowError(
+        input,
+        0,
+        "can be a header or data. Set the option header=true or header=false, and skip_rows for a title");
   }
 
   RowKind classifyFirstRow() {

@@ -18,21 +18,21 @@ final class RowChecker {
   private static final Pattern TOTALS_LABEL = Pattern.compile("(?i)(?:grand )?totals?:?");
 
   private final TextInput input;
-  private final CsvLayout layout;
+  private final FileLayout layout;
   private final CsvTokenizer fields;
   private final boolean isEnabled;
 
   /** The columns with a name, except the first, which a repeated header may leave empty. */
   private final int[] namedColumns;
 
-  RowChecker(TextInput input, CsvLayout layout, CsvRecords records, ReadOptions options) {
+  RowChecker(TextInput input, FileLayout layout, CsvRecords records, ReadOptions options) {
     this.input = input;
     this.layout = layout;
     fields = records.getFields();
     isEnabled = options.checksRows();
     namedColumns =
         IntStream.range(1, layout.names().size())
-            .filter(i -> !layout.names().get(i).equals(CsvLayout.createDefaultName(i)))
+            .filter(i -> !layout.names().get(i).equals(FileLayout.createDefaultName(i)))
             .toArray();
   }
 

@@ -15,7 +15,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -57,14 +56,13 @@ final class TypeDetector {
 
   private final String name;
   private final List<BytesColumn> parts;
-  private final Set<Byte> delimiters;
+  private final byte delimiter;
   private final ReadOptions options;
 
-  /** {@code delimiters} are those of the sampled files. */
-  TypeDetector(String name, List<BytesColumn> parts, Set<Byte> delimiters, ReadOptions options) {
+  TypeDetector(String name, List<BytesColumn> parts, byte delimiter, ReadOptions options) {
     this.name = name;
     this.parts = parts;
-    this.delimiters = delimiters;
+    this.delimiter = delimiter;
     this.options = options;
   }
 
@@ -246,8 +244,7 @@ final class TypeDetector {
   }
 
   private boolean mayGroupWithPoints() {
-    return options.findFormat(name, DataType.DOUBLE) == null
-        && delimiters.stream().anyMatch(delimiter -> delimiter != ',');
+    return options.findFormat(name, DataType.DOUBLE) == null && delimiter != ',';
   }
 
   private LinealException createNumberError() {

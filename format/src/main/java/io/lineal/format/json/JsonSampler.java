@@ -52,7 +52,8 @@ public final class JsonSampler {
         schema,
         detected,
         samples.stream().map(sample -> summarizeFile(sample, schema)).toList(),
-        new SchemaGuesses(mixedTexts, null));
+        new SchemaGuesses(mixedTexts, null),
+        null);
   }
 
   private static String describeRemedy(String path) {

@@ -6,6 +6,7 @@ import io.lineal.core.type.Field;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.schema.FieldNames;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,10 @@ final class ObjectDecoder {
   private static final class Key {
     final byte[] source;
     final int fieldIndex;
+
+    /** Whether a key with the declared letter case takes precedence over this one. */
+    boolean isFallback;
+
     @Nullable Key successor;
 
     Key(byte[] source, int fieldIndex) {
@@ -29,12 +34,17 @@ final class ObjectDecoder {
     }
   }
 
+  /** The start of the value of a fallback key. */
+  private record FallbackValue(int fieldIndex, int position) {}
+
   private final String pathPrefix;
   private final List<Field> fields;
   private final List<Field> knownFields;
   private final JsonDecoder[] decoders;
   private final boolean rejectsUnknownKeys;
+  private final boolean hasDeclaredSchema;
   private final Map<ByteBuffer, Key> keys = new HashMap<>();
+  private final List<FallbackValue> fallbackValues = new ArrayList<>();
   private final Key objectStart = new Key(new byte[0], -1);
 
   /** Creates a decoder of {@code fields}; keys of other {@code knownFields} are never rejected. */
@@ -48,6 +58,7 @@ final class ObjectDecoder {
     this.fields = fields;
     this.knownFields = knownFields;
     this.rejectsUnknownKeys = rejectsUnknownKeys;
+    hasDeclaredSchema = options.hasDeclaredSchema();
     decoders =
         fields.stream()
             .map(field -> new JsonDecoder(pathPrefix + field.name(), field.type(), options))
@@ -67,19 +78,16 @@ final class ObjectDecoder {
               : readKey(scanner, key);
       if (key.fieldIndex < 0) {
         scanner.skipValue();
-        continue;
+      } else if (key.isFallback) {
+        fallbackValues.add(new FallbackValue(key.fieldIndex, scanner.getPosition()));
+        scanner.skipValue();
+      } else {
+        readField(scanner, builder, key.fieldIndex, keyStart);
+        valueCount++;
       }
-      ColumnBuilder fieldBuilder = builder.getFieldBuilder(key.fieldIndex);
-      if (fieldBuilder.getRowCount() != row) {
-        throw scanner.createError(
-            keyStart,
-            "the object has the key '"
-                + pathPrefix
-                + fields.get(key.fieldIndex).name()
-                + "' twice, ignoring letter case");
-      }
-      decoders[key.fieldIndex].readValue(scanner, fieldBuilder);
-      valueCount++;
+    }
+    if (!fallbackValues.isEmpty()) {
+      valueCount += readFallbackValues(scanner, builder);
     }
     for (int i = 0; valueCount < decoders.length; i++) {
       if (builder.getFieldBuilder(i).getRowCount() == row) {
@@ -88,6 +96,33 @@ final class ObjectDecoder {
       }
     }
     builder.finishRow();
+  }
+
+  private void readField(
+      JsonScanner scanner, StructColumnBuilder builder, int fieldIndex, int errorPosition) {
+    ColumnBuilder fieldBuilder = builder.getFieldBuilder(fieldIndex);
+    if (fieldBuilder.getRowCount() != builder.getRowCount()) {
+      throw scanner.createError(
+          errorPosition,
+          "the object has the key '%s' twice, ignoring letter case. If the spellings differ, select one with the option schema"
+              .formatted(pathPrefix + fields.get(fieldIndex).name()));
+    }
+    decoders[fieldIndex].readValue(scanner, fieldBuilder);
+  }
+
+  /** Reads the fields for which the object had no exactly spelled key, and returns their count. */
+  private int readFallbackValues(JsonScanner scanner, StructColumnBuilder builder) {
+    int objectEnd = scanner.getPosition();
+    fallbackValues.removeIf(
+        value -> builder.getFieldBuilder(value.fieldIndex()).getRowCount() > builder.getRowCount());
+    for (FallbackValue value : fallbackValues) {
+      scanner.moveTo(value.position());
+      readField(scanner, builder, value.fieldIndex(), value.position());
+    }
+    scanner.moveTo(objectEnd);
+    int valueCount = fallbackValues.size();
+    fallbackValues.clear();
+    return valueCount;
   }
 
   private Key readKey(JsonScanner scanner, Key previous) {
@@ -106,6 +141,10 @@ final class ObjectDecoder {
           new Key(
               Arrays.copyOfRange(scanner.getBytes(), start, scanner.getPosition()),
               FieldNames.findField(fields, name));
+      key.isFallback =
+          hasDeclaredSchema
+              && key.fieldIndex >= 0
+              && !fields.get(key.fieldIndex).name().equals(name);
       if (keys.size() == MAX_CACHED_KEYS) {
         return key;
       }

@@ -32,38 +32,11 @@ public record ReadOptions(Map<String, String> values) {
   /** Set by the sampler for a numeric column whose decimal separator the sample does not show. */
   public static final String UNKNOWN_SEPARATOR_PREFIX = "sample.unknown_separator.";
 
-  /**
-   * Set by the sampler if it, and not the user, has set the option header. It holds the names that
-   * each file must have, or nothing if the files have no header.
-   */
-  public static final String DETECTED_HEADER = "sample.header";
-
-  /**
-   * Set by the sampler if the first row can be both a header and data. It holds the error for a
-   * script that uses none of the names that the chosen reading gives the columns.
-   */
-  public static final String HEADER_ERROR = "sample.header_error";
-
   /** Set by the sampler for a column or nested field that is a STRING for lack of values. */
   public static final String UNKNOWN_TYPE_PREFIX = "sample.unknown_type.";
 
   /** Set by the sampler for a STRING that holds only JSON numbers, or only JSON objects. */
   public static final String EMPTY_AS_NULL_PREFIX = "sample.empty_as_null.";
-
-  /** In the stored plans of release 0.2.0, marks the option header as detected. */
-  private static final String STORED_DETECTED_HEADER = "sample.detected_header";
-
-  /** In the stored plans of release 0.2.0, marks a column's order of day and month as unknown. */
-  private static final String STORED_UNKNOWN_DATE_ORDER_PREFIX = "sample.unknown_date_order.";
-
-  /** Set by the sampler to the value of the option trim that each file must have or show. */
-  public static final String DETECTED_TRIM = "sample.trim";
-
-  /**
-   * Set by the sampler to the header that each file must have if the declared columns match by
-   * position, or to nothing if they match by name.
-   */
-  public static final String POSITIONAL_HEADER = "sample.positional_header";
 
   public static final byte NO_CHARACTER = (byte) 0xFF;
 
@@ -215,18 +188,6 @@ public record ReadOptions(Map<String, String> values) {
         "decimal_separator",
         "'.' or ','",
         Map.of(",", ValueFormats.DECIMAL_COMMA, ".", ValueFormats.GROUPED_DECIMAL_POINT)::get);
-  }
-
-  public @Nullable String findDetectedHeader() {
-    // That release stored no names, which are compared only for the header of an inferred schema.
-    return values.containsKey(STORED_DETECTED_HEADER)
-            && (hasDeclaredSchema() || !getFlag("header", false))
-        ? ""
-        : values.get(DETECTED_HEADER);
-  }
-
-  public boolean hasUnknownDateOrder(String columnName) {
-    return values.containsKey(STORED_UNKNOWN_DATE_ORDER_PREFIX + columnName);
   }
 
   public boolean hasUnknownType(String path) {

@@ -1,9 +1,11 @@
 package io.lineal.format.schema;
 
+import io.lineal.core.table.CsvLayout;
 import io.lineal.core.table.SchemaGuesses;
 import io.lineal.core.type.Field;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of sampling files of one format.
@@ -14,9 +16,10 @@ public record TableSample(
     List<Field> schema,
     Map<String, String> detectedOptions,
     List<FileSummary> files,
-    SchemaGuesses guesses) {
+    SchemaGuesses guesses,
+    @Nullable CsvLayout csvLayout) {
   public TableSample(
       List<Field> schema, Map<String, String> detectedOptions, List<FileSummary> files) {
-    this(schema, detectedOptions, files, SchemaGuesses.NONE);
+    this(schema, detectedOptions, files, SchemaGuesses.NONE, null);
   }
 }

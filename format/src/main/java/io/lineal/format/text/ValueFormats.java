@@ -25,10 +25,6 @@ public final class ValueFormats {
   private static final Pattern DECIMAL_POINT_SYNTAX =
       Pattern.compile("[+-]?(?:0|[1-9]\\d*|[1-9]\\d{0,2}(?:,\\d{3})+)(?:\\.\\d+)?");
 
-  /** Two numbers that can each be a month. */
-  private static final Pattern DAY_AND_MONTH =
-      Pattern.compile("0?([1-9]|1[0-2])\\D0?([1-9]|1[0-2])\\D");
-
   private ValueFormats() {}
 
   /** Returns the parser of a scan's column, which also checks what was inferred about it. */
@@ -37,22 +33,12 @@ public final class ValueFormats {
     String format = options.findFormat(columnName, type);
     ValueParser parser =
         createParser(type, format, options.getTimeZone(), !options.hasDeclaredSchema());
-    if (options.hasUnknownDateOrder(columnName)) {
-      return (bytes, start, end, builder) ->
-          !mayExchangeDayAndMonth(new String(bytes, start, end - start, StandardCharsets.UTF_8))
-              && parser.appendValue(bytes, start, end, builder);
-    }
     if (options.hasUnknownSeparator(columnName)) {
       return (bytes, start, end, builder) ->
           !NumberText.mayBeGroupedInteger(bytes, start, end)
               && parser.appendValue(bytes, start, end, builder);
     }
     return parser;
-  }
-
-  private static boolean mayExchangeDayAndMonth(String text) {
-    Matcher fields = DAY_AND_MONTH.matcher(text.strip());
-    return fields.lookingAt() && !fields.group(1).equals(fields.group(2));
   }
 
   /**
@@ -110,10 +96,6 @@ public final class ValueFormats {
     if (options.hasUnknownType(columnName)) {
       return "%s in column '%s' may not be a STRING, and the sample has no value that shows the column's type. Declare the types with the option schema, raise sample_bytes or sample_files, or set format.%s=text"
           .formatted(quotedText, columnName, columnName);
-    }
-    if (options.hasUnknownDateOrder(columnName)) {
-      return "%s in column '%s' is not a valid %s, or the sample did not show its order of day and month. Set the option date_format, such as date_format=d/M/yyyy"
-          .formatted(quotedText, columnName, type);
     }
     if (options.hasUnknownSeparator(columnName)) {
       return "%s in column '%s' is not a valid %s, or depends on the decimal separator, which the sample did not show. Correct the value, or set the option decimal_separator"

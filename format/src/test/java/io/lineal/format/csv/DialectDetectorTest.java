@@ -2,6 +2,7 @@ package io.lineal.format.csv;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.table.CsvDialect;
 import io.lineal.core.table.InputFile;
 import io.lineal.format.scan.PinnedFile;
 import io.lineal.format.scan.ReadOptions;

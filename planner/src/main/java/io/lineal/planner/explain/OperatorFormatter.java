@@ -73,12 +73,13 @@ final class OperatorFormatter {
   private static String formatOperator(PlanNode plan) {
     return switch (plan) {
       case PlanNode.Scan(TableScan scan, var _) ->
-          "Scan %s %s%s, file count %d"
+          "Scan %s %s%s, file count %d%s"
               .formatted(
                   scan.tableName(),
                   formatList(Lists.select(scan.schema(), scan.columns()), Field::name),
                   scan.hasRowIds() ? " with row ids" : "",
-                  scan.splits().fileCount());
+                  scan.splits().fileCount(),
+                  scan.csvLayout() == null ? "" : ", CSV " + scan.csvLayout());
       case PlanNode.Values node ->
           "Values " + formatList(node.rows(), OperatorFormatter::formatExpressions);
       case PlanNode.Range node ->

@@ -2,8 +2,10 @@ package io.lineal.planner.guess;
 
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.StageOutput;
+import io.lineal.core.table.Catalog;
 import io.lineal.core.table.SchemaGuesses.LayoutGuess;
 import io.lineal.core.type.Field;
+import io.lineal.planner.logical.ExtendedTable;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.Plans;
@@ -41,7 +43,11 @@ public final class LayoutCheck {
 
   private static boolean returnsAllColumns(LogicalNode plan, List<? extends Expression> columns) {
     return switch (plan) {
-      case LogicalNode.Scan scan -> columns.containsAll(scan.columns());
+      case LogicalNode.Scan scan -> {
+        Catalog.Table table =
+            scan.table() instanceof ExtendedTable extended ? extended.table() : scan.table();
+        yield columns.containsAll(scan.columns().subList(0, table.getSchema().size()));
+      }
       case LogicalNode.Project project ->
           returnsAllColumns(project.input(), replaceColumns(columns, project.getDefinitions()));
       case LogicalNode.SharedRead read ->

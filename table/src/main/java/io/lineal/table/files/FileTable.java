@@ -92,7 +92,11 @@ public final class FileTable implements Catalog.Table {
                 () -> new HivePartitions(listing.describeDirectories(), mode, timeZone),
                 declaredSchema);
     this.schema = partitions.extendSchema(sample.schema(), declaredSchema);
-    this.guesses = partitions.addGuesses(sample.guesses(), schema, declaredSchema);
+    SchemaGuesses storedGuesses =
+        listing.isComplete() && readable.byteCount() == sampledBytes
+            ? sample.guesses()
+            : sample.guesses().removeMasks();
+    this.guesses = partitions.addGuesses(storedGuesses, schema, declaredSchema);
     listing.describeDirectories().forEach(directory -> partitions.getValues(directory, schema));
   }
 
@@ -219,7 +223,8 @@ public final class FileTable implements Catalog.Table {
         columns,
         pruningPredicate,
         null,
-        null);
+        null,
+        sample.csvLayout());
   }
 
   private FileList pinFiles(List<DirectoryFiles> groups) {

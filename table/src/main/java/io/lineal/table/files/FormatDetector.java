@@ -8,8 +8,8 @@ import io.lineal.format.FileSample;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Determines the format of a table of plain files, and checks the names of those listed later. */
 final class FormatDetector {
-  private static final byte[] PARQUET_MAGIC = {'P', 'A', 'R', '1'};
+  private static final String PARQUET_MAGIC = "PAR1";
+  private static final Map<String, String> UNSUPPORTED_FORMATS_BY_MAGIC =
+      Map.of("Obj\1", "Avro", "ORC", "ORC");
 
   /** The suffixes of files that are being written, and of backup copies. */
   private static final List<String> TEMPORARY_SUFFIXES =
@@ -71,7 +73,8 @@ final class FormatDetector {
       if (format == null) {
         throw new LinealException(
             ErrorCode.INVALID_ARGUMENT,
-            "Table option format=%s is invalid; use parquet, csv or json".formatted(option));
+            "Table option format=%s is an unsupported format; use parquet, csv or json"
+                .formatted(option));
       }
       return format;
     }
@@ -127,13 +130,23 @@ final class FormatDetector {
     return name.substring(Math.max(0, previousIndex < 0 ? lastIndex : previousIndex));
   }
 
-  /** Hive names its Parquet files without an extension. */
+  /** Hive names its files without an extension. Throws for the magic of an unsupported format. */
   private static boolean hasParquetMagic(Store store, InputFile file) {
-    if (file.size() < PARQUET_MAGIC.length) {
+    if (file.size() < PARQUET_MAGIC.length()) {
       return false;
     }
-    ByteBuffer header = ByteBuffer.allocate(PARQUET_MAGIC.length);
+    ByteBuffer header = ByteBuffer.allocate(PARQUET_MAGIC.length());
     store.readRange(file.uri(), file.version(), 0, header);
-    return Arrays.equals(header.array(), PARQUET_MAGIC);
+    String start = new String(header.array(), StandardCharsets.ISO_8859_1);
+    UNSUPPORTED_FORMATS_BY_MAGIC.forEach(
+        (magic, format) -> {
+          if (start.startsWith(magic)) {
+            throw new LinealException(
+                ErrorCode.TABLE_UNSUPPORTED,
+                "%s has the unsupported format %s; convert it to Parquet, CSV or JSON Lines"
+                    .formatted(file.uri(), format));
+          }
+        });
+    return start.equals(PARQUET_MAGIC);
   }
 }

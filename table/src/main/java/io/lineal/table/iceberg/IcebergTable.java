@@ -165,7 +165,8 @@ public final class IcebergTable implements Catalog.Table {
         null,
         files.hasDeletes()
             ? EqualityColumns.describeDeletes(name, metadata, visibleSchema, files.deleteGroups())
-            : null);
+            : null,
+        null);
   }
 
   private FileList listFiles(@Nullable Expression pruningPredicate) {

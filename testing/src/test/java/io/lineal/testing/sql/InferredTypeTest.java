@@ -266,6 +266,23 @@ class InferredTypeTest {
     assertThat(readValues("min(v[0].a)", "?format.v.element.a=text")).isEqualTo("10");
   }
 
+  @Test
+  void declaredSpellingSelectsAmongJsonKeysThatDifferInCase() throws IOException {
+    writeJson("a.json", "{\"id\":1,\"Id\":8}|{\"Id\":8,\"id\":2}|{\"ID\":4}|{}");
+
+    assertThat(readValues("sum(v.id), count(*)", "?schema=v STRUCT<id: INT>")).isEqualTo("7|4");
+    assertRefused("SELECT v.id FROM t", "", "twice", "option schema");
+    assertRefused("SELECT v.id FROM t", "?schema=v STRUCT<iD: INT>", "twice");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a+0.avro, Obj\1x, Avro", "a.snappy.orc, ORCx, ORC", "000000_0, ORCx, ORC"})
+  void unsupportedFormatIsNamed(String fileName, String content, String format) throws IOException {
+    writeFile(fileName, content);
+
+    assertRefused("TABLE t", "", "unsupported format " + format);
+  }
+
   private void assertRefused(String script, String options, String... messageParts) {
     assertThatThrownBy(
             () -> warehouse.runJob(script, Map.of("t", tableDirectory + options)), script)
@@ -295,7 +312,9 @@ class InferredTypeTest {
   }
 
   private static String formatLines(String template, String values) {
-    return Stream.of(values.split("\\|", -1)).map(template::formatted).collect(Collectors.joining());
+    return Stream.of(values.split("\\|", -1))
+        .map(template::formatted)
+        .collect(Collectors.joining());
   }
 
   private void writeFile(String relativePath, String text) throws IOException {

@@ -1,6 +1,8 @@
 package io.lineal.format.csv;
 
+import io.lineal.core.table.CsvDialect;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The structure of one CSV file.
@@ -11,7 +13,7 @@ import java.util.List;
  * @param mayHaveLiteralQuotes whether the file may have been written without quoting
  * @param dataOffset the offset after the header
  */
-record CsvLayout(
+record FileLayout(
     CsvDialect dialect,
     boolean hasHeader,
     List<String> names,
@@ -20,6 +22,17 @@ record CsvLayout(
     long dataOffset) {
   static String createDefaultName(int index) {
     return "_c" + index;
+  }
+
+  static List<String> createDefaultNames(int columnCount) {
+    return IntStream.range(0, columnCount).mapToObj(FileLayout::createDefaultName).toList();
+  }
+
+  static List<String> createHeaderNames(List<String> cells, boolean hasTrailingDelimiter) {
+    boolean omitsLast = hasTrailingDelimiter && cells.size() > 1 && cells.getLast().isEmpty();
+    return IntStream.range(0, cells.size() - (omitsLast ? 1 : 0))
+        .mapToObj(i -> cells.get(i).isEmpty() ? createDefaultName(i) : cells.get(i))
+        .toList();
   }
 
   /** Returns the number of fields in each row of data. */

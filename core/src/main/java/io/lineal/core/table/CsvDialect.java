@@ -1,4 +1,4 @@
-package io.lineal.format.csv;
+package io.lineal.core.table;
 
 /**
  * The syntax of a CSV file.
@@ -8,5 +8,5 @@ package io.lineal.format.csv;
  * @param isEscapeUnknown whether {@code escape} may also be ordinary text, which makes each of its
  *     escape sequences an error
  */
-record CsvDialect(
+public record CsvDialect(
     byte delimiter, byte quote, byte escape, boolean trims, boolean isEscapeUnknown) {}
