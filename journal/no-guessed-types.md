@@ -23,6 +23,8 @@ Postal codes would be refused although both orders agree, so values of one digit
 
 Limit: the decision uses the sample. A column that is text there and numeric elsewhere has text order, as in Spark.
 
+A CSV file was saved in 71 variants and a JSON file in 49, and queried with `max` and `min`. No CSV variant got text order; eight were refused by this check. Five JSON variants got it: every number or date was a JSON string. Such a field is text by its writer's choice and in Spark, so it is accepted.
+
 ## CSV header and title
 
 No rule can separate `alice,unknown` above `bob,31` from a header. `LayoutCheck` therefore needs an option, a schema or a column name. Only a returned `SELECT *` is exempt, because its column names show the reading. The cost is `header=true` for `count(*)` and `INSERT ... SELECT *`.
