@@ -34,6 +34,7 @@ import io.lineal.shuffle.api.ExchangeSink;
 import io.lineal.shuffle.api.ExchangeSource;
 import io.lineal.shuffle.api.JobExchange;
 import io.lineal.storage.MountedStore;
+import io.lineal.storage.Store;
 import io.lineal.storage.file.Deletions;
 import io.lineal.table.commit.BatchManifests;
 import java.io.IOException;
@@ -60,6 +61,7 @@ final class BatchExecution {
   private final StageState stage;
   private final MountCheck mountCheck;
   private final List<Volume> volumes;
+  private final Store tableStore;
   private final JobExchange exchange;
   private final WorkerResources resources;
   private final BatchInputs inputs;
@@ -94,6 +96,7 @@ final class BatchExecution {
     inputs = new BatchInputs(command, job, scanMemory, this::checkNotCancelled);
     mountCheck = job.getMountCheck();
     volumes = job.getPlan().volumes();
+    tableStore = MountedStore.guardWorkerVolumes(resources.store(), volumes);
     stage = job.acquireStage(command.batch().stage(), command.attemptStartMillis());
   }
 
@@ -221,7 +224,7 @@ final class BatchExecution {
       case StageOutput.TableWrite write ->
           writeFiles(
               DataFileWriter.createForTable(
-                  MountedStore.guardWorkerVolumes(resources.store(), volumes),
+                  tableStore,
                   write.target(),
                   getOutputDirectory(),
                   executionId,
@@ -288,7 +291,7 @@ final class BatchExecution {
   private List<OutputManifest> writeManifests(TableTarget target, List<DataFile> files) {
     // A metadata directory below an empty mount point would look like the table to the leader.
     checkMounts();
-    return BatchManifests.writeManifests(resources.store(), target, getId().stage().jobId(), files);
+    return BatchManifests.writeManifests(tableStore, target, getId().stage().jobId(), files);
   }
 
   /** The next batch needs the slot's memory, so the uploads move to the budget for transfers. */
