@@ -4,7 +4,7 @@ import io.lineal.cli.launch.ScratchDirectory;
 import io.lineal.cli.option.ClientOptions;
 import io.lineal.cli.option.TextFiles;
 import io.lineal.coordinator.Coordinator;
-import io.lineal.coordinator.CoordinatorConfig;
+import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.protocol.Secret;
 import io.lineal.protocol.TransportSecurity;
 import io.lineal.storage.Stores;

@@ -3,6 +3,7 @@ package io.lineal.coordinator;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.JobService;
 import io.lineal.client.Readiness;
+import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.common.Threads;
 import io.lineal.coordinator.election.ClusterIds;

@@ -3,6 +3,7 @@ package io.lineal.coordinator;
 import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
 import io.lineal.coordinator.common.Threads;
+import io.lineal.coordinator.planning.JobPlanner;
 import io.lineal.core.Serialization;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.WorkerMessage;

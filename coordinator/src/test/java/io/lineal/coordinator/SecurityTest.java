@@ -14,6 +14,7 @@ import io.lineal.client.JobState;
 import io.lineal.client.LinealClient;
 import io.lineal.client.Readiness;
 import io.lineal.client.TokenProof;
+import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.core.Serialization;
 import io.lineal.protocol.Addresses;
 import io.lineal.protocol.AuthenticationException;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
+import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.coordinator.leader.LogCodec;
 import io.lineal.protocol.Secret;
 import io.lineal.protocol.TransportSecurity;

@@ -7,6 +7,7 @@ import io.lineal.client.JobService;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.client.LinealClient;
+import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.core.table.Volume;
 import io.lineal.protocol.Secret;
 import io.lineal.protocol.TransportSecurity;

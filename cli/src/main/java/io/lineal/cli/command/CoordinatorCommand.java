@@ -10,7 +10,7 @@ import io.lineal.cli.launch.UserSecrets;
 import io.lineal.cli.option.Converters;
 import io.lineal.cli.option.SecurityOptions;
 import io.lineal.coordinator.Coordinator;
-import io.lineal.coordinator.CoordinatorConfig;
+import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.protocol.Addresses;

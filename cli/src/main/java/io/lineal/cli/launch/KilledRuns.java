@@ -1,7 +1,7 @@
 package io.lineal.cli.launch;
 
 import io.lineal.coordinator.Coordinator;
-import io.lineal.coordinator.CoordinatorConfig;
+import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.coordinator.standalone.OpenCommits;
 import io.lineal.coordinator.standalone.OpenCommits.OpenCommit;
 import io.lineal.coordinator.standalone.StandaloneLeadership;

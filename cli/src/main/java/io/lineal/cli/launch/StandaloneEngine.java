@@ -6,7 +6,7 @@ import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
 import io.lineal.coordinator.Coordinator;
-import io.lineal.coordinator.CoordinatorConfig;
+import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.protocol.Addresses;

@@ -7,7 +7,7 @@ import io.lineal.cli.launch.StandaloneEngine;
 import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
-import io.lineal.coordinator.JobPlanner;
+import io.lineal.coordinator.planning.JobPlanner;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.io.IOException;

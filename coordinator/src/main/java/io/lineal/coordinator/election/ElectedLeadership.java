@@ -1,14 +1,14 @@
 package io.lineal.coordinator.election;
 
 import io.lineal.client.ClusterStatus;
-import io.lineal.coordinator.CoordinatorConfig;
-import io.lineal.coordinator.JobPlanner;
+import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.coordinator.common.Threads;
 import io.lineal.coordinator.leader.ControlServer;
 import io.lineal.coordinator.leader.Leader;
 import io.lineal.coordinator.leader.LeaderContext;
 import io.lineal.coordinator.leader.Leadership;
 import io.lineal.coordinator.leader.Standby;
+import io.lineal.coordinator.planning.JobPlanner;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.protocol.Addresses;

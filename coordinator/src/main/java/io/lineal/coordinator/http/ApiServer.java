@@ -2,7 +2,7 @@ package io.lineal.coordinator.http;
 
 import com.sun.net.httpserver.HttpExchange;
 import io.lineal.client.ApiError;
-import io.lineal.coordinator.CoordinatorConfig;
+import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.protocol.Addresses;

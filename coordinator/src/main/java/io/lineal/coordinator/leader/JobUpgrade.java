@@ -1,9 +1,9 @@
 package io.lineal.coordinator.leader;
 
 import io.lineal.client.JobRequest;
-import io.lineal.coordinator.JobPlanner;
 import io.lineal.coordinator.common.Threads;
 import io.lineal.coordinator.history.JobAttachment;
+import io.lineal.coordinator.planning.JobPlanner;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;

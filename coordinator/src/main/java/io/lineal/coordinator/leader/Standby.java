@@ -1,6 +1,6 @@
 package io.lineal.coordinator.leader;
 
-import io.lineal.coordinator.JobPlanner;
+import io.lineal.coordinator.planning.JobPlanner;
 import io.lineal.scheduler.Scheduler;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.LogRecord;

@@ -1,4 +1,4 @@
-package io.lineal.coordinator.service;
+package io.lineal.coordinator.planning;
 
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.core.error.ErrorCode;
@@ -33,7 +33,7 @@ public final class UserJars {
   }
 
   /** Copies a jar under its digest, so that all tasks run the same code if the original changes. */
-  static String pinJar(Store store, StateLayout layout, String location) {
+  public static String pinJar(Store store, StateLayout layout, String location) {
     PERMITS.acquireUninterruptibly();
     try {
       return PinnedObjects.pinObject(store, getJar(store, location), layout.getJarDirectory());

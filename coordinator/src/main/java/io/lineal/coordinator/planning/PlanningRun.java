@@ -1,4 +1,4 @@
-package io.lineal.coordinator;
+package io.lineal.coordinator.planning;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.coordinator.common.Futures;

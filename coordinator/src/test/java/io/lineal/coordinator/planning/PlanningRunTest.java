@@ -1,4 +1,4 @@
-package io.lineal.coordinator;
+package io.lineal.coordinator.planning;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -1,4 +1,4 @@
-package io.lineal.coordinator;
+package io.lineal.coordinator.common;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;

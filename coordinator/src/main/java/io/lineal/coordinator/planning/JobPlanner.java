@@ -1,8 +1,8 @@
-package io.lineal.coordinator;
+package io.lineal.coordinator.planning;
 
 import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
-import io.lineal.coordinator.service.UserJars;
+import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
