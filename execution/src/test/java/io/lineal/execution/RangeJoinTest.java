@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.CallId;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.JoinType;
 import io.lineal.core.plan.PlanNode;
@@ -115,7 +116,8 @@ class RangeJoinTest {
   @Test
   void evaluatesAVolatileBoundOncePerPair() {
     Expression draw =
-        new Expression.Call("rand", List.of(), DataType.DOUBLE, new SourcePosition(1, 1, 1, 6));
+        new Expression.Call(
+            "rand", List.of(), DataType.DOUBLE, new CallId(new SourcePosition(1, 1, 1, 6), 0));
     Expression bound =
         new Expression.Call(
             "+",

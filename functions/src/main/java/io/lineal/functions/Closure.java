@@ -56,6 +56,6 @@ final class Closure {
         call.function(),
         call.arguments().stream().map(argument -> bindInputs(argument, nested)).toList(),
         call.type(),
-        call.volatilePosition());
+        call.callId());
   }
 }

@@ -174,8 +174,7 @@ final class ExpressionCompiler {
     }
     // A rewrite that replaces a literal argument can change the derived type; the plan's type wins.
     Call bound =
-        new Call(
-            function.name(), arguments, resolution.binding().resultType(), call.volatilePosition());
+        new Call(function.name(), arguments, resolution.binding().resultType(), call.callId());
     if (!bound.type().equals(call.type())) {
       return compileExpression(castIfNeeded(bound, call.type()));
     }

@@ -172,7 +172,7 @@ public final class FunctionRegistry implements Functions, AutoCloseable {
    */
   public static boolean hasUnrepeatableCall(Expression expression) {
     return expression instanceof Expression.Call call
-        && (call.volatilePosition() != null
+        && (call.callId() != null
             || isUserCall(call)
             || call.arguments().stream().anyMatch(FunctionRegistry::hasUnrepeatableCall));
   }

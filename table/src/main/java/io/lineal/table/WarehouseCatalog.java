@@ -20,20 +20,16 @@ import io.lineal.table.commit.WritePlanner;
 import io.lineal.table.files.FileLister.ListedFile;
 import io.lineal.table.files.FileTable;
 import io.lineal.table.files.TableListing;
-import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.IcebergTable;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.MetadataTable;
 import io.lineal.table.iceberg.PinnedSnapshot;
-import io.lineal.table.iceberg.Relocation;
 import io.lineal.table.iceberg.RestCatalog;
-import io.lineal.table.iceberg.TableLocations;
 import io.lineal.transaction.Marker;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -46,7 +42,6 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableProperties;
 import org.jspecify.annotations.Nullable;
 
 /** The tables of one job. Each is pinned on first use, under all of its names. Not thread-safe. */
@@ -72,7 +67,7 @@ public final class WarehouseCatalog implements Catalog {
   /** By the name in lower case. */
   private final Map<String, PinnedTable> writtenTables = new LinkedHashMap<>();
 
-  private final Set<String> createdUris = new HashSet<>();
+  private final TargetLocator locator;
 
   /** Creates the catalog of one job; {@code definitions} maps NAME to PATH[?options]. */
   public WarehouseCatalog(
@@ -80,6 +75,7 @@ public final class WarehouseCatalog implements Catalog {
     TableDefinition.checkAbsolute(definitions.values(), warehouse);
     this.store = store;
     this.resolver = new TableResolver(store, definitions, warehouse);
+    this.locator = new TargetLocator(store, resolver);
     this.settings = settings;
     this.metastore =
         new WarehouseMetastore(this, resolver, settings.getValue(SqlSettings.CATALOG_NAME));
@@ -241,7 +237,7 @@ public final class WarehouseCatalog implements Catalog {
     WritePlanner planner = new WritePlanner(name, table.planned.findWriteBase());
     TableTarget.WriteMode layoutMode =
         table.planned.isDropped() ? TableTarget.WriteMode.REPLACE : mode;
-    TableUris uris = locateTarget(name, table, declaration.properties(), canLocate);
+    TableUris uris = locator.locateTarget(name, table, declaration.properties(), canLocate);
     Schema schema = planner.planSchema(layoutMode, declaration.schema());
     ExcludedColumns.findFieldIds(
         name,
@@ -262,7 +258,7 @@ public final class WarehouseCatalog implements Catalog {
     TableLayout layout =
         new TableLayout(List.of(new Field("none", DataType.INT)), Map.of("none", 1), List.of());
     TableUris uris =
-        locateTarget(
+        locator.locateTarget(
             name, table, Map.of(), table.metadata != null || metastore.canLocateTable(name));
     return createTarget(name, TableTarget.WriteMode.ALTER, table, uris, layout);
   }
@@ -304,51 +300,6 @@ public final class WarehouseCatalog implements Catalog {
     return table;
   }
 
-  /** Unless {@code canLocate}, the plan is only explained or replaced, and has a placeholder. */
-  private TableUris locateTarget(
-      String name, PinnedTable table, Map<String, String> newProperties, boolean canLocate) {
-    MetadataCatalog catalog = resolver.getCatalog(name);
-    TableMetadata pinned = table.metadata;
-    // A REST catalog can choose another location at each request for a new table.
-    if (table.givenLocation == null) {
-      table.givenLocation =
-          canLocate ? catalog.resolveWriteLocation(pinned) : Uris.S3_PREFIX + "unknown/" + name;
-    }
-    String givenLocation = table.givenLocation;
-    // A copy of the table finds only files that are named below its location, not by a link to it.
-    String location =
-        pinned != null && TableLocations.isSameDirectory(givenLocation, pinned.location())
-            ? Uris.normalizeUri(pinned.location())
-            : givenLocation;
-    if (pinned != null && Relocation.create(pinned).isCopy()) {
-      throw IcebergErrors.createUnsupportedException(
-          name,
-          "is a copy of %s, whose files its metadata names, so it is read-only; move it to that location, or write its rows to a new table"
-              .formatted(pinned.location()));
-    }
-    boolean isRest = TableDefinition.isCatalogUrl(catalog.getAddress());
-    if (!isRest && table.writtenName == null) {
-      checkNotNested(name, location, pinned == null);
-    }
-    TableDefinition.checkAbsoluteLocation(
-        newProperties.getOrDefault(TableProperties.WRITE_DATA_LOCATION, ""));
-    TableMetadata base = table.planned.findWriteBase();
-    Map<String, String> properties = new HashMap<>(base == null ? Map.of() : base.properties());
-    properties.putAll(newProperties);
-    String dataLocation =
-        resolver
-            .getDefinition(name)
-            .options()
-            .getOrDefault(
-                "data_directory",
-                properties.getOrDefault(TableProperties.WRITE_DATA_LOCATION, location + "/data"));
-    return new TableUris(
-        location,
-        new Relocation(givenLocation + "/", location + "/").resolveUri(dataLocation),
-        isRest ? catalog.getAddress() : null,
-        pinned == null ? resolver.findWarehouse(name) : null);
-  }
-
   private TableTarget createTarget(
       String name,
       TableTarget.WriteMode mode,
@@ -364,30 +315,6 @@ public final class WarehouseCatalog implements Catalog {
             : pinned.currentSnapshot().snapshotId();
     return new TableTarget(
         name, mode, uris, layout, snapshotId, table.describeBase(), false, List.of(), null);
-  }
-
-  /** A table inside another could not be found by its name, or would be among the other's files. */
-  private void checkNotNested(String name, String location, boolean isNew) {
-    String uri = TableLocations.resolveLinks(location);
-    // A new table refuses any other entry in its directory.
-    String otherUri =
-        (isNew && DirectoryWarehouse.isIcebergTable(store, uri + "/metadata"))
-            ? uri + "/metadata"
-            : null;
-    for (String candidate : createdUris) {
-      if (uri.startsWith(candidate + "/") || (isNew && candidate.startsWith(uri + "/"))) {
-        otherUri = candidate;
-      }
-    }
-    if (otherUri != null) {
-      throw new LinealException(
-          ErrorCode.INVALID_ARGUMENT,
-          "Table %s at %s and the table at %s would be nested; a name cannot be both a table and a namespace"
-              .formatted(name, uri, otherUri));
-    }
-    if (isNew) {
-      createdUris.add(uri);
-    }
   }
 
   private @Nullable Table openTable(

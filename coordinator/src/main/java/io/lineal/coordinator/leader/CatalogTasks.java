@@ -11,6 +11,8 @@ import io.lineal.storage.Store;
 import io.lineal.table.Warehouse;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogUpdater;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,7 +28,9 @@ record CatalogTasks(Store store) {
       new CatalogUpdater(client, jobId, command.commits()).applyChanges(update.changes());
       Map.Entry<Integer, String> lastTransaction = command.job().listTransactionUris().lastEntry();
       if (lastTransaction != null) {
-        store.putObject(JobLayout.getCatalogMarkerUri(lastTransaction.getValue()), List.of());
+        store.putObject(
+            JobLayout.getCatalogMarkerUri(lastTransaction.getValue()),
+            List.of(ByteBuffer.wrap("{}".getBytes(StandardCharsets.UTF_8))));
       }
       return new Event.CatalogUpdateFinished(jobId, command.requestId(), null, "");
     } catch (RuntimeException e) {

@@ -10,7 +10,7 @@ public sealed interface Expression {
 
   static boolean hasVolatileCall(Expression expression) {
     return expression instanceof Call call
-        && (call.volatilePosition() != null
+        && (call.callId() != null
             || call.arguments().stream().anyMatch(Expression::hasVolatileCall));
   }
 
@@ -33,12 +33,8 @@ public sealed interface Expression {
    * literal index). The {@code cast} of a value that a table stores has further literal arguments:
    * the column's description for errors, and optionally the maximum length of a string.
    *
-   * @param volatilePosition set only for a volatile call, so that two such calls are never equal
+   * @param callId set only for a volatile call, so that two such calls are never equal
    */
-  record Call(
-      String function,
-      List<Expression> arguments,
-      DataType type,
-      @Nullable SourcePosition volatilePosition)
+  record Call(String function, List<Expression> arguments, DataType type, @Nullable CallId callId)
       implements Expression {}
 }

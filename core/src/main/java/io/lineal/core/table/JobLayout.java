@@ -84,7 +84,7 @@ public final class JobLayout {
 
   /** Returns the object in a job's last transaction that shows its catalog update to be applied. */
   public static String getCatalogMarkerUri(String transactionUri) {
-    return transactionUri + "/catalog-updated";
+    return transactionUri + "/catalog.json";
   }
 
   public static String getResultDirectory(String rootUri, String jobId) {

@@ -40,10 +40,7 @@ public record PrunedExpressions(List<Integer> columns, List<Expression> expressi
       case Expression.Literal literal -> literal;
       case Expression.Call call ->
           new Expression.Call(
-              call.function(),
-              remapAll(call.arguments(), columns),
-              call.type(),
-              call.volatilePosition());
+              call.function(), remapAll(call.arguments(), columns), call.type(), call.callId());
     };
   }
 }

@@ -4,7 +4,6 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.table.TableTarget;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
-import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Statement;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +62,9 @@ record ChangedTable(@Nullable RewrittenTable stored, @Nullable SharedRelation ne
         context
             .factory()
             .createCall(
-                "monotonically_increasing_id", List.of(), SqlErrors.getPosition(statement.table()));
+                "monotonically_increasing_id",
+                List.of(),
+                context.source().identifyCall(statement.table()));
     Expression address = context.factory().createCall("-", Expressions.createBigint(-1), id);
     return new SharedRelation(
         rows.source().getName(),

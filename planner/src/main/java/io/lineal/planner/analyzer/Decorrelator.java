@@ -34,14 +34,16 @@ final class Decorrelator {
   /** A plan without correlation, and the conditions that select its rows for one outer row. */
   record Decorrelated(LogicalNode plan, List<Expression> conditions) {}
 
+  private final QueryContext context;
   private final ColumnRegistry registry;
   private final SqlNode node;
   private final Set<ColumnReference> outerColumns;
   private LogicalNode outer;
 
-  Decorrelator(LogicalNode outer, ColumnRegistry registry, SqlNode node) {
+  Decorrelator(LogicalNode outer, QueryContext context, SqlNode node) {
     this.outer = outer;
-    this.registry = registry;
+    this.context = context;
+    this.registry = context.registry();
     this.node = node;
     outerColumns = new HashSet<>(outer.getColumns());
   }
@@ -142,7 +144,7 @@ final class Decorrelator {
     if (result != null) {
       return result;
     }
-    DomainJoin domainJoin = DomainJoin.create(outer, subquery, registry, node);
+    DomainJoin domainJoin = DomainJoin.create(outer, subquery, context, node);
     outer = domainJoin.getOuterPlan();
     return domainJoin.decorrelateSubquery(subquery);
   }

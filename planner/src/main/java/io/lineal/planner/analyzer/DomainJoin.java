@@ -57,7 +57,8 @@ final class DomainJoin {
 
   /** Returns the domain join of {@code subquery} with {@code outer}. */
   static DomainJoin create(
-      LogicalNode outer, LogicalNode subquery, ColumnRegistry registry, SqlNode node) {
+      LogicalNode outer, LogicalNode subquery, QueryContext context, SqlNode node) {
+    ColumnRegistry registry = context.registry();
     List<ColumnReference> columns =
         Lists.filter(Plans.findOuterColumns(subquery), outer.getColumns()::contains);
     if (Plans.listNodes(subquery).stream()
@@ -71,7 +72,7 @@ final class DomainJoin {
                 "monotonically_increasing_id",
                 List.of(),
                 DataType.BIGINT,
-                SqlErrors.getPosition(node)),
+                context.source().identifyCall(node)),
             assignments);
     return new DomainJoin(
         Plans.addColumns(outer, assignments), Lists.append(columns, rowId), registry, node);

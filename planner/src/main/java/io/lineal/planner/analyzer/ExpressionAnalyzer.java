@@ -109,7 +109,7 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
                 .checkLiterals(
                     context
                         .factory()
-                        .createCall(function, arguments, SqlErrors.getPosition(node))));
+                        .createCall(function, arguments, context.source().identifyCall(node))));
   }
 
   /**

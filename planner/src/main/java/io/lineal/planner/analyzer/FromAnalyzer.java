@@ -153,7 +153,8 @@ final class FromAnalyzer {
             : List.of(
                 Expressions.createBigint(
                     (Long) context.evaluateConstant(seed, DataType.BIGINT, "REPEATABLE")));
-    Expression draw = context.factory().createCall("rand", arguments, position);
+    Expression draw =
+        context.factory().createCall("rand", arguments, context.source().identifyCall(node));
     Expression fraction = JavaValues.createLiteral(DataType.DOUBLE, percent / 100);
     return input.withPlan(
         new Filter(input.plan(), List.of(Expressions.createPredicate("<", draw, fraction))));

@@ -55,8 +55,7 @@ final class JoinAnalyzer {
     if (join.getJoinType() == JoinType.RIGHT || join.getJoinType() == JoinType.FULL) {
       throw SqlErrors.createInvalid(join, "A LATERAL subquery cannot be in a RIGHT or FULL join");
     }
-    Join decorrelated =
-        new Decorrelator(left.plan(), context.registry(), join).joinLateral(right.plan());
+    Join decorrelated = new Decorrelator(left.plan(), context, join).joinLateral(right.plan());
     return new JoinAnalyzer(join, decorrelated.conditions(), context)
         .joinRelations(left.withPlan(decorrelated.left()), right.withPlan(decorrelated.right()));
   }

@@ -106,4 +106,18 @@ final class NameResolver {
                     .map(store -> store.getViews().findView(String.join(".", resolvedName.names))))
         .orElse(null);
   }
+
+  static LinealException createTableNotFoundError(SqlIdentifier name) {
+    String[] parts = String.join(".", name.names).split("\\.", -1);
+    String remedy =
+        parts.length < 3
+            ? ""
+            : ". If %s is the catalog, pass --set %s=%1$s"
+                .formatted(parts[0], SqlSettings.CATALOG_NAME.name());
+    return SqlErrors.create(
+        ErrorCode.TABLE_NOT_FOUND,
+        SqlErrors.getPosition(name),
+        "Table '%1$s' does not exist; define it with --table %1$s=PATH, or name its --warehouse%2$s"
+            .formatted(String.join(".", name.names), remedy));
+  }
 }

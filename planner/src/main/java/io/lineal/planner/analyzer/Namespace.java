@@ -4,7 +4,6 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.TableVersion;
 import io.lineal.core.table.ViewDefinition;
@@ -216,14 +215,14 @@ final class Namespace {
     }
     SqlIdentifier name = names.resolveName(givenName);
     if (!hasTable(name, registry) && names.findView(name) == null) {
-      throw createTableNotFoundError(name);
+      throw NameResolver.createTableNotFoundError(name);
     }
     return getKey(name);
   }
 
   void checkExists(SqlIdentifier name, ColumnRegistry registry) {
     if (!hasTable(name, registry)) {
-      throw createTableNotFoundError(name);
+      throw NameResolver.createTableNotFoundError(name);
     }
   }
 
@@ -332,7 +331,7 @@ final class Namespace {
     }
     ViewDefinition definition = names.findView(name);
     if (definition == null) {
-      throw createTableNotFoundError(name);
+      throw NameResolver.createTableNotFoundError(name);
     }
     return readView(
         persistentViews.computeIfAbsent(getKey(name), _ -> new View(name, definition, true)),
@@ -360,7 +359,7 @@ final class Namespace {
 
   /** Returns the table as it was before the script's writes, or throws if it did not exist. */
   Catalog.Table getStoredTable(SqlIdentifier name) {
-    return findStoredTable(name).orElseThrow(() -> createTableNotFoundError(name));
+    return findStoredTable(name).orElseThrow(() -> NameResolver.createTableNotFoundError(name));
   }
 
   /** Like {@link #findTable}, for a statement that creates the table if it is missing. */
@@ -407,7 +406,7 @@ final class Namespace {
     addDependencies(Set.of(new Dependency(getPinKey(name), false, version)));
     Catalog.Table table = pinTable(name, version);
     if (table == null) {
-      throw createTableNotFoundError(name);
+      throw NameResolver.createTableNotFoundError(name);
     }
     return createScan(name, table, registry);
   }
@@ -452,19 +451,5 @@ final class Namespace {
     jsonHashCheck.addScan(table, columns);
     Scan scan = new Scan(getKey(name), table, Lists.findIndexes(schema, _ -> true), columns);
     return Relation.create(scan, Lists.map(schema, Field::name), columns);
-  }
-
-  static LinealException createTableNotFoundError(SqlIdentifier name) {
-    String[] parts = String.join(".", name.names).split("\\.", -1);
-    String remedy =
-        parts.length < 3
-            ? ""
-            : ". If %s is the catalog, pass --set %s=%1$s"
-                .formatted(parts[0], SqlSettings.CATALOG_NAME.name());
-    return SqlErrors.create(
-        ErrorCode.TABLE_NOT_FOUND,
-        SqlErrors.getPosition(name),
-        "Table '%1$s' does not exist; define it with --table %1$s=PATH, or name its --warehouse%2$s"
-            .formatted(String.join(".", name.names), remedy));
   }
 }

@@ -389,7 +389,7 @@ final class PlanBuilder {
         Lists.filter(Expressions.getColumns(conditions), column -> !innerColumns.contains(column)),
         subquery.node());
     isReordered = true;
-    Decorrelator decorrelator = new Decorrelator(plan, context.registry(), subquery.node());
+    Decorrelator decorrelator = new Decorrelator(plan, context, subquery.node());
     plan =
         subquery.mark()
             ? decorrelator.joinMark(inner, subquery.column(), conditions, subquery.threeValued())

@@ -180,7 +180,7 @@ final class TableHandler {
 
   private LinealException createMissingTableError(SqlIdentifier name) {
     return names.findView(name) == null
-        ? Namespace.createTableNotFoundError(name)
+        ? NameResolver.createTableNotFoundError(name)
         : SqlErrors.createInvalid(name, "'%s' is a view, not a table".formatted(name));
   }
 

@@ -179,7 +179,7 @@ final class DrawBinder {
                 assignments.contains(key) ? assignments : Lists.append(assignments, key)))
         .addEarlierCalls(
             sequence.findCalls(project.getExpressions()).stream()
-                .map(call -> Objects.requireNonNull(call.volatilePosition()))
+                .map(call -> Objects.requireNonNull(call.callId()))
                 .collect(Collectors.toSet()));
   }
 

@@ -29,7 +29,7 @@ record DrawSequence(String function, long seed) {
   static LinealException createError(Call call, String problem) {
     return SqlErrors.create(
         ErrorCode.SQL_UNSUPPORTED,
-        Objects.requireNonNull(call.volatilePosition()),
+        Objects.requireNonNull(call.callId()).position(),
         "%s(%d) %s".formatted(call.function(), create(call).seed(), problem));
   }
 

@@ -1,9 +1,9 @@
 package io.lineal.planner.draw;
 
 import com.google.common.collect.Sets;
+import io.lineal.core.plan.CallId;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.SourcePosition;
 import io.lineal.planner.logical.LogicalNode;
 import java.util.Set;
 
@@ -22,7 +22,7 @@ record KeyedPlan(
     ColumnReference keyColumn,
     Expression key,
     KeyOrigins origins,
-    Set<SourcePosition> earlierCalls,
+    Set<CallId> earlierCalls,
     boolean matchesSample) {
   KeyedPlan withPlan(LogicalNode newPlan) {
     return new KeyedPlan(newPlan, keyColumn, key, origins, earlierCalls, matchesSample);
@@ -40,7 +40,7 @@ record KeyedPlan(
     return new KeyedPlan(newPlan, column, column, origins, earlierCalls, matchesSample);
   }
 
-  KeyedPlan addEarlierCalls(Set<SourcePosition> calls) {
+  KeyedPlan addEarlierCalls(Set<CallId> calls) {
     return new KeyedPlan(
         plan, keyColumn, key, origins, Set.copyOf(Sets.union(earlierCalls, calls)), matchesSample);
   }

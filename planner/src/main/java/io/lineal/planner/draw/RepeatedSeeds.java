@@ -1,9 +1,9 @@
 package io.lineal.planner.draw;
 
 import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.CallId;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
-import io.lineal.core.plan.SourcePosition;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
@@ -29,37 +29,35 @@ final class RepeatedSeeds {
   private static final String ADVICE =
       ". For equal values, select one call as a column of a subquery or view; for independent ones, use different seeds";
 
-  private final Map<KeyOrigins, List<SourcePosition>> callsByOrigins = new LinkedHashMap<>();
+  private final Map<KeyOrigins, List<CallId>> callsByOrigins = new LinkedHashMap<>();
 
   /** Registers a call over the rows of {@code input}, and compares their keys with other calls'. */
   void addCall(Call call, KeyedPlan input) {
-    SourcePosition position = Objects.requireNonNull(call.volatilePosition());
+    CallId callId = Objects.requireNonNull(call.callId());
     if (input.matchesSample()) {
       throw DrawSequence.createError(
           call,
-          callsByOrigins.values().stream().anyMatch(positions -> positions.contains(position))
+          callsByOrigins.values().stream().anyMatch(callIds -> callIds.contains(callId))
               ? "is evaluated again because the script has written rows that it selected to a table that its view reads, so it is ambiguous whether the draws are equal or independent. Let the later statement read a second view, without the call or with another seed"
               : "is repeated above a join, subquery or MERGE whose other input draws from the same table with this seed, so it is ambiguous whether the calls are equal or independent"
                   + ADVICE);
     }
     callsByOrigins.forEach(
-        (origins, positions) -> {
-          for (SourcePosition other :
-              origins.agreesWith(input.origins()) ? List.<SourcePosition>of() : positions) {
-            if (!other.equals(position) && !input.earlierCalls().contains(other)) {
+        (origins, callIds) -> {
+          for (CallId other : origins.agreesWith(input.origins()) ? List.<CallId>of() : callIds) {
+            if (!other.equals(callId) && !input.earlierCalls().contains(other)) {
               throw DrawSequence.createError(
                   call,
                   "is repeated at line %d, column %d over rows of the same table, but after other joins, unions, generators or aggregations, so the calls would not be equal%s"
-                      .formatted(other.line(), other.column(), ADVICE));
+                      .formatted(other.position().line(), other.position().column(), ADVICE));
             }
           }
-          boolean repeatsView =
-              positions.contains(position) && !input.earlierCalls().contains(position);
+          boolean repeatsView = callIds.contains(callId) && !input.earlierCalls().contains(callId);
           if (repeatsView && !origins.agreesAcrossWrites(input.origins())) {
             throw createChangedKeysError(call);
           }
         });
-    callsByOrigins.computeIfAbsent(input.origins(), _ -> new ArrayList<>()).add(position);
+    callsByOrigins.computeIfAbsent(input.origins(), _ -> new ArrayList<>()).add(callId);
   }
 
   static LinealException createChangedKeysError(Call call) {
@@ -74,7 +72,7 @@ final class RepeatedSeeds {
         List.copyOf(callsByOrigins.keySet()),
         origins ->
             calls.stream()
-                .map(Call::volatilePosition)
+                .map(Call::callId)
                 .anyMatch(Objects.requireNonNull(callsByOrigins.get(origins))::contains));
   }
 

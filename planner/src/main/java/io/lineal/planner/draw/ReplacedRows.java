@@ -54,7 +54,7 @@ final class ReplacedRows {
     boolean derivesKeys = derivesKeysAgain(first, second);
     Set<SharedPlan> writes =
         derivesKeys ? allWrites : findWritesSinceCopy(first, second, allWrites);
-    if (writes.isEmpty() || rows.earlierCalls().contains(first.call().volatilePosition())) {
+    if (writes.isEmpty() || rows.earlierCalls().contains(first.call().callId())) {
       return;
     }
     Set<String> readTables =

@@ -6,6 +6,8 @@ import io.lineal.core.Serialization;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Origin;
 import io.lineal.core.plan.StagePlan;
+import io.lineal.core.table.CatalogChange;
+import io.lineal.core.table.CatalogUpdate;
 import io.lineal.planner.logical.Lists;
 import java.util.List;
 
@@ -14,7 +16,17 @@ public final class Explainer {
   private Explainer() {}
 
   public static String formatText(JobPlan plan) {
-    return String.join("\n", Lists.map(plan.stages(), Explainer::formatStage));
+    return String.join(
+        "\n",
+        Lists.concat(
+            Lists.map(plan.stages(), Explainer::formatStage),
+            Lists.map(
+                listCatalogChanges(plan), change -> "After the last commit: " + change + "\n")));
+  }
+
+  private static List<String> listCatalogChanges(JobPlan plan) {
+    CatalogUpdate update = plan.catalogUpdate();
+    return update == null ? List.of() : Lists.map(update.changes(), CatalogChange::describeChange);
   }
 
   public static String formatStage(StagePlan stage) {
@@ -74,6 +86,7 @@ public final class Explainer {
           .put("estimated_bytes", stage.estimatedBytes());
       OperatorFormatter.formatTree(stage.root()).forEach(item.putArray("operators")::add);
     }
+    listCatalogChanges(plan).forEach(json.putArray("catalog_changes")::add);
     return json;
   }
 

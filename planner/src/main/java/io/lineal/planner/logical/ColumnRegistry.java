@@ -144,7 +144,7 @@ public final class ColumnRegistry {
       origins.add(definition.position());
     }
     Expressions.findVolatileCalls(definition.sources())
-        .forEach(call -> origins.add(Objects.requireNonNull(call.volatilePosition())));
+        .forEach(call -> origins.add(Objects.requireNonNull(call.callId()).position()));
     return new Inputs(origins, Expressions.getColumns(definition.sources()));
   }
 

@@ -5,6 +5,7 @@ import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.CallId;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
@@ -76,9 +77,9 @@ public final class ExpressionFactory {
     return createCall(function, List.of(arguments), null);
   }
 
-  /** Creates a call; {@code position} identifies it if the function is volatile (F39). */
+  /** Creates a call; {@code callId} identifies it if the function is volatile (F39). */
   public Expression createCall(
-      String function, List<Expression> arguments, @Nullable SourcePosition position) {
+      String function, List<Expression> arguments, @Nullable CallId callId) {
     Functions.Signature signature = functions.resolveFunction(function, arguments);
     // Only in these functions, Spark skips the argument beside a column of untyped NULLs.
     if (DAY_SHIFTS.contains(signature.name())
@@ -93,7 +94,7 @@ public final class ExpressionFactory {
             signature.name(),
             castArguments(arguments, signature),
             signature.resultType(),
-            deterministic ? null : Objects.requireNonNull(position));
+            deterministic ? null : Objects.requireNonNull(callId));
     if (SeededCalls.isSeeded(call) && !SeededCalls.hasConstantSeed(call)) {
       throw new LinealException(
           ErrorCode.SQL_INVALID, "The seed of " + call.function() + " must be a constant");

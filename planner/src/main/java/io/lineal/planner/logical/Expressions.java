@@ -155,7 +155,7 @@ public final class Expressions {
       visitParts(
           expression,
           part -> {
-            if (part instanceof Call call && call.volatilePosition() != null) {
+            if (part instanceof Call call && call.callId() != null) {
               calls.add(call);
             }
           });
@@ -191,10 +191,7 @@ public final class Expressions {
   public static Expression mapArguments(Expression expression, UnaryOperator<Expression> mapping) {
     return expression instanceof Call call
         ? new Call(
-            call.function(),
-            Lists.map(call.arguments(), mapping),
-            call.type(),
-            call.volatilePosition())
+            call.function(), Lists.map(call.arguments(), mapping), call.type(), call.callId())
         : expression;
   }
 
@@ -223,8 +220,7 @@ public final class Expressions {
   }
 
   private static boolean areEquivalent(Expression left, Expression right) {
-    if (!(left instanceof Call first && right instanceof Call second)
-        || first.volatilePosition() != null) {
+    if (!(left instanceof Call first && right instanceof Call second) || first.callId() != null) {
       return left.equals(right);
     }
     return first.function().equals(second.function())

@@ -68,7 +68,7 @@ final class Simplifications {
   }
 
   private static Expression negatePredicate(Expression operand) {
-    if (operand instanceof Call call && call.volatilePosition() == null) {
+    if (operand instanceof Call call && call.callId() == null) {
       List<Expression> arguments = call.arguments();
       String negation = NEGATIONS.get(call.function());
       if (negation != null) {

@@ -37,12 +37,12 @@ record DeterminismAnalysis(SourceText source, ColumnRegistry registry, Functions
     }
     List<Origin> origins = new ArrayList<>();
     for (Call call : calls) {
-      SourcePosition position = Objects.requireNonNull(call.volatilePosition());
+      SourcePosition position = Objects.requireNonNull(call.callId()).position();
       Determinism determinism =
           functions.resolveFunction(call.function(), call.arguments()).determinism();
       origins.add(
           new Origin(
-              source.getText(position),
+              position.equals(SourcePosition.NONE) ? call.function() : source.getText(position),
               position,
               determinism,
               stageId,

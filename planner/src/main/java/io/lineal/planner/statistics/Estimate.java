@@ -73,8 +73,7 @@ public record Estimate(double rowCount, Map<ColumnReference, ColumnEstimate> col
     return switch (expression) {
       case ColumnReference column -> columns.getOrDefault(column, unknown);
       case Literal _ -> new ColumnEstimate(1, true, 1, unknown.byteWidth(), Double.NaN, Double.NaN);
-      case Call call
-          when call.volatilePosition() != null || call.type().kind() == TypeKind.BOOLEAN ->
+      case Call call when call.callId() != null || call.type().kind() == TypeKind.BOOLEAN ->
           unknown;
       case Call call -> deriveColumn(call, unknown.byteWidth());
     };

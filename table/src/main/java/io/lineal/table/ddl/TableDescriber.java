@@ -2,6 +2,7 @@ package io.lineal.table.ddl;
 
 import io.lineal.core.table.PartitionField;
 import io.lineal.core.table.TableDescription;
+import io.lineal.core.table.Transform;
 import io.lineal.table.commit.DefinitionChanges;
 import io.lineal.table.commit.PartitionSpecs;
 import io.lineal.table.iceberg.IcebergColumns;
@@ -12,6 +13,7 @@ import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.SortField;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 
@@ -40,15 +42,7 @@ public final class TableDescriber {
       properties.put(
           "sort-order",
           table.sortOrder().fields().stream()
-              .map(
-                  field ->
-                      "%s %s %s"
-                          .formatted(
-                              PartitionSpecs.convertField(
-                                      name, schema, field.transform().toString(), field.sourceId())
-                                  .formatCall(UnaryOperator.identity()),
-                              field.direction(),
-                              field.nullOrder()))
+              .map(field -> formatSortField(name, schema, field))
               .collect(Collectors.joining(", ")));
     }
     List<PartitionField> partitionFields =
@@ -64,5 +58,16 @@ public final class TableDescriber {
         partitionFields,
         table.location(),
         properties);
+  }
+
+  private static String formatSortField(String name, Schema schema, SortField field) {
+    PartitionField key =
+        PartitionSpecs.convertField(name, schema, field.transform().toString(), field.sourceId());
+    // Only in a sort order, Spark shows the width of truncate last.
+    String call =
+        key.transform().kind() == Transform.Kind.TRUNCATE
+            ? "truncate(%s, %d)".formatted(key.getSourcePath(), key.transform().parameter())
+            : key.formatCall(UnaryOperator.identity());
+    return "%s %s %s".formatted(call, field.direction(), field.nullOrder());
   }
 }

@@ -111,9 +111,9 @@ class AlterTableTest extends CatalogFixture {
         .contains(
             "sort-order|bucket(2, a) DESC NULLS LAST, s.x ASC NULLS LAST",
             "write.distribution-mode|range");
-    runJob("ALTER TABLE t WRITE DISTRIBUTED BY PARTITION LOCALLY ORDERED BY (a)");
+    runJob("ALTER TABLE t WRITE DISTRIBUTED BY PARTITION LOCALLY ORDERED BY (truncate(5, a))");
     assertThat(readRows("SHOW TBLPROPERTIES t"))
-        .contains("sort-order|a ASC NULLS FIRST", "write.distribution-mode|hash");
+        .contains("sort-order|truncate(a, 5) ASC NULLS FIRST", "write.distribution-mode|hash");
     assertThat(loadMetadata("t").snapshots()).hasSize(1);
     runJob("ALTER TABLE t WRITE UNORDERED; COMMENT ON TABLE t IS NULL");
     assertThat(loadMetadata("t").sortOrder().isUnsorted()).isTrue();
