@@ -1,5 +1,9 @@
 package io.lineal.table.commit;
 
+import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.OutputManifest;
 import io.lineal.core.table.TableTarget;
@@ -17,45 +21,72 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks a job's files before they are published: someone may have deleted their directory. */
 final class StagedFiles {
-  private StagedFiles() {}
+  private static final int CONCURRENT_CHECK_COUNT = 16;
+
+private StagedFiles() {}
 
   /** Throws COMMIT_CONFLICT unless each manifest is intact, and each data file has its size. */
   static void checkFilesExist(Store store, CommitRequest request) {
     TableTarget target = request.target();
-    String problem =
-        findProblem(
-            store,
-            JobLayout.getDataDirectory(target, request.jobId()),
-            request.files().manifests());
-    if (problem != null) {
-      throw ConflictChecker.createConflictException(target, problem);
+    String prefix = JobLayout.getDataDirectory(target, request.jobId()) + "/";
+    Map<String, Long> sizesByName = readManifests(target, () -> readSizes(store, request, prefix));
+    if (prefix.startsWith(Uris.FILE_PREFIX) || sizesByName.size() <= 1) {
+      checkEachFile(store, target, prefix, sizesByName);
+    } else {
+      checkListing(store, target, prefix, sizesByName);
     }
   }
 
-  /** Describes the first file that is missing or changed; returns null if none is. */
-  private static @Nullable String findProblem(
-      Store store, String dataDirectory, List<OutputManifest> manifests) {
-    if (manifests.isEmpty()) {
-      return null;
+  private static Map<String, Long> readSizes(Store store, CommitRequest request, String prefix) {
+    Map<String, Long> sizesByName = new HashMap<>();
+    OutputManifests.mapFiles(store, request.files().manifests(), file -> {
+          String uri = Uris.normalizeUri(file.location());
+          if (!uri.startsWith(prefix)) {
+            throw createFailure(request.target(), uri, file.fileSizeInBytes());
+          }
+          return Map.entry(uri.substring(prefix.length()), file.fileSizeInBytes());
+        })
+        .forEach(file -> {
+          if (sizesByName.put(file.getKey(), file.getValue()) != null) {
+            throw createFailure(request.target(), prefix + file.getKey(), file.getValue());
+          }
+        });
+    return sizesByName;
+  }
+
+  /** The listing of a file system also reads each file's attributes, but on one thread. */
+  private static void checkEachFile(Store store, TableTarget target, String prefix, Map<String, Long> sizesByName) {
+    Predicate<Map.Entry<String, Long>> isChanged = file -> {
+      Store.ObjectInfo object = StoreErrors.<Store.@Nullable ObjectInfo>fetchResult(prefix, () -> store.findObject(prefix + file.getKey()));
+      return object == null || object.size() != file.getValue();
+    };
+    Optional<Map.Entry<String, Long>> changed = sizesByName.entrySet().stream()
+        .gather(Gatherers.windowFixed(1000))
+        .gather(Gatherers.mapConcurrent(CONCURRENT_CHECK_COUNT, files -> files.stream().filter(isChanged).findFirst()))
+        .flatMap(Optional::stream)
+        .findFirst();
+    if (changed.isPresent()) {
+      throw createFailure(target, prefix + changed.get().getKey(), changed.get().getValue());
     }
-    Map<String, Long> sizesByUri = new HashMap<>();
-    StoreErrors.fetchResult(dataDirectory, () -> store.listObjects(dataDirectory))
-        .forEach(object -> sizesByUri.put(object.uri(), object.size()));
-    try {
-      return OutputManifests.mapFiles(
-              store,
-              manifests,
-              file -> Map.entry(Uris.normalizeUri(file.location()), file.fileSizeInBytes()))
-          .filter(file -> !file.getValue().equals(sizesByUri.remove(file.getKey())))
-          .map(
-              file ->
-                  "its staged file %s of %d bytes is missing, changed or listed twice"
-                      .formatted(file.getKey(), file.getValue()))
-          .findFirst()
-          .orElse(null);
-    } catch (ObjectChangedException e) {
-      return e.getMessage();
+  }
+
+  private static void checkListing(Store store, TableTarget target, String prefix, Map<String, Long> sizesByName) {
+    String directoryUri = prefix.substring(0, prefix.length() - 1);
+    String nextToken = null;
+    do {
+      String token = nextToken;
+      Store.ObjectPage page = StoreErrors.fetchResult(prefix, () -> store.listPage(directoryUri, token));
+      page.objects().forEach(object -> sizesByName.remove(object.uri().substring(prefix.length()), object.size()));
+      nextToken = page.nextToken();
+    } while (nextToken != null);
+    if (!sizesByName.isEmpty()) {
+      Map.Entry<String, Long> file = sizesByName.entrySet().iterator().next();
+      throw createFailure(target, prefix + file.getKey(), file.getValue());
     }
+  }
+
+  private static LinealException createFailure(TableTarget target, String uri, long size) {
+    return ConflictChecker.createConflictException(target, "its staged file %s of %d bytes is missing, changed or listed twice".formatted(uri, size));
   }
 
   /** Runs a reader of the job's own manifests, whose loss is a conflict and no changed input. */
