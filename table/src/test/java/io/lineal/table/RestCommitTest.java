@@ -686,7 +686,8 @@ class RestCommitTest extends RestoredStateContract {
     assertThat(
             warehouse.cleanJob(
                 "b", targets, warehouse.getCommits("b"), JobCleaner.LogState.SUCCEEDED))
-        .isZero();
+        .as("the batch's manifest in the data directory")
+        .isOne();
     assertThat(targets.getFirst().location()).isEqualTo(targets.getLast().location());
   }
 

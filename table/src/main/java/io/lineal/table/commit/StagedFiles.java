@@ -1,11 +1,7 @@
 package io.lineal.table.commit;
 
-import java.util.function.Predicate;
-import java.util.Optional;
-import java.util.stream.Gatherers;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
-import io.lineal.core.table.OutputManifest;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
@@ -14,16 +10,18 @@ import io.lineal.storage.Uris;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.manifest.OutputManifests;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a job's files before they are published: someone may have deleted their directory. */
 final class StagedFiles {
   private static final int CONCURRENT_CHECK_COUNT = 16;
 
-private StagedFiles() {}
+  private StagedFiles() {}
 
   /** Throws COMMIT_CONFLICT unless each manifest is intact, and each data file has its size. */
   static void checkFilesExist(Store store, CommitRequest request) {
@@ -39,44 +37,59 @@ private StagedFiles() {}
 
   private static Map<String, Long> readSizes(Store store, CommitRequest request, String prefix) {
     Map<String, Long> sizesByName = new HashMap<>();
-    OutputManifests.mapFiles(store, request.files().manifests(), file -> {
-          String uri = Uris.normalizeUri(file.location());
-          if (!uri.startsWith(prefix)) {
-            throw createFailure(request.target(), uri, file.fileSizeInBytes());
-          }
-          return Map.entry(uri.substring(prefix.length()), file.fileSizeInBytes());
-        })
-        .forEach(file -> {
-          if (sizesByName.put(file.getKey(), file.getValue()) != null) {
-            throw createFailure(request.target(), prefix + file.getKey(), file.getValue());
-          }
-        });
+    OutputManifests.mapFiles(
+            store,
+            request.files().manifests(),
+            file -> {
+              String uri = Uris.normalizeUri(file.location());
+              if (!uri.startsWith(prefix)) {
+                throw createFailure(request.target(), uri, file.fileSizeInBytes());
+              }
+              return Map.entry(uri.substring(prefix.length()), file.fileSizeInBytes());
+            })
+        .forEach(
+            file -> {
+              if (sizesByName.put(file.getKey(), file.getValue()) != null) {
+                throw createFailure(request.target(), prefix + file.getKey(), file.getValue());
+              }
+            });
     return sizesByName;
   }
 
   /** The listing of a file system also reads each file's attributes, but on one thread. */
-  private static void checkEachFile(Store store, TableTarget target, String prefix, Map<String, Long> sizesByName) {
-    Predicate<Map.Entry<String, Long>> isChanged = file -> {
-      Store.ObjectInfo object = StoreErrors.<Store.@Nullable ObjectInfo>fetchResult(prefix, () -> store.findObject(prefix + file.getKey()));
-      return object == null || object.size() != file.getValue();
-    };
-    Optional<Map.Entry<String, Long>> changed = sizesByName.entrySet().stream()
-        .gather(Gatherers.windowFixed(1000))
-        .gather(Gatherers.mapConcurrent(CONCURRENT_CHECK_COUNT, files -> files.stream().filter(isChanged).findFirst()))
-        .flatMap(Optional::stream)
-        .findFirst();
+  private static void checkEachFile(
+      Store store, TableTarget target, String prefix, Map<String, Long> sizesByName) {
+    Predicate<Map.Entry<String, Long>> isChanged =
+        file -> {
+          Store.ObjectInfo object =
+              StoreErrors.<Store.@Nullable ObjectInfo>fetchResult(
+                  prefix, () -> store.findObject(prefix + file.getKey()));
+          return object == null || object.size() != file.getValue();
+        };
+    Optional<Map.Entry<String, Long>> changed =
+        sizesByName.entrySet().stream()
+            .gather(Gatherers.windowFixed(1000))
+            .gather(
+                Gatherers.mapConcurrent(
+                    CONCURRENT_CHECK_COUNT, files -> files.stream().filter(isChanged).findFirst()))
+            .flatMap(Optional::stream)
+            .findFirst();
     if (changed.isPresent()) {
       throw createFailure(target, prefix + changed.get().getKey(), changed.get().getValue());
     }
   }
 
-  private static void checkListing(Store store, TableTarget target, String prefix, Map<String, Long> sizesByName) {
+  private static void checkListing(
+      Store store, TableTarget target, String prefix, Map<String, Long> sizesByName) {
     String directoryUri = prefix.substring(0, prefix.length() - 1);
     String nextToken = null;
     do {
       String token = nextToken;
-      Store.ObjectPage page = StoreErrors.fetchResult(prefix, () -> store.listPage(directoryUri, token));
-      page.objects().forEach(object -> sizesByName.remove(object.uri().substring(prefix.length()), object.size()));
+      Store.ObjectPage page =
+          StoreErrors.fetchResult(prefix, () -> store.listPage(directoryUri, token));
+      page.objects()
+          .forEach(
+              object -> sizesByName.remove(object.uri().substring(prefix.length()), object.size()));
       nextToken = page.nextToken();
     } while (nextToken != null);
     if (!sizesByName.isEmpty()) {
@@ -86,7 +99,9 @@ private StagedFiles() {}
   }
 
   private static LinealException createFailure(TableTarget target, String uri, long size) {
-    return ConflictChecker.createConflictException(target, "its staged file %s of %d bytes is missing, changed or listed twice".formatted(uri, size));
+    return ConflictChecker.createConflictException(
+        target,
+        "its staged file %s of %d bytes is missing, changed or listed twice".formatted(uri, size));
   }
 
   /** Runs a reader of the job's own manifests, whose loss is a conflict and no changed input. */
