@@ -29,8 +29,11 @@ public interface LoadedTable {
   /** Throws COMMIT_CONFLICT unless {@code update} can follow this version. Writes nothing. */
   void checkConflicts(TransactionRecord record, TableUpdate update);
 
-  /**
-   * Checks that the files of {@code update} exist, and derives the next version without publishing
+  /** Starts the reads of the next {@link #stageUpdate}. */
+ default void prefetchFiles(TransactionRecord record, TableUpdate update) {}
+
+ /**
+ * Checks that the files of {@code update} exist, and derives the next version without publishing
    * it. That version has {@code otherMarkers} and the PUBLISHED marker of {@code record}.
    *
    * @param isForced whether to ignore that rows which the job has read have changed

@@ -49,6 +49,9 @@ final class Publisher {
   /** Stages all tables before it sends the first, so that a conflict can still abort them all. */
   Outcome publishTables() {
     SequencedMap<TableUpdate, StagedUpdate> staged = stageRemainingTables();
+    if (record.hasSeveralTables() && !staged.isEmpty() && !directory.claimStart(true)) {
+      return directory.writeOutcome(Outcome.ABORTED);
+    }
     for (int attempt = 0;
         attempt < MAX_ENDPOINT_ATTEMPT_COUNT && staged.size() > 1 && sendTogether(staged.values());
         attempt++) {
@@ -65,7 +68,8 @@ final class Publisher {
         || updates.stream().anyMatch(update -> update.getCommit().createsTable())) {
       return false;
     }
-    // Whatever the reply, a part of the request may have applied.
+    updates.forEach(StagedUpdate::awaitFiles);
+ // Whatever the reply, a part of the request may have applied.
     return sentCommits.sendCommit(() -> true) && catalog.sendTogether(List.copyOf(updates));
   }
 

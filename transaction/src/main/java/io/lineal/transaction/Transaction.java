@@ -1,5 +1,6 @@
 package io.lineal.transaction;
 
+import io.lineal.storage.BackgroundRequest;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableCommit;
@@ -67,13 +68,18 @@ public final class Transaction {
     if (storedRecord != null && directory.isDecided()) {
       return resolve();
     }
-    List<LoadedTable> tables =
+        List<BackgroundRequest<LoadedTable>> loads =
         proposed.updates().stream()
-            .map(update -> context.catalog().loadTable(update.target()))
+            .map(TableUpdate::target)
+            .map(target -> BackgroundRequest.start(target.location(), () -> context.catalog().loadTable(target)))
             .toList();
+    if (!proposed.hasSeveralTables() && !loads.getFirst().isDone()) {
+      claimRecord(proposed);
+    }
+    List<LoadedTable> tables = loads.stream().map(BackgroundRequest::awaitResult).toList();
     if (storedRecord == null) {
       try {
-        // Most conflicts end here, and leave no object.
+        // Most conflicts end here. Only cleanup deletes a record, and only that of one table.
         for (int index = 0; index < tables.size(); index++) {
           tables.get(index).checkConflicts(proposed, proposed.updates().get(index));
         }
@@ -82,9 +88,7 @@ public final class Transaction {
       }
     }
     // The record precedes the check of the files; see TransactionDirectory.deleteClosure.
-    TransactionRecord record =
-        Objects.requireNonNullElseGet(storedRecord, () -> directory.claimRecord(proposed));
-    storedRecord = record;
+ TransactionRecord record = claimRecord(proposed);
     if (!record.equals(proposed) && directory.isDecided()) {
       return resolve();
     }
@@ -187,7 +191,8 @@ public final class Transaction {
       return followDecision(decision, false);
     }
     TransactionRecord record = getRecord();
-    if (sentCommits.tryWithdraw()) {
+    // A creation cannot be revoked, so only these objects can show that none was sent.
+ if ((record.hasSeveralTables() && !directory.claimStart(false)) || sentCommits.tryWithdraw()) {
 
       directory.writeOutcome(Outcome.ABORTED);
       createRevoker(record).releaseTables();
@@ -326,4 +331,8 @@ public final class Transaction {
   private Revoker createRevoker(TransactionRecord record) {
     return new Revoker(context.catalog(), directory, record);
   }
+
+private TransactionRecord claimRecord(TransactionRecord proposed) {
+TransactionRecord record = Objects.requireNonNullElseGet(storedRecord, () -> directory.claimRecord(proposed)); storedRecord = record; return record;
+}
 }

@@ -123,6 +123,11 @@ public final class TransactionDirectory {
     return claimObject("handover", handover, Handover.class);
   }
 
+  /** Decides whether any commit of a transaction with several tables may be sent. */
+  boolean claimStart(boolean mayStart) {
+    return claimObject("start", mayStart, Boolean.class);
+  }
+
   @Nullable Outcome findStoredOutcome() {
     return readObject("outcome", Outcome.class);
   }

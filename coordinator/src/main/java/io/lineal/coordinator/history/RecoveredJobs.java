@@ -71,7 +71,7 @@ public final class RecoveredJobs {
   }
 
   /** The changes are not applied now, because other jobs may have reused their names since. */
-  private static @Nullable String findCatalogProblem(TransactionContext context, JobIdentity job) {
+  public static @Nullable String findCatalogProblem(TransactionContext context, JobIdentity job) {
     return job.catalogChanges().isEmpty()
             || context
                     .store()

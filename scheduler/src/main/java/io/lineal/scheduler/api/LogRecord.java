@@ -26,7 +26,7 @@ public sealed interface LogRecord {
   /**
    * Follows a {@link JobSubmitted} whose plan a coordinator could not load, and replaced by its
    * list of outputs, or replaces a later record that it could not decode. The job runs no task,
-   * resolves its intent, and ends with this error unless it has no output left to produce.
+   * resolves its commit, and ends with this error unless it has no output left to produce.
    *
    * @param code OUTCOME_UNKNOWN if the lost record may concern a commit
    */

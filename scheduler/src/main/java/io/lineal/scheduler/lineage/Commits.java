@@ -162,7 +162,7 @@ public final class Commits {
     return true;
   }
 
-  /** After the intent a shared stage cannot be rolled back, so it is copied before. */
+  /** After the commit has started, a shared stage cannot be rolled back, so it is copied before. */
   private boolean areSharedInputsSafe(JobRun job, StageState laterStage, int commitGroup) {
     for (StageInput input : laterStage.getPlan().inputs()) {
       StageRun run = job.findRun(input.stageId());
@@ -280,7 +280,9 @@ public final class Commits {
     if (job != null) {
       finishCommit(job, List.of());
       if (job.state.findStopRequest() == null) {
-        lifecycle.stopJob(job, event.code(), event.message());
+        // A rerun would repeat the statements of earlier commit groups.
+        boolean isRepeatable = event.code() == ErrorCode.COMMIT_CONFLICT && JobLifecycle.getCommits(job).isEmpty();
+        lifecycle.stopJob(job, event.code(), event.message() + (isRepeatable ? " It is safe to run the job again." : ""));
       }
     }
   }

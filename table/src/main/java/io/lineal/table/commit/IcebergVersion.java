@@ -1,5 +1,7 @@
 package io.lineal.table.commit;
 
+import io.lineal.core.table.JobLayout;
+import io.lineal.storage.Uris;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.OutputFiles;
@@ -32,13 +34,15 @@ import org.jspecify.annotations.Nullable;
 /** One version of an Iceberg table, on which a transaction bases its next commit. */
 final class IcebergVersion implements LoadedTable {
   private final Store store;
-  private final TableTarget target;
+  private final StagingStore stagingStore;
+ private final TableTarget target;
   private final MetadataCatalog catalog;
   private final @Nullable TableMetadata base;
 
   IcebergVersion(
       Store store, TableTarget target, MetadataCatalog catalog, @Nullable TableMetadata base) {
     this.store = store;
+ this.stagingStore = new StagingStore(store);
     this.target = target;
     this.catalog = catalog;
     this.base = base;
@@ -125,10 +129,22 @@ final class IcebergVersion implements LoadedTable {
   }
 
   @Override
-  public StagedUpdate stageUpdate(
+  public void prefetchFiles(TransactionRecord record, TableUpdate update) {
+    if (!(update instanceof TableUpdate.DataChange change) || change.files().manifests().isEmpty()) {
+      return;
+    }
+    Snapshot current = base == null ? null : base.currentSnapshot();
+    if (current != null && current.manifestListLocation() != null) {
+      stagingStore.prefetchObject(Uris.normalizeUri(current.manifestListLocation()), 0);
+    }
+    stagingStore.prefetchListing(JobLayout.getDataDirectory(target, record.job().jobId()));
+    change.files().manifests().forEach(manifest -> stagingStore.prefetchObject(manifest.uri(), manifest.length()));
+  }
+
+  @Override public StagedUpdate stageUpdate(
       TransactionRecord record, TableUpdate update, List<Marker> otherMarkers, boolean isForced) {
     checkExists(record);
-    SnapshotWriter writer = new SnapshotWriter(store, createRequest(record, update, isForced));
+    SnapshotWriter writer = new SnapshotWriter(stagingStore, createRequest(record, update, isForced));
     SnapshotWriter.Change change =
         readSnapshots(
             () ->
@@ -147,7 +163,7 @@ final class IcebergVersion implements LoadedTable {
         record.createMarker(Marker.State.PUBLISHED, change.table().uuid(), change.commit());
     List<Marker> markers = Stream.concat(otherMarkers.stream(), Stream.of(marker)).toList();
     return new StagedVersion(
-        catalog, base, MarkerProperties.replaceMarkers(change.table(), markers), marker);
+        catalog, base, MarkerProperties.replaceMarkers(change.table(), markers), marker, stagingStore);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.lineal.table.commit;
 
+import io.lineal.core.error.LinealException;
+import io.lineal.transaction.CommitRejectedException;
 import io.lineal.core.table.TableCommit;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.transaction.Marker;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The version {@code updated}, which has the PUBLISHED {@code marker}, and follows {@code base}.
  */
 record StagedVersion(
-    MetadataCatalog catalog, @Nullable TableMetadata base, TableMetadata updated, Marker marker)
+    MetadataCatalog catalog, @Nullable TableMetadata base, TableMetadata updated, Marker marker, StagingStore files)
     implements StagedUpdate {
   @Override
   public TableCommit getCommit() {
@@ -20,7 +22,16 @@ record StagedVersion(
   }
 
   @Override
-  public boolean tryCommit() {
+  public void awaitFiles() {
+    files.awaitWrites();
+  }
+
+  @Override public boolean tryCommit() {
+    try {
+      awaitFiles();
+    } catch (LinealException e) {
+      throw new CommitRejectedException(e);
+    }
     return catalog.tryCommit(
         base,
         updated,

@@ -49,7 +49,7 @@ public final class StagingOperations implements TableOperations {
 
   @Override
   public void commit(TableMetadata base, TableMetadata updated) {
-    throw new UnsupportedOperationException("A staged change is published by a commit intent");
+    throw new UnsupportedOperationException("A staged change is published by a transaction");
   }
 
   @Override

@@ -1,0 +1,13 @@
+package io.lineal.coordinator;
+
+import io.lineal.testsupport.Slow;
+import io.lineal.coordinator.TransactionFixture.CatalogKind;
+
+@Slow
+class KilledRestTransactionTest extends KilledTransactionContract {
+  /** Each script runs with and without the transaction endpoint. */
+  @Override
+  CatalogKind getCatalogKind(Script script, boolean hasKey) {
+    return hasKey == (script == Script.SWAP) ? CatalogKind.REST : CatalogKind.REST_WITHOUT_ENDPOINT;
+  }
+}

@@ -1,0 +1,49 @@
+# Transactions: record the decision, then roll forward
+
+## Problem
+
+Release 0.3.0 published the tables of a script one after the other, and only the job log knew the staged files. Killing a run that rotates
+eight tables, and running it again, lost 100 of their 800 rows. Two groups of fixes had tried to infer what nobody had recorded:
+
+- `CommitOrder`, `DataFlow` and `TableChange` guessed from the SQL which order makes a rerun harmless. No order does for a swap.
+- `CommitAdoption`, `CommitAncestry`, `SnapshotHistory`, `EarlierCommits` and `RenamedTables` reconstructed a commit's outcome from snapshots, which expiry deletes.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Recompute the unpublished statements | Inputs expire, and a second random draw breaks invariant 5 |
+| Only the REST transaction endpoint | Optional, absent for directories, and not atomic in Iceberg's reference server. It is used as one way to publish |
+| A record that readers resolve | Other engines read each table's own metadata |
+| A record, markers in the tables, and one put-if-absent decision | Built. [The architecture](../docs/architecture.md#commit-and-cleanup) has the steps |
+
+## Decisions within it
+
+- **No intent is logged.** The marker changes with the rows, so any number of different requests may be in flight, and the table's compare-and-swap applies one.
+  The log has only the start and the commits. Both share their entries with other records, which removes one append from each commit.
+- **The first publication is still revocable.** A strict reading of "decided" would block all tables when another engine writes between a kill and the recovery.
+  A `REVOKED` marker competes for the same version instead. That also makes a single table the general case without a `PREPARED` marker.
+- **A placeholder snapshot, not an empty one, excludes REST requests in flight.** An empty snapshot on `main` would show in the history, and would
+  conflict with every job that had read the table, even after an abort. The cost is a gap in the sequence numbers. A catalog that does not check them
+  lets a concurrent commit pass a marker, which then counts as another engine's write.
+- **Record and decision are two objects.** One object would save a request, but a deleted directory would then look undecided, and be aborted after a part was published.
+- **An abort is permanent only where a paused leader could decide again.** Otherwise cleanup deletes it, so that a failed job leaves no file.
+- **An outcome can be newer than its tables.** The documented backup copies versions before files. A table that provably lacks its commit is published again.
+- **Transaction directories outlive their snapshots.** Deleting them at expiry would bring back `OUTCOME_UNKNOWN` for each takeover after an expiry.
+
+## What the simulation found
+
+`TransactionSimulation` runs the production classes on threads of which one runs at a time, and switches, pauses or kills them at every request.
+
+| Seed | Defect | Fix |
+| --- | --- | --- |
+| 498 | An endpoint applied one table and denied the next. The denial counted as "nothing applied", and the owner withdrew | A request to the endpoint always counts as possibly applied |
+| 1381 | A cancellation aborted, cleanup deleted the abort, and the same leader's paused commit thread then won the decision | The owner refuses to send after it has reported an abort |
+
+Each of six removed safeguards violates a named invariant. The cluster simulation now runs the same classes in place of its own model of commits.
+
+## Wrong guesses
+
+- The scheduler first issued the transaction together with its start record. A job whose output filled the log's quota could then never end,
+  because its stop waited for that record. The command now follows the record's durability, and until then the job ends without a request.
+- Holding the leader's table locks between attempts looked harmless. After a restore, a job with the lock can wait for the marker of a job that waits for the lock.

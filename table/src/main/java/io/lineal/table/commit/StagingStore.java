@@ -1,0 +1,146 @@
+package io.lineal.table.commit;
+
+import io.lineal.storage.BackgroundRequest;
+import io.lineal.storage.ConditionalWrites;
+import io.lineal.storage.Store;
+import io.lineal.storage.StoreErrors;
+import io.lineal.storage.Uris;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+/**
+ * The store of one attempt to stage a snapshot. Iceberg sends its requests one after the other, and
+ * reads some files repeatedly. For an object store, this one reads ahead, caches small manifests,
+ * and writes small objects in the background. Thread-safe.
+ */
+final class StagingStore implements Store {
+  /** Larger objects, and further ones, pass through, which bounds the memory. */
+  private static final int MAX_OBJECT_BYTES = 256 << 10;
+
+  private static final int MAX_OBJECT_COUNT = 16;
+
+  private final Store store;
+  private final Map<String, Supplier<byte @Nullable []>> contentsByUri = new ConcurrentHashMap<>();
+  private final Map<String, BackgroundRequest<List<ObjectInfo>>> listingsByUri = new ConcurrentHashMap<>();
+  private final Map<String, BackgroundRequest<String>> writesByUri = new ConcurrentHashMap<>();
+
+  StagingStore(Store store) {
+    this.store = store;
+  }
+
+  void prefetchObject(String uri, long size) {
+    if (isBuffered(uri, size)) {
+      contentsByUri.put(uri, BackgroundRequest.<byte @Nullable []>start(uri, () -> store.readObject(uri))::awaitResult);
+    }
+  }
+
+  void prefetchListing(String directoryUri) {
+    if (isBuffered(directoryUri, 0)) {
+      listingsByUri.put(directoryUri, BackgroundRequest.start(directoryUri, () -> store.listObjects(directoryUri)));
+    }
+  }
+
+  /** Returns once all writes are durable. */
+  void awaitWrites() {
+    writesByUri.values().forEach(BackgroundRequest::awaitResult);
+  }
+
+  @Override
+  public byte @Nullable [] readObject(String uri) {
+    Supplier<byte @Nullable []> cached = contentsByUri.get(uri);
+    if (cached != null) {
+      return cached.get();
+    }
+    byte[] content = store.readObject(uri);
+    if (content != null && uri.endsWith(".avro") && isBuffered(uri, content.length)) {
+      contentsByUri.put(uri, () -> content);
+    }
+    return content;
+  }
+
+  @Override
+  public void putObject(String uri, List<ByteBuffer> content) {
+    if (content.size() != 1 || !isBuffered(uri, content.getFirst().remaining())) {
+      store.putObject(uri, content);
+      return;
+    }
+    byte[] bytes = new byte[content.getFirst().remaining()];
+    content.getFirst().duplicate().get(bytes);
+    contentsByUri.put(uri, () -> bytes);
+    startWrite(uri, () -> store.putObject(uri, List.of(ByteBuffer.wrap(bytes))));
+  }
+
+  /** For an object of this attempt, {@link #awaitWrites} fails unless the server refuses it too. */
+  @Override
+  public boolean putIfAbsent(String uri, byte[] content) {
+    if (!writesByUri.containsKey(uri)) {
+      return store.putIfAbsent(uri, content);
+    }
+    startWrite(uri, () -> ConditionalWrites.verifyRefusal(store, uri, content));
+    return false;
+  }
+
+  @Override
+  public List<ObjectInfo> listObjects(String directoryUri) {
+    BackgroundRequest<List<ObjectInfo>> listing = listingsByUri.remove(directoryUri);
+    return listing != null ? listing.awaitResult() : getCurrentStore().listObjects(directoryUri);
+  }
+
+  @Override
+  public DirectoryListing listDirectory(String directoryUri) {
+    return getCurrentStore().listDirectory(directoryUri);
+  }
+
+  @Override
+  public @Nullable ObjectInfo findObject(String uri) {
+    return getCurrentStore().findObject(uri);
+  }
+
+  @Override
+  public void readRange(String uri, @Nullable String expectedVersion, long offset, ByteBuffer target) {
+    getCurrentStore().readRange(uri, expectedVersion, offset, target);
+  }
+
+  @Override
+  public void deleteObjects(List<String> uris) {
+    throw new UnsupportedOperationException("Only cleanup deletes staged files");
+  }
+
+  @Override
+  public int getServerCount(String uri) {
+    return store.getServerCount(uri);
+  }
+
+  @Override
+  public int getServerIndex(String uri) {
+    return store.getServerIndex(uri);
+  }
+
+  private Store getCurrentStore() {
+    awaitWrites();
+    return store;
+  }
+
+  private boolean isBuffered(String uri, long size) {
+    return !uri.startsWith(Uris.FILE_PREFIX) && size <= MAX_OBJECT_BYTES && contentsByUri.size() < MAX_OBJECT_COUNT;
+  }
+
+  /** The writes to one URI keep their order. */
+  private void startWrite(String uri, Runnable write) {
+    writesByUri.compute(
+        uri,
+        (_, previous) ->
+            BackgroundRequest.start(
+                uri,
+                () -> {
+                  if (previous != null) {
+                    previous.awaitResult();
+                  }
+                  StoreErrors.runRequest(uri, write);
+                  return uri;
+                }));
+  }
+}
