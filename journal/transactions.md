@@ -39,6 +39,7 @@ eight tables, and running it again, lost 100 of their 800 rows. Two groups of fi
 | --- | --- | --- |
 | 498 | An endpoint applied one table and denied the next. The denial counted as "nothing applied", and the owner withdrew | A request to the endpoint always counts as possibly applied |
 | 1381 | A cancellation aborted, cleanup deleted the abort, and the same leader's paused commit thread then won the decision | The owner refuses to send after it has reported an abort |
+| 20065 | A cancelled leader deleted its undecided record, not knowing that a successor was publishing it | Only cleanup deletes, after the job's end is in the log |
 
 Each of six removed safeguards violates a named invariant. The cluster simulation now runs the same classes in place of its own model of commits.
 

@@ -43,7 +43,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-class DirectoryCommitTest extends RestoredStateContract {
+class DirectoryCommitTest extends TransactionContract {
   private Path directory;
 
   @Override
@@ -647,5 +647,10 @@ class DirectoryCommitTest extends RestoredStateContract {
     CommitWarmup.preloadClasses();
 
     assertThat(Path.of("/preload")).doesNotExist();
+  }
+
+  @Override
+  void hideTable() throws IOException {
+    Files.delete(getVersionPath(1));
   }
 }

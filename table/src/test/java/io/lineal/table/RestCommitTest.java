@@ -53,7 +53,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commits through Iceberg's reference REST server, behind a proxy that injects faults. */
-class RestCommitTest extends RestoredStateContract {
+class RestCommitTest extends TransactionContract {
 
   private RestCatalogServer server;
   private FaultyProxy proxy;
@@ -737,5 +737,10 @@ class RestCommitTest extends RestoredStateContract {
   private PendingCommit prepareAppend(String jobId, long id) {
     TableTarget target = warehouse.planWrite(APPEND);
     return warehouse.prepareCommit(target, jobId, warehouse.stageFile(target, jobId, id));
+  }
+
+  @Override
+  void hideTable() throws Exception {
+    renameTable();
   }
 }

@@ -7,7 +7,6 @@ import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
 import io.lineal.transaction.TransactionDirectory.Decision;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -27,13 +26,6 @@ import org.jspecify.annotations.Nullable;
  * may run at the same time as any other, in any process. See journal/transactions.md.
  */
 public final class Transaction {
-  /** The last step that {@link #commit} has begun in this process. */
-  enum Phase {
-    CHECKING,
-    MARKING,
-    DECIDING
-  }
-
   /** How long others wait for a live owner before they publish for it, or read its tables. */
   private static final long OWNER_TIMEOUT_MILLIS = 60_000;
 
@@ -45,7 +37,7 @@ public final class Transaction {
   private final OtherMarkers otherMarkers;
   private final SentCommits sentCommits;
   private volatile @Nullable TransactionRecord storedRecord;
-  private Phase phase = Phase.CHECKING;
+  private boolean isDeciding;
   private boolean isStopped;
 
   public Transaction(TransactionContext context, String uri) {
@@ -97,7 +89,7 @@ public final class Transaction {
       Preparer preparer = new Preparer(context.catalog(), directory, otherMarkers, record);
       if (record.hasSeveralTables()) {
         preparer.checkUpdates(tables);
-        beginPhase(Phase.MARKING);
+        checkNotStopped();
         preparer.markTables(tables);
       } else {
         staged = preparer.stageUpdate(record.updates().getFirst(), tables.getFirst());
@@ -105,7 +97,7 @@ public final class Transaction {
     } catch (LinealException e) {
       return resolveIfDecided(e);
     }
-    beginPhase(Phase.DECIDING);
+    beginDecision();
     if (!directory.tryDecide(Decision.COMMIT)) {
       return followDecision(directory.claimDecision(Decision.COMMIT), false);
     }
@@ -119,26 +111,14 @@ public final class Transaction {
     return followDecision(abortIfUndecided(), false);
   }
 
-  /**
-   * Keeps {@link #commit} from beginning another phase in this process, and returns its last one.
-   */
-  synchronized Phase stopCommit() {
+  /** Keeps {@link #commit} from deciding in this process. Returns false if it may have decided. */
+  synchronized boolean tryStopCommit() {
     isStopped = true;
-    return phase;
+    return !isDeciding;
   }
 
-  /**
-   * Deletes the record of a transaction whose only leader has stopped it in the phase CHECKING.
-   * Returns false if another process has decided it.
-   */
-  boolean tryDiscardRecord() {
-    if (storedRecord != null) {
-      if (directory.isDecided()) {
-        return false;
-      }
-      directory.deleteRecord();
-    }
-    return true;
+  boolean hasStoredRecord() {
+    return storedRecord != null;
   }
 
   /** Keeps the other threads of this process from sending, so that cleanup may delete an abort. */
@@ -281,11 +261,15 @@ public final class Transaction {
     return storedRecord;
   }
 
-  private synchronized void beginPhase(Phase next) {
+  private synchronized void checkNotStopped() {
     if (isStopped) {
       throw new LinealException(ErrorCode.STORE_UNAVAILABLE, "The commit was stopped");
     }
-    phase = Collections.max(List.of(phase, next));
+  }
+
+  private synchronized void beginDecision() {
+    checkNotStopped();
+    isDeciding = true;
   }
 
   private TransactionRecord getRecord() {

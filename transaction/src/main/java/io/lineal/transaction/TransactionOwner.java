@@ -128,15 +128,14 @@ public final class TransactionOwner {
    * logged. That needs no write, so a job can also end while its store is full or unavailable.
    */
   private boolean isAbortedByLog() {
-    Transaction.Phase phase = transaction.stopCommit();
-    if (phase == Transaction.Phase.DECIDING || history == History.INHERITED) {
+    if (!transaction.tryStopCommit() || history == History.INHERITED) {
       return false;
     }
     if (history == History.RESUMED) {
       return transaction.findRecord() == null;
     }
     try {
-      if (phase == Transaction.Phase.MARKING || !transaction.tryDiscardRecord()) {
+      if (transaction.hasStoredRecord()) {
         return transaction.tryAbort();
       }
     } catch (LinealException e) {

@@ -1,0 +1,90 @@
+package io.lineal.table;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableUpdate;
+import io.lineal.transaction.StepResult;
+import io.lineal.transaction.TransactionOwner;
+import io.lineal.transaction.TransactionRecord;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
+import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
+
+import io.lineal.transaction.TransactionOwner.History;
+
+/** What a job's leader concludes from a transaction, in every kind of catalog. */
+abstract class TransactionContract extends RestoredStateContract {
+  private boolean hasTimedOut;
+
+  /** Makes table t disappear without its files. */
+  abstract void hideTable() throws Exception;
+
+  @Test
+  void missingTableIsAnOutageUntilTheTimeout() throws Exception {
+    TransactionRecord record = stageAppend();
+    TransactionOwner owner = createOwner(record, History.UNINTERRUPTED);
+    hideTable();
+
+    assertThat(owner.commitTransaction("", () -> record)).isInstanceOf(StepResult.Interrupted.class);
+    hasTimedOut = true;
+    assertThat(owner.commitTransaction("", () -> record))
+        .isInstanceOfSatisfying(StepResult.Aborted.class, aborted -> assertThat(aborted.code()).isEqualTo(ErrorCode.TABLE_NOT_FOUND));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nextLeaderKnowsTheOutcomeInAMissingTableOnlyBeforeTheDecision(boolean isDecided) throws Exception {
+    TransactionRecord record = stageAppend();
+    if (isDecided) {
+      var _ = new PendingCommit(warehouse.store, record);
+    }
+    hideTable();
+    hasTimedOut = true;
+
+    assertThat(createOwner(record, History.INHERITED).commitTransaction("", () -> record))
+        .isInstanceOf(isDecided ? StepResult.Unknown.class : StepResult.Aborted.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumedJobCommitsOnlyIfItsEarlierCommitWasNotUndone(boolean isUndone) throws Exception {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget other = warehouse.createCatalog().planWrite("u", CREATE, TestWarehouse.SCHEMA, null, false);
+    TransactionRecord record = warehouse.createRecord("a", List.of(), new TableUpdate.MetadataChange(other));
+    if (isUndone) {
+      hideTable();
+    }
+    hasTimedOut = true;
+
+    assertThat(createOwner(record, History.RESUMED).commitTransaction("", () -> record))
+        .isInstanceOf(isUndone ? StepResult.Aborted.class : StepResult.Committed.class);
+  }
+
+  @Test
+  void metadataChangeAddsNoSnapshotAndExcludesACommitOnTheSameVersion() {
+    PendingCommit append = new PendingCommit(warehouse.store, stageAppend());
+    PendingCommit change =
+        new PendingCommit(warehouse.store, warehouse.createRecord("c", List.of(), new TableUpdate.MetadataChange(warehouse.planWrite(APPEND))));
+
+    assertThat(change.trySend()).isTrue();
+
+    assertThat(append.trySend()).isFalse();
+    assertThat(warehouse.openMaintenance().listHistory()).hasSize(1);
+    assertThat(append.resolve().isCommitted()).isTrue();
+    assertThat(change.resolve().commits()).containsExactly(change.getCommit());
+  }
+
+  private TransactionRecord stageAppend() {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget target = warehouse.planWrite(APPEND);
+    return warehouse.createRecord("b", List.of(), TestWarehouse.createUpdate(target, warehouse.stageFile(target, "b", 2)));
+  }
+
+  private TransactionOwner createOwner(TransactionRecord record, History history) {
+    return new TransactionOwner(TestWarehouse.createContext(warehouse.store), record.getUri(), history, _ -> hasTimedOut);
+  }
+}
