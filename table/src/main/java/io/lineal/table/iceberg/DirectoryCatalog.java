@@ -1,5 +1,7 @@
 package io.lineal.table.iceberg;
 
+import io.lineal.storage.BackgroundRequest;
+import java.util.Optional;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CommitIntent;
@@ -52,13 +54,19 @@ public final class DirectoryCatalog implements MetadataCatalog {
 
   @Override
   public @Nullable TableMetadata loadMetadata() {
-    boolean isMetadataFile =
-        location.endsWith(".metadata.json") && store.findObject(location) != null;
-    String uri = isMetadataFile ? location : findCurrentUri();
+    if (location.endsWith(".metadata.json") && store.findObject(location) != null) {
+      return readMetadata(location);
+    }
+    Map.Entry<Long, String> listed = findListedVersion();
+    if (listed == null) {
+      return null;
+    }
+    BackgroundRequest<TableMetadata> listedMetadata = BackgroundRequest.start(location, () -> readMetadata(listed.getValue()));
+    String uri = findLastUri(listed);
     try {
-      return uri == null ? null : readMetadata(uri);
+      return uri.equals(listed.getValue()) ? listedMetadata.awaitResult() : readMetadata(uri);
     } catch (ObjectChangedException e) {
-      if (isMetadataFile || Objects.equals(uri, findCurrentUri())) {
+      if (uri.equals(findCurrentUri())) {
         throw e;
       }
       // The version has expired since the listing.
@@ -99,12 +107,16 @@ public final class DirectoryCatalog implements MetadataCatalog {
       @Nullable TableMetadata base, TableMetadata updated, Predicate<TableMetadata> hasChange) {
     String uri = getCommitUri(base);
     byte[] content = MetadataChecksum.appendChecksum(TableMetadataParser.toJson(updated));
+    BackgroundRequest<Optional<String>> hintRequest = BackgroundRequest.start(location, this::findAtomicHintVersion);
     if ((base == null || isUnchanged(base)) && ConditionalWrites.claimKey(store, uri, content)) {
+      // Read before the listing, so that this hint names no version that the listing lacks.
+      Optional<String> hintVersion = hintRequest.awaitResult();
+      BackgroundRequest<Boolean> isBaseUnchanged = BackgroundRequest.start(location, () -> base == null || isUnchanged(base));
       // The object proves nothing if another engine had deleted it as an old version (F33).
       NavigableMap<Long, String> versions = listVersions().urisByVersion();
       long version = parseVersion(uri);
       if (versions.higherKey(version) == null) {
-        if (base != null && !isUnchanged(base)) {
+        if (base != null && !isBaseUnchanged.awaitResult()) {
           // The table was dropped or restored, and this version would hide its replacement.
           store.deleteObjects(List.of(uri));
           throw CommitBlockedException.createForMissingTable(base.metadataFileLocation());
@@ -114,7 +126,9 @@ public final class DirectoryCatalog implements MetadataCatalog {
           store.deleteObjects(List.of(uri));
           throw CommitBlockedException.createForMissingTable(location);
         }
-        tryUpdateVersionHint();
+        if (hintVersion.isEmpty() || !tryReplaceHint(hintVersion.get(), version)) {
+ tryUpdateVersionHint();
+}
         return true;
       }
     }
@@ -208,6 +222,23 @@ public final class DirectoryCatalog implements MetadataCatalog {
     }
   }
 
+  /** Returns the hint's object version, if the store can compare and replace it atomically. */
+  private Optional<String> findAtomicHintVersion() {
+    try {
+      return location.startsWith(Uris.FILE_PREFIX) ? Optional.empty() : Optional.ofNullable(store.findObject(getHintUri())).map(Store.ObjectInfo::version);
+    } catch (LinealException _) {
+      return Optional.empty();
+    }
+  }
+
+  private boolean tryReplaceHint(String hintVersion, long tableVersion) {
+    try {
+      return store.putIfVersion(getHintUri(), hintVersion, Long.toString(tableVersion).getBytes(StandardCharsets.UTF_8));
+    } catch (LinealException _) {
+      return false;
+    }
+  }
+
   public boolean hasVersionHint() {
     return store.findObject(getHintUri()) != null;
   }
@@ -242,6 +273,11 @@ public final class DirectoryCatalog implements MetadataCatalog {
   }
 
   private @Nullable String findCurrentUri() {
+    Map.Entry<Long, String> listed = findListedVersion();
+    return listed == null ? null : findLastUri(listed);
+  }
+
+  private Map.@Nullable Entry<Long, String> findListedVersion() {
     VersionListing listing = listVersions();
     if (!listing.foreignUris().isEmpty()) {
       throw new LinealException(
@@ -249,10 +285,10 @@ public final class DirectoryCatalog implements MetadataCatalog {
           "Another catalog manages %s, and only it knows which metadata file is current. Name the REST catalog with --table, or the file that the catalog gives as metadata_location, such as %s"
               .formatted(location, listing.foreignUris().getLast()));
     }
-    Map.Entry<Long, String> listed = listing.urisByVersion().lastEntry();
-    if (listed == null) {
-      return null;
-    }
+    return listing.urisByVersion().lastEntry();
+  }
+
+  private String findLastUri(Map.Entry<Long, String> listed) {
     long version = findLastVersion(listed.getKey());
     return version == listed.getKey() ? listed.getValue() : formatVersionUri(version);
   }
