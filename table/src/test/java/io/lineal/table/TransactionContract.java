@@ -81,7 +81,7 @@ abstract class TransactionContract extends RestoredStateContract {
   private TransactionRecord stageAppend() {
     warehouse.commitRow(CREATE, "a", 1);
     TableTarget target = warehouse.planWrite(APPEND);
-    return warehouse.createRecord("b", List.of(), TestWarehouse.createUpdate(target, warehouse.stageFile(target, "b", 2)));
+    return warehouse.createRecord("b", List.of(), warehouse.createUpdate(target, warehouse.stageFile(target, "b", 2)));
   }
 
   private TransactionOwner createOwner(TransactionRecord record, History history) {

@@ -1,5 +1,7 @@
 package io.lineal.testing.faults;
 
+import io.lineal.client.JobState;
+import io.lineal.client.SubmissionKeys;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
@@ -45,7 +47,7 @@ final class ClusterClient implements JobClient {
         callUntilAnswered(() -> service.cancelJob(jobId), deadlineMillis);
       }
     }
-    while (true) {
+    boolean isKeyReleased; while (true) {
       int restoreCount = gate.getRestoreCount();
       JobStatus status =
           callUntilAnswered(() -> service.waitForJob(jobId, Duration.ofSeconds(2)), deadlineMillis);
@@ -56,11 +58,11 @@ final class ClusterClient implements JobClient {
             boolean sorted = job.workload().equals(Workload.SORTED_QUERY.name());
             resultFetcher.recordRead(service, status, marker, sorted, random);
           }
-          break;
+          isKeyReleased = status.state() != JobState.SUCCEEDED && status.outputs().isEmpty() && SubmissionKeys.findUserKey(request.submissionKey()) != null; break;
         }
       }
     }
-    if (random.nextInt(100) < RESUBMITTED_PERCENT) {
+    if (random.nextInt(100) < RESUBMITTED_PERCENT && !isKeyReleased) {
       submitJob(marker, request, deadlineMillis);
     }
   }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Hands the commit requests of jobs to a fault, which applies and answers them. */
 final class CatalogGateway {
-  private static final Pattern JOB_ID = Pattern.compile("/lineal-([^/]+)/snap-");
+  private static final Pattern JOB_ID = Pattern.compile("/lineal-([^/]+)/_transaction-");
 
   /** A request whose sender waits for {@link #sendReply}. */
   record CommitRequest(
@@ -25,7 +25,7 @@ final class CatalogGateway {
     /** Returns whether the catalog has accepted the request. */
     boolean applyRequest() throws IOException {
       return new String(forwarder.forwardRequest(), StandardCharsets.ISO_8859_1)
-          .startsWith("HTTP/1.1 200");
+          .startsWith("HTTP/1.1 20");
     }
 
     void sendReply(int status, String body) {
@@ -57,12 +57,16 @@ final class CatalogGateway {
 
   private byte @Nullable [] interceptRequest(
       String header, byte[] body, FaultyProxy.Forwarder forwarder) {
-    Matcher jobId = JOB_ID.matcher(new String(body, StandardCharsets.UTF_8));
+    String json = new String(body, StandardCharsets.UTF_8); Matcher jobId = JOB_ID.matcher(json);
     if (!jobId.find()) {
       return null;
     }
     if (jobId.group(1).equals(rejectedJobId)) {
       return FaultyProxy.createErrorReply(rejectionStatus, "");
+    }
+    if (!json.contains("/lineal-" + jobId.group(1) + "/snap-")) {
+      // The request changes only a marker.
+      return null;
     }
     String path = header.split(" ", 3)[1];
     CommitRequest request =

@@ -1,5 +1,6 @@
 package io.lineal.testing.faults.workload;
 
+import io.lineal.client.SubmissionKeys;
 import io.lineal.client.JobRequest;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
@@ -130,14 +131,14 @@ public final class WorkloadData {
   public JobRequest createRequest(String script, String warehouse, Map<String, String> settings) {
     Map<String, String> tables = new HashMap<>();
     INPUT_FILES.forEach(input -> tables.put(input.table(), getInputUri(input.table())));
-    return new JobRequest(
+    UUID key = UUID.randomUUID(); return new JobRequest(
         script,
         tables,
         warehouse,
         settings,
         Map.of(),
         List.of(getJarUri()),
-        UUID.randomUUID().toString());
+        key.getLeastSignificantBits() % 2 == 0 ? key.toString() : SubmissionKeys.formatGeneratedKey(key.toString()));
   }
 
   /** Returns the archive of {@link TestFunctions}. */
