@@ -1,7 +1,7 @@
 package io.lineal.coordinator;
 
-import io.lineal.testsupport.Slow;
 import io.lineal.coordinator.TransactionFixture.CatalogKind;
+import io.lineal.testsupport.Slow;
 
 @Slow
 class KilledRestTransactionTest extends KilledTransactionContract {

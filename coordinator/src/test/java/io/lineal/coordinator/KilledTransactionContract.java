@@ -1,5 +1,8 @@
 package io.lineal.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.coordinator.TransactionFixture.CatalogKind;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Gatherers;
@@ -8,8 +11,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.lineal.coordinator.TransactionFixture.CatalogKind;
 
 /** Kills a swap and a move after each write, deletes the job log, and runs the script again. */
 @Timeout(1200)
@@ -37,8 +38,14 @@ abstract class KilledTransactionContract {
 
   /** The directory {@code _lineal} also has the submission keys. */
   @ParameterizedTest
-  @CsvSource({"SWAP, , _lineal", "SWAP, key, _lineal", "MOVE, , _lineal", "MOVE, key, _lineal/runs"})
-  void rerunAfterAKillAtAnyWriteLosesAndRepeatsNothing(Script script, String key, String deletedDirectory) {
+  @CsvSource({
+    "SWAP, , _lineal",
+    "SWAP, key, _lineal",
+    "MOVE, , _lineal",
+    "MOVE, key, _lineal/runs"
+  })
+  void rerunAfterAKillAtAnyWriteLosesAndRepeatsNothing(
+      Script script, String key, String deletedDirectory) {
     List<String> results =
         IntStream.iterate(1, writeCount -> writeCount + 1)
             .boxed()
@@ -46,18 +53,24 @@ abstract class KilledTransactionContract {
             .flatMap(
                 writeCounts ->
                     writeCounts.stream()
-                        .gather(Gatherers.mapConcurrent(CONCURRENT_RUN_COUNT, count -> killAndRerun(script, key, deletedDirectory, count)))
+                        .gather(
+                            Gatherers.mapConcurrent(
+                                CONCURRENT_RUN_COUNT,
+                                count -> killAndRerun(script, key, deletedDirectory, count)))
                         .toList()
                         .stream())
             .takeWhile(result -> !result.isEmpty())
             .toList();
 
-    assertThat(results).containsOnly("SUCCEEDED", key == null ? "TRANSACTION_RECOVERED" : "ATTACHED");
+    assertThat(results)
+        .containsOnly("SUCCEEDED", key == null ? "TRANSACTION_RECOVERED" : "ATTACHED");
   }
 
   /** Returns the result of the rerun, or "" if the first run makes fewer writes. */
   private String killAndRerun(Script script, String key, String deletedDirectory, int writeCount) {
-    try (TransactionFixture fixture = new TransactionFixture(directory.resolve("crash-" + writeCount), getCatalogKind(script, key != null))) {
+    try (TransactionFixture fixture =
+        new TransactionFixture(
+            directory.resolve("crash-" + writeCount), getCatalogKind(script, key != null))) {
       FaultyStore store = fixture.cluster.createStore();
       store.crashAfterWrites(writeCount);
       fixture.runRequest(store, fixture.createRequest(script.sql, key));
@@ -70,10 +83,14 @@ abstract class KilledTransactionContract {
 
       String result = fixture.runScript(script.sql, key);
 
-      String expectedResult = !wasDecided || runsTwice ? "SUCCEEDED" : key == null ? "TRANSACTION_RECOVERED" : "ATTACHED";
+      String expectedResult =
+          !wasDecided || runsTwice
+              ? "SUCCEEDED"
+              : key == null ? "TRANSACTION_RECOVERED" : "ATTACHED";
       assertThat(List.of(result, fixture.readRows()))
           .as("after %d writes", writeCount)
-          .containsExactly(expectedResult, runsTwice ? script.rowsAfterTwoRuns : script.rowsAfterOneRun);
+          .containsExactly(
+              expectedResult, runsTwice ? script.rowsAfterTwoRuns : script.rowsAfterOneRun);
       return result;
     } catch (Exception e) {
       throw new AssertionError("After " + writeCount + " writes", e);

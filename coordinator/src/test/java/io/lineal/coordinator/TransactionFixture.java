@@ -1,5 +1,8 @@
 package io.lineal.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
@@ -7,21 +10,25 @@ import io.lineal.coordinator.leader.OwnerLiveness;
 import io.lineal.core.error.LinealException;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
 import io.lineal.table.JobCleaner;
 import io.lineal.table.commit.StagingOperations;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.maintenance.TableTransactions;
+import io.lineal.worker.Worker;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import io.lineal.worker.Worker;
 
 /** Standalone runs on the tables a, with the ids 1 and 2, and b, with the id 3. */
 final class TransactionFixture implements AutoCloseable {
@@ -31,8 +38,10 @@ final class TransactionFixture implements AutoCloseable {
     REST_WITHOUT_ENDPOINT
   }
 
-  static final String SWAP_SQL = "INSERT OVERWRITE s TABLE a; INSERT OVERWRITE a TABLE b; INSERT OVERWRITE b TABLE s";
-  static final String MOVE_SQL = "INSERT INTO b SELECT * FROM a WHERE id = 1; DELETE FROM a WHERE id = 1";
+  static final String SWAP_SQL =
+      "INSERT OVERWRITE s TABLE a; INSERT OVERWRITE a TABLE b; INSERT OVERWRITE b TABLE s";
+  static final String MOVE_SQL =
+      "INSERT INTO b SELECT * FROM a WHERE id = 1; DELETE FROM a WHERE id = 1";
 
   final TestCluster cluster;
   final AtomicInteger endpointRequestCount = new AtomicInteger();
@@ -42,12 +51,18 @@ final class TransactionFixture implements AutoCloseable {
 
   TransactionFixture(Path directory, CatalogKind kind) throws Exception {
     cluster = new TestCluster(directory);
-    server = kind == CatalogKind.DIRECTORY ? null : new RestCatalogServer(cluster.getUri("warehouse"));
-    warehouse = server == null ? cluster.getUri("warehouse") : server.getUrl() + "?namespace=analytics";
+    server =
+        kind == CatalogKind.DIRECTORY ? null : new RestCatalogServer(cluster.getUri("warehouse"));
+    warehouse =
+        server == null ? cluster.getUri("warehouse") : server.getUrl() + "?namespace=analytics";
     if (server != null) {
       server.setGate(request -> admitRequest(request, kind));
     }
-    assertThat(runScript("CREATE TABLE a AS SELECT id FROM range(1, 3); CREATE TABLE b AS SELECT 3L id", null)).isEqualTo("SUCCEEDED");
+    assertThat(
+            runScript(
+                "CREATE TABLE a AS SELECT id FROM range(1, 3); CREATE TABLE b AS SELECT 3L id",
+                null))
+        .isEqualTo("SUCCEEDED");
   }
 
   String runScript(String sql, String submissionKey) {
@@ -64,8 +79,11 @@ final class TransactionFixture implements AutoCloseable {
     try (Coordinator coordinator = cluster.startStandalone(store);
         Worker _ = cluster.startWorker(cluster.createStore(), coordinator)) {
       JobStatus submitted = coordinator.getJobService().submitJob(request);
-      JobStatus status = coordinator.getJobService().waitForJob(submitted.jobId(), TestCluster.TIMEOUT);
-      return status.errorCode() != null ? status.errorCode().name() : submitted.attached() ? "ATTACHED" : status.state().name();
+      JobStatus status =
+          coordinator.getJobService().waitForJob(submitted.jobId(), TestCluster.TIMEOUT);
+      return status.errorCode() != null
+          ? status.errorCode().name()
+          : submitted.attached() ? "ATTACHED" : status.state().name();
     } catch (LinealException e) {
       return e.getCode().name();
     } catch (RuntimeException e) {
@@ -98,17 +116,29 @@ final class TransactionFixture implements AutoCloseable {
     }
   }
 
-  /** Commits an empty snapshot to a table directory as another engine would, despite its markers. */
+  /** Appends each row of a table directory again, as another engine would, despite its markers. */
   void commitForeignSnapshot(String table) {
     Store store = cluster.createStore().asStore();
     DirectoryCatalog catalog = new DirectoryCatalog(store, warehouse + "/" + table);
     TableMetadata base = catalog.loadMetadata();
-    Snapshot snapshot = StagingOperations.createTable(store, base, catalog.getMetadataDirectory(), 42).newFastAppend().apply();
-    assertThat(catalog.tryCommit(base, TableMetadata.buildFrom(base).setBranchSnapshot(snapshot, "main").build())).isTrue();
+    Table staged = StagingOperations.createTable(store, base, catalog.getMetadataDirectory(), 42);
+    AppendFiles append = staged.newFastAppend();
+    for (FileScanTask task : staged.newScan().planFiles()) {
+      DataFile file = task.file();
+      String copyUri = warehouse + "/" + table + "/data/" + Uris.getFileName(file.location());
+      store.putIfAbsent(copyUri, store.readObject(Uris.normalizeUri(file.location())));
+      append.appendFile(DataFiles.builder(base.spec()).copy(file).withPath(copyUri).build());
+    }
+    Snapshot snapshot = append.apply();
+    assertThat(
+            catalog.tryCommit(
+                base, TableMetadata.buildFrom(base).setBranchSnapshot(snapshot, "main").build()))
+        .isTrue();
   }
 
   TableTransactions openTransactions(String table) {
-    return new TableTransactions(OwnerLiveness.createContext(cluster.createStore().asStore()), table, Map.of(), warehouse);
+    return new TableTransactions(
+        OwnerLiveness.createContext(cluster.createStore().asStore()), table, Map.of(), warehouse);
   }
 
   long countFiles(String name) {

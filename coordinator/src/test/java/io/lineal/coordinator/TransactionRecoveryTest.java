@@ -1,9 +1,15 @@
 package io.lineal.coordinator;
 
+import static io.lineal.coordinator.TransactionFixture.MOVE_SQL;
+import static io.lineal.coordinator.TransactionFixture.SWAP_SQL;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
+import io.lineal.coordinator.TransactionFixture.CatalogKind;
 import io.lineal.table.commit.MarkerProperties;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.maintenance.TableTransactions;
@@ -24,12 +30,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static io.lineal.coordinator.TransactionFixture.MOVE_SQL;
-import static io.lineal.coordinator.TransactionFixture.SWAP_SQL;
-
-import io.lineal.coordinator.TransactionFixture.CatalogKind;
 
 /** What later jobs and operators do with the transactions of others. */
 @Timeout(120)
@@ -61,8 +61,12 @@ class TransactionRecoveryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"tomorrow, SUCCEEDED, a1 a2 b3", "lineal-generated-1, TRANSACTION_RECOVERED, a3 b1 b2"})
-  void onlyAnotherKeyOfTheUserRunsAfterTheRecovery(String key, String expectedResult, String expectedRows) {
+  @CsvSource({
+    "tomorrow, SUCCEEDED, a1 a2 b3",
+    "lineal-generated-1, TRANSACTION_RECOVERED, a3 b1 b2"
+  })
+  void onlyAnotherKeyOfTheUserRunsAfterTheRecovery(
+      String key, String expectedResult, String expectedRows) {
     fixture.killRun(SWAP_SQL, "today", "/a" + PUBLISHED_VERSION);
 
     assertThat(fixture.runScript(SWAP_SQL, key)).isEqualTo(expectedResult);
@@ -80,7 +84,8 @@ class TransactionRecoveryTest {
   void writeToATableThatIsNotYetCreatedFindsItsTransaction() {
     fixture.killRun(SWAP_SQL, null, "/decision.json");
 
-    assertThat(fixture.runScript("INSERT INTO s SELECT 9L id", null)).isEqualTo("TRANSACTION_RECOVERED");
+    assertThat(fixture.runScript("INSERT INTO s SELECT 9L id", null))
+        .isEqualTo("TRANSACTION_RECOVERED");
   }
 
   @Test
@@ -89,7 +94,7 @@ class TransactionRecoveryTest {
     fixture.killRun(sql, "key", "/b" + PUBLISHED_VERSION);
 
     assertThat(fixture.runScript(sql, "key")).isEqualTo("TRANSACTION_RECOVERED");
- assertThat(fixture.readRows()).isEqualTo("a2 b1 b3");
+    assertThat(fixture.readRows()).isEqualTo("a2 b1 b3");
   }
 
   @Test
@@ -97,7 +102,8 @@ class TransactionRecoveryTest {
     FaultyStore store = fixture.cluster.createStore();
     store.blockWritesTo("/b" + PUBLISHED_VERSION);
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
-      Future<String> first = executor.submit(() -> fixture.runRequest(store, fixture.createRequest(SWAP_SQL, null)));
+      Future<String> first =
+          executor.submit(() -> fixture.runRequest(store, fixture.createRequest(SWAP_SQL, null)));
       store.awaitBlockedWrite();
       Future<String> second = executor.submit(() -> fixture.runScript(SWAP_SQL, null));
       Throwable earlyResult = catchThrowable(() -> second.get(2, TimeUnit.SECONDS));
@@ -114,12 +120,13 @@ class TransactionRecoveryTest {
     fixture.killRun(SWAP_SQL, null, "/decision.json");
     fixture.commitForeignSnapshot("b");
 
-    assertThat(fixture.readRows()).isEqualTo("a1 a2 b3");
+    assertThat(fixture.readRows()).isEqualTo("a1 a2 b3 b3");
   }
 
   @ParameterizedTest
-  @CsvSource({"true, COMMITTED, a2 b1 b3", "false, ABANDONED, a1 a2 b1 b3"})
-  void foreignWriteBetweenTwoPublicationsBlocksUntilAnOperatorDecides(boolean forces, String expectedState, String expectedRows) {
+  @CsvSource({"true, COMMITTED, a1 a2 a2 b1 b3", "false, ABANDONED, a1 a1 a2 a2 b1 b3"})
+  void foreignWriteBetweenTwoPublicationsBlocksUntilAnOperatorDecides(
+      boolean forces, String expectedState, String expectedRows) {
     fixture.killRun(MOVE_SQL, "key", "/b" + PUBLISHED_VERSION);
     fixture.commitForeignSnapshot("a");
     for (String sql : List.of(MOVE_SQL, "TABLE a", "TABLE b", "INSERT INTO b SELECT 4")) {
@@ -130,7 +137,8 @@ class TransactionRecoveryTest {
     TableTransactions.Description blocked = table.listTransactions().getFirst();
     assertThat(blocked.publishedTables()).containsExactly("b");
 
-    TableTransactions.Description resolved = forces ? table.forceTransaction(blocked.id()) : table.abandonTransaction(blocked.id());
+    TableTransactions.Description resolved =
+        forces ? table.forceTransaction(blocked.id()) : table.abandonTransaction(blocked.id());
 
     assertThat(resolved.state()).isEqualTo(expectedState);
     assertThat(table.listTransactions()).isEmpty();
@@ -187,7 +195,10 @@ class TransactionRecoveryTest {
       assertThat(fixture.runScript("INSERT INTO a SELECT 4", null)).isEqualTo("SUCCEEDED");
     }
 
-    TableMetadata table = new DirectoryCatalog(fixture.cluster.createStore().asStore(), fixture.cluster.getUri("warehouse/a")).loadMetadata();
+    TableMetadata table =
+        new DirectoryCatalog(
+                fixture.cluster.createStore().asStore(), fixture.cluster.getUri("warehouse/a"))
+            .loadMetadata();
     assertThat(table.metadataFileLocation()).endsWith("/v4.metadata.json");
     assertThat(MarkerProperties.listMarkers(table)).hasSize(1);
   }

@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+
 /** A request that runs beside others, so that their latencies overlap. */
 public final class BackgroundRequest<T extends @Nullable Object> {
   private final FutureTask<T> task;
@@ -18,15 +19,17 @@ public final class BackgroundRequest<T extends @Nullable Object> {
   }
 
   /** A request to a file runs at once: it is fast, and a hung one would keep a carrier thread. */
-  public static <T extends @Nullable Object> BackgroundRequest<T> start(String uri, Supplier<T> request) {
-    return new BackgroundRequest<>(request, uri.startsWith(Uris.FILE_PREFIX) ? Runnable::run : Thread::startVirtualThread);
+  public static <T extends @Nullable Object> BackgroundRequest<T> start(
+      String uri, Supplier<T> request) {
+    return new BackgroundRequest<>(
+        request, uri.startsWith(Uris.FILE_PREFIX) ? Runnable::run : Thread::startVirtualThread);
   }
 
   public boolean isDone() {
- return task.isDone();
- }
+    return task.isDone();
+  }
 
- /** Returns the result, or throws the request's own exception. */
+  /** Returns the result, or throws the request's own exception. */
   public T awaitResult() {
     try {
       return task.get();

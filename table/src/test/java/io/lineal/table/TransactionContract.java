@@ -1,20 +1,20 @@
 package io.lineal.table;
 
+import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
+import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
 import io.lineal.transaction.StepResult;
 import io.lineal.transaction.TransactionOwner;
+import io.lineal.transaction.TransactionOwner.History;
 import io.lineal.transaction.TransactionRecord;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
-import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
-
-import io.lineal.transaction.TransactionOwner.History;
 
 /** What a job's leader concludes from a transaction, in every kind of catalog. */
 abstract class TransactionContract extends RestoredStateContract {
@@ -29,15 +29,19 @@ abstract class TransactionContract extends RestoredStateContract {
     TransactionOwner owner = createOwner(record, History.UNINTERRUPTED);
     hideTable();
 
-    assertThat(owner.commitTransaction("", () -> record)).isInstanceOf(StepResult.Interrupted.class);
+    assertThat(owner.commitTransaction("", () -> record))
+        .isInstanceOf(StepResult.Interrupted.class);
     hasTimedOut = true;
     assertThat(owner.commitTransaction("", () -> record))
-        .isInstanceOfSatisfying(StepResult.Aborted.class, aborted -> assertThat(aborted.code()).isEqualTo(ErrorCode.TABLE_NOT_FOUND));
+        .isInstanceOfSatisfying(
+            StepResult.Aborted.class,
+            aborted -> assertThat(aborted.code()).isEqualTo(ErrorCode.TABLE_NOT_FOUND));
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void nextLeaderKnowsTheOutcomeInAMissingTableOnlyBeforeTheDecision(boolean isDecided) throws Exception {
+  void nextLeaderKnowsTheOutcomeInAMissingTableOnlyBeforeTheDecision(boolean isDecided)
+      throws Exception {
     TransactionRecord record = stageAppend();
     if (isDecided) {
       var _ = new PendingCommit(warehouse.store, record);
@@ -53,8 +57,10 @@ abstract class TransactionContract extends RestoredStateContract {
   @ValueSource(booleans = {false, true})
   void resumedJobCommitsOnlyIfItsEarlierCommitWasNotUndone(boolean isUndone) throws Exception {
     warehouse.commitRow(CREATE, "a", 1);
-    TableTarget other = warehouse.createCatalog().planWrite("u", CREATE, TestWarehouse.SCHEMA, null, false);
-    TransactionRecord record = warehouse.createRecord("a", List.of(), new TableUpdate.MetadataChange(other));
+    TableTarget other =
+        warehouse.createCatalog().planWrite("u", CREATE, TestWarehouse.SCHEMA, null, false);
+    TransactionRecord record =
+        warehouse.createRecord("a", List.of(), new TableUpdate.MetadataChange(other));
     if (isUndone) {
       hideTable();
     }
@@ -68,7 +74,10 @@ abstract class TransactionContract extends RestoredStateContract {
   void metadataChangeAddsNoSnapshotAndExcludesACommitOnTheSameVersion() {
     PendingCommit append = new PendingCommit(warehouse.store, stageAppend());
     PendingCommit change =
-        new PendingCommit(warehouse.store, warehouse.createRecord("c", List.of(), new TableUpdate.MetadataChange(warehouse.planWrite(APPEND))));
+        new PendingCommit(
+            warehouse.store,
+            warehouse.createRecord(
+                "c", List.of(), new TableUpdate.MetadataChange(warehouse.planWrite(APPEND))));
 
     assertThat(change.trySend()).isTrue();
 
@@ -81,10 +90,12 @@ abstract class TransactionContract extends RestoredStateContract {
   private TransactionRecord stageAppend() {
     warehouse.commitRow(CREATE, "a", 1);
     TableTarget target = warehouse.planWrite(APPEND);
-    return warehouse.createRecord("b", List.of(), warehouse.createUpdate(target, warehouse.stageFile(target, "b", 2)));
+    return warehouse.createRecord(
+        "b", List.of(), warehouse.createUpdate(target, warehouse.stageFile(target, "b", 2)));
   }
 
   private TransactionOwner createOwner(TransactionRecord record, History history) {
-    return new TransactionOwner(TestWarehouse.createContext(warehouse.store), record.getUri(), history, _ -> hasTimedOut);
+    return new TransactionOwner(
+        TestWarehouse.createContext(warehouse.store), record.getUri(), history, _ -> hasTimedOut);
   }
 }

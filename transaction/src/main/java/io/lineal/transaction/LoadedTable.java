@@ -30,10 +30,10 @@ public interface LoadedTable {
   void checkConflicts(TransactionRecord record, TableUpdate update);
 
   /** Starts the reads of the next {@link #stageUpdate}. */
- default void prefetchFiles(TransactionRecord record, TableUpdate update) {}
+  default void prefetchFiles(TransactionRecord record, TableUpdate update) {}
 
- /**
- * Checks that the files of {@code update} exist, and derives the next version without publishing
+  /**
+   * Checks that the files of {@code update} exist, and derives the next version without publishing
    * it. That version has {@code otherMarkers} and the PUBLISHED marker of {@code record}.
    *
    * @param isForced whether to ignore that rows which the job has read have changed

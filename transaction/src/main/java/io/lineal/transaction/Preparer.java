@@ -27,7 +27,7 @@ final class Preparer {
   /** Stages an update of the only table, which needs no marker. */
   StagedUpdate stageUpdate(TableUpdate update, LoadedTable loadedTable) {
     LoadedTable table = loadedTable;
- table.prefetchFiles(record, update);
+    table.prefetchFiles(record, update);
     for (int attempt = 0; attempt < TransactionErrors.MAX_ATTEMPT_COUNT; attempt++) {
       List<Marker> markers = otherMarkers.resolveMarkers(record, update.target(), table);
       if (markers != null) {
@@ -41,7 +41,10 @@ final class Preparer {
   /** Stages each update as a test. {@code tables} has one element for each. */
   void checkUpdates(List<LoadedTable> tables) {
     for (int index = 0; index < tables.size(); index++) {
-      tables.get(index).stageUpdate(record, record.updates().get(index), List.of(), false).awaitFiles();
+      tables
+          .get(index)
+          .stageUpdate(record, record.updates().get(index), List.of(), false)
+          .awaitFiles();
     }
   }
 

@@ -69,7 +69,7 @@ final class Publisher {
       return false;
     }
     updates.forEach(StagedUpdate::awaitFiles);
- // Whatever the reply, a part of the request may have applied.
+    // Whatever the reply, a part of the request may have applied.
     return sentCommits.sendCommit(() -> true) && catalog.sendTogether(List.copyOf(updates));
   }
 

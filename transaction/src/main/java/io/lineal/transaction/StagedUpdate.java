@@ -6,8 +6,8 @@ import io.lineal.core.table.TableCommit;
 public interface StagedUpdate {
   TableCommit getCommit();
 
- /** Throws if a file of the version cannot be written. {@link #tryCommit} also waits for them. */
- default void awaitFiles() {}
+  /** Throws if a file of the version cannot be written. {@link #tryCommit} also waits for them. */
+  default void awaitFiles() {}
 
   /**
    * Returns true if the version is published. Returns false if the table lacks its marker and the

@@ -1,11 +1,11 @@
 package io.lineal.transaction;
 
-import io.lineal.storage.BackgroundRequest;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
+import io.lineal.storage.BackgroundRequest;
 import io.lineal.transaction.TransactionDirectory.Decision;
 import java.util.List;
 import java.util.Objects;
@@ -60,10 +60,13 @@ public final class Transaction {
     if (storedRecord != null && directory.isDecided()) {
       return resolve();
     }
-        List<BackgroundRequest<LoadedTable>> loads =
+    List<BackgroundRequest<LoadedTable>> loads =
         proposed.updates().stream()
             .map(TableUpdate::target)
-            .map(target -> BackgroundRequest.start(target.location(), () -> context.catalog().loadTable(target)))
+            .map(
+                target ->
+                    BackgroundRequest.start(
+                        target.location(), () -> context.catalog().loadTable(target)))
             .toList();
     if (!proposed.hasSeveralTables() && !loads.getFirst().isDone()) {
       claimRecord(proposed);
@@ -80,7 +83,7 @@ public final class Transaction {
       }
     }
     // The record precedes the check of the files; see TransactionDirectory.deleteClosure.
- TransactionRecord record = claimRecord(proposed);
+    TransactionRecord record = claimRecord(proposed);
     if (!record.equals(proposed) && directory.isDecided()) {
       return resolve();
     }
@@ -172,7 +175,7 @@ public final class Transaction {
     }
     TransactionRecord record = getRecord();
     // A creation cannot be revoked, so only these objects can show that none was sent.
- if ((record.hasSeveralTables() && !directory.claimStart(false)) || sentCommits.tryWithdraw()) {
+    if ((record.hasSeveralTables() && !directory.claimStart(false)) || sentCommits.tryWithdraw()) {
 
       directory.writeOutcome(Outcome.ABORTED);
       createRevoker(record).releaseTables();
@@ -316,7 +319,10 @@ public final class Transaction {
     return new Revoker(context.catalog(), directory, record);
   }
 
-private TransactionRecord claimRecord(TransactionRecord proposed) {
-TransactionRecord record = Objects.requireNonNullElseGet(storedRecord, () -> directory.claimRecord(proposed)); storedRecord = record; return record;
-}
+  private TransactionRecord claimRecord(TransactionRecord proposed) {
+    TransactionRecord record =
+        Objects.requireNonNullElseGet(storedRecord, () -> directory.claimRecord(proposed));
+    storedRecord = record;
+    return record;
+  }
 }

@@ -117,8 +117,8 @@ public final class TransactionOwner {
 
   private boolean isPermanent(LinealException failure) {
     boolean mayPass =
-        failure instanceof CommitBlockedException || failure.getCode() == ErrorCode.TABLE_NOT_FOUND
-
+        failure instanceof CommitBlockedException
+            || failure.getCode() == ErrorCode.TABLE_NOT_FOUND
             || (failure instanceof CommitRejectedException
                 && failure.getCode() == ErrorCode.ACCESS_DENIED);
     return !TransactionErrors.isOutage(failure) && (!mayPass || hasTimedOut.test(failure));

@@ -281,8 +281,12 @@ public final class Commits {
       finishCommit(job, List.of());
       if (job.state.findStopRequest() == null) {
         // A rerun would repeat the statements of earlier commit groups.
-        boolean isRepeatable = event.code() == ErrorCode.COMMIT_CONFLICT && JobLifecycle.getCommits(job).isEmpty();
-        lifecycle.stopJob(job, event.code(), event.message() + (isRepeatable ? " It is safe to run the job again." : ""));
+        boolean isRepeatable =
+            event.code() == ErrorCode.COMMIT_CONFLICT && JobLifecycle.getCommits(job).isEmpty();
+        lifecycle.stopJob(
+            job,
+            event.code(),
+            event.message() + (isRepeatable ? " It is safe to run the job again." : ""));
       }
     }
   }

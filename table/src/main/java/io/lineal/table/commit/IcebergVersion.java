@@ -1,15 +1,15 @@
 package io.lineal.table.commit;
 
-import io.lineal.core.table.JobLayout;
-import io.lineal.storage.Uris;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.OutputFiles;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.TableResolver;
 import io.lineal.table.iceberg.DirectoryCatalog;
@@ -35,14 +35,14 @@ import org.jspecify.annotations.Nullable;
 final class IcebergVersion implements LoadedTable {
   private final Store store;
   private final StagingStore stagingStore;
- private final TableTarget target;
+  private final TableTarget target;
   private final MetadataCatalog catalog;
   private final @Nullable TableMetadata base;
 
   IcebergVersion(
       Store store, TableTarget target, MetadataCatalog catalog, @Nullable TableMetadata base) {
     this.store = store;
- this.stagingStore = new StagingStore(store);
+    this.stagingStore = new StagingStore(store);
     this.target = target;
     this.catalog = catalog;
     this.base = base;
@@ -130,7 +130,8 @@ final class IcebergVersion implements LoadedTable {
 
   @Override
   public void prefetchFiles(TransactionRecord record, TableUpdate update) {
-    if (!(update instanceof TableUpdate.DataChange change) || change.files().manifests().isEmpty()) {
+    if (!(update instanceof TableUpdate.DataChange change)
+        || change.files().manifests().isEmpty()) {
       return;
     }
     Snapshot current = base == null ? null : base.currentSnapshot();
@@ -138,13 +139,18 @@ final class IcebergVersion implements LoadedTable {
       stagingStore.prefetchObject(Uris.normalizeUri(current.manifestListLocation()), 0);
     }
     stagingStore.prefetchListing(JobLayout.getDataDirectory(target, record.job().jobId()));
-    change.files().manifests().forEach(manifest -> stagingStore.prefetchObject(manifest.uri(), manifest.length()));
+    change
+        .files()
+        .manifests()
+        .forEach(manifest -> stagingStore.prefetchObject(manifest.uri(), manifest.length()));
   }
 
-  @Override public StagedUpdate stageUpdate(
+  @Override
+  public StagedUpdate stageUpdate(
       TransactionRecord record, TableUpdate update, List<Marker> otherMarkers, boolean isForced) {
     checkExists(record);
-    SnapshotWriter writer = new SnapshotWriter(stagingStore, createRequest(record, update, isForced));
+    SnapshotWriter writer =
+        new SnapshotWriter(stagingStore, createRequest(record, update, isForced));
     SnapshotWriter.Change change =
         readSnapshots(
             () ->
@@ -163,7 +169,11 @@ final class IcebergVersion implements LoadedTable {
         record.createMarker(Marker.State.PUBLISHED, change.table().uuid(), change.commit());
     List<Marker> markers = Stream.concat(otherMarkers.stream(), Stream.of(marker)).toList();
     return new StagedVersion(
-        catalog, base, MarkerProperties.replaceMarkers(change.table(), markers), marker, stagingStore);
+        catalog,
+        base,
+        MarkerProperties.replaceMarkers(change.table(), markers),
+        marker,
+        stagingStore);
   }
 
   @Override

@@ -1,9 +1,9 @@
 package io.lineal.table.commit;
 
 import io.lineal.core.error.LinealException;
-import io.lineal.transaction.CommitRejectedException;
 import io.lineal.core.table.TableCommit;
 import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.transaction.CommitRejectedException;
 import io.lineal.transaction.Marker;
 import io.lineal.transaction.StagedUpdate;
 import java.util.Objects;
@@ -14,7 +14,11 @@ import org.jspecify.annotations.Nullable;
  * The version {@code updated}, which has the PUBLISHED {@code marker}, and follows {@code base}.
  */
 record StagedVersion(
-    MetadataCatalog catalog, @Nullable TableMetadata base, TableMetadata updated, Marker marker, StagingStore files)
+    MetadataCatalog catalog,
+    @Nullable TableMetadata base,
+    TableMetadata updated,
+    Marker marker,
+    StagingStore files)
     implements StagedUpdate {
   @Override
   public TableCommit getCommit() {
@@ -26,7 +30,8 @@ record StagedVersion(
     files.awaitWrites();
   }
 
-  @Override public boolean tryCommit() {
+  @Override
+  public boolean tryCommit() {
     try {
       awaitFiles();
     } catch (LinealException e) {

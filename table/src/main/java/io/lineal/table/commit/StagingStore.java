@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The store of one attempt to stage a snapshot. Iceberg sends its requests one after the other, and
  * reads some files repeatedly. For an object store, this one reads ahead, caches small manifests,
@@ -24,7 +25,8 @@ final class StagingStore implements Store {
 
   private final Store store;
   private final Map<String, Supplier<byte @Nullable []>> contentsByUri = new ConcurrentHashMap<>();
-  private final Map<String, BackgroundRequest<List<ObjectInfo>>> listingsByUri = new ConcurrentHashMap<>();
+  private final Map<String, BackgroundRequest<List<ObjectInfo>>> listingsByUri =
+      new ConcurrentHashMap<>();
   private final Map<String, BackgroundRequest<String>> writesByUri = new ConcurrentHashMap<>();
 
   StagingStore(Store store) {
@@ -33,13 +35,18 @@ final class StagingStore implements Store {
 
   void prefetchObject(String uri, long size) {
     if (isBuffered(uri, size)) {
-      contentsByUri.put(uri, BackgroundRequest.<byte @Nullable []>start(uri, () -> store.readObject(uri))::awaitResult);
+      contentsByUri.put(
+          uri,
+          BackgroundRequest.<byte @Nullable []>start(uri, () -> store.readObject(uri))
+              ::awaitResult);
     }
   }
 
   void prefetchListing(String directoryUri) {
     if (isBuffered(directoryUri, 0)) {
-      listingsByUri.put(directoryUri, BackgroundRequest.start(directoryUri, () -> store.listObjects(directoryUri)));
+      listingsByUri.put(
+          directoryUri,
+          BackgroundRequest.start(directoryUri, () -> store.listObjects(directoryUri)));
     }
   }
 
@@ -100,7 +107,8 @@ final class StagingStore implements Store {
   }
 
   @Override
-  public void readRange(String uri, @Nullable String expectedVersion, long offset, ByteBuffer target) {
+  public void readRange(
+      String uri, @Nullable String expectedVersion, long offset, ByteBuffer target) {
     getCurrentStore().readRange(uri, expectedVersion, offset, target);
   }
 
@@ -125,7 +133,9 @@ final class StagingStore implements Store {
   }
 
   private boolean isBuffered(String uri, long size) {
-    return !uri.startsWith(Uris.FILE_PREFIX) && size <= MAX_OBJECT_BYTES && contentsByUri.size() < MAX_OBJECT_COUNT;
+    return !uri.startsWith(Uris.FILE_PREFIX)
+        && size <= MAX_OBJECT_BYTES
+        && contentsByUri.size() < MAX_OBJECT_COUNT;
   }
 
   /** The writes to one URI keep their order. */

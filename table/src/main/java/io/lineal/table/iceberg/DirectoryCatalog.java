@@ -1,11 +1,10 @@
 package io.lineal.table.iceberg;
 
-import io.lineal.storage.BackgroundRequest;
-import java.util.Optional;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.JobLayout;
+import io.lineal.storage.BackgroundRequest;
 import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.NumberedObjects;
 import io.lineal.storage.ObjectChangedException;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -61,7 +61,8 @@ public final class DirectoryCatalog implements MetadataCatalog {
     if (listed == null) {
       return null;
     }
-    BackgroundRequest<TableMetadata> listedMetadata = BackgroundRequest.start(location, () -> readMetadata(listed.getValue()));
+    BackgroundRequest<TableMetadata> listedMetadata =
+        BackgroundRequest.start(location, () -> readMetadata(listed.getValue()));
     String uri = findLastUri(listed);
     try {
       return uri.equals(listed.getValue()) ? listedMetadata.awaitResult() : readMetadata(uri);
@@ -107,11 +108,13 @@ public final class DirectoryCatalog implements MetadataCatalog {
       @Nullable TableMetadata base, TableMetadata updated, Predicate<TableMetadata> hasChange) {
     String uri = getCommitUri(base);
     byte[] content = MetadataChecksum.appendChecksum(TableMetadataParser.toJson(updated));
-    BackgroundRequest<Optional<String>> hintRequest = BackgroundRequest.start(location, this::findAtomicHintVersion);
+    BackgroundRequest<Optional<String>> hintRequest =
+        BackgroundRequest.start(location, this::findAtomicHintVersion);
     if ((base == null || isUnchanged(base)) && ConditionalWrites.claimKey(store, uri, content)) {
       // Read before the listing, so that this hint names no version that the listing lacks.
       Optional<String> hintVersion = hintRequest.awaitResult();
-      BackgroundRequest<Boolean> isBaseUnchanged = BackgroundRequest.start(location, () -> base == null || isUnchanged(base));
+      BackgroundRequest<Boolean> isBaseUnchanged =
+          BackgroundRequest.start(location, () -> base == null || isUnchanged(base));
       // The object proves nothing if another engine had deleted it as an old version (F33).
       NavigableMap<Long, String> versions = listVersions().urisByVersion();
       long version = parseVersion(uri);
@@ -127,8 +130,8 @@ public final class DirectoryCatalog implements MetadataCatalog {
           throw CommitBlockedException.createForMissingTable(location);
         }
         if (hintVersion.isEmpty() || !tryReplaceHint(hintVersion.get(), version)) {
- tryUpdateVersionHint();
-}
+          tryUpdateVersionHint();
+        }
         return true;
       }
     }
@@ -225,7 +228,9 @@ public final class DirectoryCatalog implements MetadataCatalog {
   /** Returns the hint's object version, if the store can compare and replace it atomically. */
   private Optional<String> findAtomicHintVersion() {
     try {
-      return location.startsWith(Uris.FILE_PREFIX) ? Optional.empty() : Optional.ofNullable(store.findObject(getHintUri())).map(Store.ObjectInfo::version);
+      return location.startsWith(Uris.FILE_PREFIX)
+          ? Optional.empty()
+          : Optional.ofNullable(store.findObject(getHintUri())).map(Store.ObjectInfo::version);
     } catch (LinealException _) {
       return Optional.empty();
     }
@@ -233,7 +238,8 @@ public final class DirectoryCatalog implements MetadataCatalog {
 
   private boolean tryReplaceHint(String hintVersion, long tableVersion) {
     try {
-      return store.putIfVersion(getHintUri(), hintVersion, Long.toString(tableVersion).getBytes(StandardCharsets.UTF_8));
+      return store.putIfVersion(
+          getHintUri(), hintVersion, Long.toString(tableVersion).getBytes(StandardCharsets.UTF_8));
     } catch (LinealException _) {
       return false;
     }

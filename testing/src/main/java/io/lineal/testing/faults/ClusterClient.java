@@ -1,10 +1,10 @@
 package io.lineal.testing.faults;
 
-import io.lineal.client.JobState;
-import io.lineal.client.SubmissionKeys;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
+import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
+import io.lineal.client.SubmissionKeys;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.testing.faults.commit.LoadGate;
@@ -47,7 +47,8 @@ final class ClusterClient implements JobClient {
         callUntilAnswered(() -> service.cancelJob(jobId), deadlineMillis);
       }
     }
-    boolean isKeyReleased; while (true) {
+    boolean isKeyReleased;
+    while (true) {
       int restoreCount = gate.getRestoreCount();
       JobStatus status =
           callUntilAnswered(() -> service.waitForJob(jobId, Duration.ofSeconds(2)), deadlineMillis);
@@ -58,7 +59,11 @@ final class ClusterClient implements JobClient {
             boolean sorted = job.workload().equals(Workload.SORTED_QUERY.name());
             resultFetcher.recordRead(service, status, marker, sorted, random);
           }
-          isKeyReleased = status.state() != JobState.SUCCEEDED && status.outputs().isEmpty() && SubmissionKeys.findUserKey(request.submissionKey()) != null; break;
+          isKeyReleased =
+              status.state() != JobState.SUCCEEDED
+                  && status.outputs().isEmpty()
+                  && SubmissionKeys.findUserKey(request.submissionKey()) != null;
+          break;
         }
       }
     }

@@ -57,7 +57,8 @@ final class CatalogGateway {
 
   private byte @Nullable [] interceptRequest(
       String header, byte[] body, FaultyProxy.Forwarder forwarder) {
-    String json = new String(body, StandardCharsets.UTF_8); Matcher jobId = JOB_ID.matcher(json);
+    String json = new String(body, StandardCharsets.UTF_8);
+    Matcher jobId = JOB_ID.matcher(json);
     if (!jobId.find()) {
       return null;
     }

@@ -1,7 +1,7 @@
 package io.lineal.testing.faults.workload;
 
-import io.lineal.client.SubmissionKeys;
 import io.lineal.client.JobRequest;
+import io.lineal.client.SubmissionKeys;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.testing.faults.history.HistoryEvent.ExpectedOutput;
@@ -131,14 +131,17 @@ public final class WorkloadData {
   public JobRequest createRequest(String script, String warehouse, Map<String, String> settings) {
     Map<String, String> tables = new HashMap<>();
     INPUT_FILES.forEach(input -> tables.put(input.table(), getInputUri(input.table())));
-    UUID key = UUID.randomUUID(); return new JobRequest(
+    UUID key = UUID.randomUUID();
+    return new JobRequest(
         script,
         tables,
         warehouse,
         settings,
         Map.of(),
         List.of(getJarUri()),
-        key.getLeastSignificantBits() % 2 == 0 ? key.toString() : SubmissionKeys.formatGeneratedKey(key.toString()));
+        key.getLeastSignificantBits() % 2 == 0
+            ? key.toString()
+            : SubmissionKeys.formatGeneratedKey(key.toString()));
   }
 
   /** Returns the archive of {@link TestFunctions}. */
