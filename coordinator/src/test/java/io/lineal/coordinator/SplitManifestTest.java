@@ -1,5 +1,8 @@
 package io.lineal.coordinator;
 
+import java.time.Instant;
+import java.util.Map;
+import io.lineal.table.maintenance.TableMaintenance;
 import static io.lineal.coordinator.TestCluster.TIMEOUT;
 import static io.lineal.coordinator.TestCluster.createRequest;
 import static io.lineal.coordinator.TestCluster.queryRows;
@@ -140,6 +143,10 @@ class SplitManifestTest {
     assertThat(
             queryRows(service, "SELECT count(DISTINCT uri), count(version) FROM `list.jsonl.zst`"))
         .containsExactly(List.of(1500L, 1500L));
+
+ runJob(service, "INSERT OVERWRITE t VALUES (1, 1)");
+ new TableMaintenance(leaderStore.asStore(), "t", Map.of(), cluster.getUri("warehouse")).expireSnapshots(Instant.now().plusSeconds(3600), 1);
+ assertThat(findTableFiles("/inputs-")).isEmpty();
   }
 
   @Test
