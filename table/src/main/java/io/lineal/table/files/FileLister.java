@@ -82,12 +82,12 @@ public final class FileLister {
     // Local files must be compared with each other, because links can repeat them.
     return rootUri.startsWith(Uris.FILE_PREFIX)
         ? null
-        : new TableListing(listRemoteDirectory(rootUri, ""), null);
+        : new TableListing(listRemoteDirectory(rootUri, "", true), null);
   }
 
-  List<DirectoryFiles> listRemoteDirectory(String rootUri, String relativePath) {
+  List<DirectoryFiles> listRemoteDirectory(String rootUri, String relativePath, boolean mayDivide) {
     return recursiveLister.mapPages(
-        rootUri + relativePath,
+        rootUri + relativePath, mayDivide,
         objects -> DirectoryFiles.groupFiles(selectDataFiles(rootUri, objects)));
   }
 

@@ -138,7 +138,7 @@ final class PartitionTree {
 
   private List<DirectoryFiles> listFiles(String path) {
     if (!rootUri.startsWith(Uris.FILE_PREFIX)) {
-      return lister.listRemoteDirectory(rootUri, path);
+      return lister.listRemoteDirectory(rootUri, path, false);
     }
     List<FileLister.ListedFile> files =
         listAcrossOutage(
