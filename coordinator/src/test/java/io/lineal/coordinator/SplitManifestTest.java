@@ -1,8 +1,5 @@
 package io.lineal.coordinator;
 
-import java.time.Instant;
-import java.util.Map;
-import io.lineal.table.maintenance.TableMaintenance;
 import static io.lineal.coordinator.TestCluster.TIMEOUT;
 import static io.lineal.coordinator.TestCluster.createRequest;
 import static io.lineal.coordinator.TestCluster.queryRows;
@@ -17,10 +14,13 @@ import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.storage.Uris;
+import io.lineal.table.maintenance.TableMaintenance;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -144,9 +144,10 @@ class SplitManifestTest {
             queryRows(service, "SELECT count(DISTINCT uri), count(version) FROM `list.jsonl.zst`"))
         .containsExactly(List.of(1500L, 1500L));
 
- runJob(service, "INSERT OVERWRITE t VALUES (1, 1)");
- new TableMaintenance(leaderStore.asStore(), "t", Map.of(), cluster.getUri("warehouse")).expireSnapshots(Instant.now().plusSeconds(3600), 1);
- assertThat(findTableFiles("/inputs-")).isEmpty();
+    runJob(service, "INSERT OVERWRITE t VALUES (1, 1)");
+    new TableMaintenance(leaderStore.asStore(), "t", Map.of(), cluster.getUri("warehouse"))
+        .expireSnapshots(Instant.now().plusSeconds(3600), 1);
+    assertThat(findTableFiles("/inputs-")).isEmpty();
   }
 
   @Test

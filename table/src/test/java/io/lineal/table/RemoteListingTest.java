@@ -1,21 +1,22 @@
 package io.lineal.table;
 
-import io.lineal.core.table.Catalog;
-import io.lineal.core.type.DataType;
+import static io.lineal.table.TestWarehouse.createComparison;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Settings;
+import io.lineal.core.table.Catalog;
 import io.lineal.core.table.InputFile;
-import java.util.stream.IntStream;
+import io.lineal.core.type.DataType;
+import io.lineal.storage.MemoryStore;
+import io.lineal.storage.Store;
+import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
-import io.lineal.storage.MemoryStore;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import java.lang.reflect.Proxy;
-import io.lineal.core.plan.Settings;
-import java.nio.charset.StandardCharsets;
-import io.lineal.storage.Store;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.lineal.table.TestWarehouse.createComparison;
 
 /** Large directories in a store that lists 1,000 keys per request. */
 class RemoteListingTest {
@@ -26,15 +27,31 @@ class RemoteListingTest {
 
   /** The arguments of a path are the file's index, and that index modulo 2 and modulo 100. */
   @ParameterizedTest
-  @ValueSource(strings = {"%d", "a=%2$d/%1$d", "a=%2$d/b=%3$d/%1$d", "a=%3$d/b=%1$d/c=%2$d/0", "%2$d/%3$d/%1$d", "a=%2$d//b=%3$d/%1$d", "a=%2$d/x/id=%3$d/%1$d"})
+  @ValueSource(
+      strings = {
+        "%d",
+        "a=%2$d/%1$d",
+        "a=%2$d/b=%3$d/%1$d",
+        "a=%3$d/b=%1$d/c=%2$d/0",
+        "%2$d/%3$d/%1$d",
+        "a=%2$d//b=%3$d/%1$d",
+        "a=%2$d/x/id=%3$d/%1$d"
+      })
   void listsEachFileOnce(String pathFormat) {
     List<String> uris =
         IntStream.range(0, FILE_COUNT)
-            .mapToObj(index -> "s3://bucket/t/" + pathFormat.formatted(index, index % 2, index % 100) + ".jsonl")
+            .mapToObj(
+                index ->
+                    "s3://bucket/t/"
+                        + pathFormat.formatted(index, index % 2, index % 100)
+                        + ".jsonl")
             .toList();
-    uris.forEach(uri -> objects.putObject(uri, List.of(StandardCharsets.UTF_8.encode("{\"id\": 1}"))));
+    uris.forEach(
+        uri -> objects.putObject(uri, List.of(StandardCharsets.UTF_8.encode("{\"id\": 1}"))));
     Catalog.Table table =
-        new WarehouseCatalog(createPagedStore(), Map.of("t", "s3://bucket/t"), null, Settings.DEFAULT).findTable("t", null);
+        new WarehouseCatalog(
+                createPagedStore(), Map.of("t", "s3://bucket/t"), null, Settings.DEFAULT)
+            .findTable("t", null);
 
     if (pathFormat.startsWith("a=")) {
       assertThat(listSortedUris(table, createComparison("=", 1, DataType.INT, "1")))
@@ -44,7 +61,13 @@ class RemoteListingTest {
   }
 
   private static List<String> listSortedUris(Catalog.Table table, Expression predicate) {
-    return table.planScan(List.of(0), predicate).getFileList().streamFiles().map(InputFile::uri).sorted().toList();
+    return table
+        .planScan(List.of(0), predicate)
+        .getFileList()
+        .streamFiles()
+        .map(InputFile::uri)
+        .sorted()
+        .toList();
   }
 
   private Store createPagedStore() {
@@ -62,6 +85,7 @@ class RemoteListingTest {
     List<Store.ObjectInfo> allObjects = objects.listObjects(directoryUri);
     int start = token == null ? 0 : Integer.parseInt(token);
     int end = Math.min(start + PAGE_SIZE, allObjects.size());
-    return new Store.ObjectPage(allObjects.subList(start, end), end < allObjects.size() ? Integer.toString(end) : null);
+    return new Store.ObjectPage(
+        allObjects.subList(start, end), end < allObjects.size() ? Integer.toString(end) : null);
   }
 }

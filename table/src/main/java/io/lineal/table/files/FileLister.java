@@ -87,7 +87,8 @@ public final class FileLister {
 
   List<DirectoryFiles> listRemoteDirectory(String rootUri, String relativePath, boolean mayDivide) {
     return recursiveLister.mapPages(
-        rootUri + relativePath, mayDivide,
+        rootUri + relativePath,
+        mayDivide,
         objects -> DirectoryFiles.groupFiles(selectDataFiles(rootUri, objects)));
   }
 

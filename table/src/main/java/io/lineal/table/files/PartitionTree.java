@@ -57,7 +57,8 @@ final class PartitionTree {
       FileLister lister, String rootUri, List<FileLister.ListedFile> firstFiles) {
     PartitionTree tree = new PartitionTree(lister, rootUri, firstFiles);
     int depth = tree.levelPrefixes.size();
-    if (depth == 0 || tree.firstFile.getDirectoryPath().indexOf('=', tree.getFirstLeaf().length()) >= 0
+    if (depth == 0
+        || tree.firstFile.getDirectoryPath().indexOf('=', tree.getFirstLeaf().length()) >= 0
         || (!rootUri.startsWith(Uris.FILE_PREFIX)
             && countDirectories(firstFiles, depth - 1)
                 > 2 * RecursiveLister.MAX_DIRECTORIES_PER_PAGE)) {

@@ -46,8 +46,12 @@ final class RecursiveLister {
     return mapPages(directoryUri, true, objects -> objects);
   }
 
-  /** Concatenates the results for consecutive parts of the listing, without holding all objects. Unless {@code mayDivide} is set, the pages are fetched in sequence. */
-  <T> List<T> mapPages(String directoryUri, boolean mayDivide, Function<List<Store.ObjectInfo>, List<T>> mapper) {
+  /**
+   * Concatenates the results for consecutive parts of the listing, without holding all objects.
+   * Unless {@code mayDivide} is set, the pages are fetched in sequence.
+   */
+  <T> List<T> mapPages(
+      String directoryUri, boolean mayDivide, Function<List<Store.ObjectInfo>, List<T>> mapper) {
     String prefix = Uris.resolveUri(directoryUri, "");
     Store.ObjectPage peeked = peekedPages.remove(directoryUri);
     Store.ObjectPage page = peeked != null ? peeked : listPage(directoryUri, null);
@@ -72,7 +76,8 @@ final class RecursiveLister {
   private <T> List<T> mapChildren(String prefix, Function<List<Store.ObjectInfo>, List<T>> mapper) {
     Store.DirectoryListing children = listDirectory(prefix);
     List<T> results = new ArrayList<>(mapper.apply(children.objects()));
-    results.addAll(mapConcurrently(children.directoryUris(), uri -> mapPages(uri + "/", true, mapper)));
+    results.addAll(
+        mapConcurrently(children.directoryUris(), uri -> mapPages(uri + "/", true, mapper)));
     return results;
   }
 
