@@ -1,5 +1,11 @@
 package io.lineal.execution;
 
+import io.lineal.execution.lookup.DefaultRowOperator;
+import io.lineal.execution.lookup.ExceptionMergeOperator;
+import io.lineal.execution.aggregate.FirstRowMarkOperator;
+import io.lineal.execution.streaming.TaskBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.task.BatchContext;
 import io.lineal.core.task.TaskInput;
@@ -44,6 +50,7 @@ final class OperatorFactory {
   private final BypassPolicy bypassPolicy;
   private final TransientColumns transientColumns;
   private final ScanPruning scanPruning = new ScanPruning();
+  private final Deque<TaskBuffer> enclosingBuffers = new ArrayDeque<>();
 
   OperatorFactory(
       BatchResources resources,
@@ -77,7 +84,7 @@ final class OperatorFactory {
       case PlanNode.Scan _,
           PlanNode.Project _,
           PlanNode.Join _,
-          PlanNode.RowLookup _,
+          PlanNode.RowLookup _, PlanNode.ExceptionMerge _,
           PlanNode.Explode _,
           PlanNode.Window _ ->
           plan.outputTypes().stream().anyMatch(RowSizes::hasVariableWidth);
@@ -116,6 +123,15 @@ final class OperatorFactory {
               createOperator(node.scan()),
               node,
               transientColumns.getColumns(node));
+      case PlanNode.ExceptionMerge node ->
+          new ExceptionMergeOperator(resources, createInput(node), createOperator(node.exceptionIds()), createOperator(node.rows()), node);
+      case PlanNode.FirstRowMark node -> new FirstRowMarkOperator(resources, createInput(node), node);
+      case PlanNode.DefaultRow node -> new DefaultRowOperator(node);
+      case PlanNode.Buffer node -> createBuffer(node);
+      case PlanNode.BufferRead _ -> {
+        TaskBuffer buffer = enclosingBuffers.getLast();
+        yield _ -> buffer.readPages();
+      }
       case PlanNode.Window node -> createWindow(node);
       case PlanNode.TopN node when node.limit() == 0 -> _ -> PageSource.EMPTY;
       case PlanNode.TopN node -> new TopNOperator(resources, createInput(node), node);
@@ -160,6 +176,18 @@ final class OperatorFactory {
           resources, createFilter(filter, pruned.columns()), pruned.expressions());
     }
     return new ProjectOperator(resources, createInput(node), node.expressions());
+  }
+
+  private Operator createBuffer(PlanNode.Buffer node) {
+    Operator input = createInput(node);
+    TaskBuffer buffer = new TaskBuffer(resources);
+    enclosingBuffers.addLast(buffer);
+    Operator body = createOperator(node.body());
+    enclosingBuffers.removeLast();
+    return taskIndex -> {
+      buffer.storePages(input.openTask(taskIndex));
+      return body.openTask(taskIndex).runAtEnd(buffer::releasePages);
+    };
   }
 
   private Operator createWindow(PlanNode.Window node) {

@@ -1,5 +1,6 @@
 package io.lineal.execution;
 
+import io.lineal.execution.output.HashOrSpreadPartitioner;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Partitioning;
@@ -130,6 +131,8 @@ public final class StageExecutor implements AutoCloseable {
       case Partitioning.HashOrTask hash ->
           new HashOrTaskPartitioner(
               hash, createKeyHasher(hash.columns(), fingerprintHasher), stage.taskCount());
+      case Partitioning.HashOrSpread hash ->
+          new HashOrSpreadPartitioner(hash, createKeyHasher(hash.columns(), fingerprintHasher), createKeyHasher(hash.spreadColumns(), fingerprintHasher));
       case Partitioning.LaterHash hash ->
           new LaterHashPartitioner(
               hash,

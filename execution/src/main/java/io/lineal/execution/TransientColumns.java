@@ -1,5 +1,6 @@
 package io.lineal.execution;
 
+import java.util.List;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.execution.runtime.Columns;
@@ -44,11 +45,12 @@ final class TransientColumns {
         }
         addNode(project.input(), inputColumns);
       }
-      case PlanNode.RowLookup lookup -> {
-        int inputCount = lookup.input().outputTypes().size();
-        addNode(lookup.input(), Set.of());
+      case PlanNode.RowLookup _, PlanNode.ExceptionMerge _ -> {
+        List<PlanNode> inputs = node.getInputs();
+        int inputCount = inputs.getFirst().outputTypes().size();
+        inputs.subList(0, inputs.size() - 1).forEach(input -> addNode(input, Set.of()));
         addNode(
-            lookup.scan(),
+            inputs.getLast(),
             columns.stream()
                 .filter(column -> column >= inputCount)
                 .map(column -> column - inputCount)

@@ -1,5 +1,6 @@
 package io.lineal.planner;
 
+import org.jspecify.annotations.Nullable;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
@@ -160,15 +161,21 @@ public final class Planner {
     PlannerSettings.LateMaterialization mode =
         settings.getValue(PlannerSettings.LATE_MATERIALIZATION);
     double leastCost = earlyPlanner.getCost();
-    List<Boolean> keyLookupChoices =
+    Supplier<@Nullable List<QueryOutput>> outputLookup = () -> rewriteFactory.get().rewriteOutputs(outputs, false);
+    Supplier<@Nullable List<QueryOutput>> keyLookups = () -> rewriteFactory.get().rewriteOutputs(outputs, true);
+    Supplier<@Nullable List<QueryOutput>> exceptions =
+        () -> rewriteFactory.get().rewriteWithExceptions(outputs, settings.getValue(PlannerSettings.BROADCAST_THRESHOLD));
+    List<Supplier<@Nullable List<QueryOutput>>> rewrites =
         switch (mode) {
           case NEVER -> List.of();
-          case OUTPUT -> List.of(false);
-          case AUTO, ALWAYS -> List.of(false, true);
+          case OUTPUT -> List.of(outputLookup);
+          case ALWAYS -> List.of(keyLookups);
+          case EXCEPTIONS -> List.of(outputLookup, exceptions);
+          case AUTO -> List.of(outputLookup, keyLookups, exceptions);
         };
-    for (boolean looksUpKeys : keyLookupChoices) {
+    for (Supplier<@Nullable List<QueryOutput>> rewrite : rewrites) {
       originals.forEach(SharedPlan::setPlan);
-      List<QueryOutput> lateOutputs = rewriteFactory.get().rewriteOutputs(outputs, looksUpKeys);
+      List<QueryOutput> lateOutputs = rewrite.get();
       if (lateOutputs == null) {
         break;
       }

@@ -79,8 +79,7 @@ final class TableReaders implements AutoCloseable {
   }
 
   private void addCachedLocations(PlanNode node) {
-    if (node instanceof PlanNode.RowLookup lookup) {
-      TableScan scan = lookup.scan().scan();
+    if (node instanceof PlanNode.Scan(TableScan scan, var _) && scan.isLookup()) {
       if (!scan.location().startsWith(Uris.FILE_PREFIX)
           && !Collections.disjoint(scan.columns(), Objects.requireNonNull(scan.pairedColumns()))) {
         cachedLocations.add(scan.location());

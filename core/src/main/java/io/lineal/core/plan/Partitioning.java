@@ -16,6 +16,9 @@ public sealed interface Partitioning {
   record HashOrTask(List<Integer> columns, int nullColumn, int partitionCount)
       implements Partitioning {}
 
+  /** Like {@link Hash}, but by {@code spreadColumns} where {@code flagColumn} is true. */
+  record HashOrSpread(List<Integer> columns, int flagColumn, List<Integer> spreadColumns, int partitionCount) implements Partitioning {}
+
   /** The partition is the producing task's index modulo the partition count. */
   record ByTask(int partitionCount) implements Partitioning {}
 

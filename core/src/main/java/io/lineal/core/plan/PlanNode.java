@@ -108,6 +108,27 @@ public sealed interface PlanNode {
   record RowLookup(PlanNode input, int rowIdColumn, Scan scan, List<DataType> outputTypes)
       implements PlanNode {}
 
+  /**
+   * Like {@link RowLookup}, but each row of {@code rows} whose id is not in {@code exceptionIds} is
+   * emitted too, with the values that the input has for the task's {@link DefaultRow}.
+   *
+   * @param exceptionIds one column, with every other id of the input, and those of dropped rows
+   * @param rows a scan with row ids, or a filter of one
+   */
+  record ExceptionMerge(PlanNode input, int rowIdColumn, PlanNode exceptionIds, PlanNode rows, List<DataType> outputTypes) implements PlanNode {}
+
+  /** Appends a BOOLEAN: whether the row has the least id among those with equal keys. */
+  record FirstRowMark(PlanNode input, List<Integer> keyColumns, int rowIdColumn, List<DataType> outputTypes) implements PlanNode {}
+
+  /** One row per task, which is NULL except for the task's default row id. */
+  record DefaultRow(int rowIdColumn, List<DataType> outputTypes) implements PlanNode {}
+
+  /** Stores the task's rows of {@code input}, and then emits those of {@code body}. */
+  record Buffer(PlanNode input, PlanNode body, List<DataType> outputTypes) implements PlanNode {}
+
+  /** The rows of the innermost {@link Buffer} whose body contains this node. */
+  record BufferRead(List<DataType> outputTypes) implements PlanNode {}
+
   /** Sorts its input itself, and emits the input columns followed by one column per call. */
   record Window(
       PlanNode input,
@@ -166,7 +187,10 @@ public sealed interface PlanNode {
 
   default List<PlanNode> getInputs() {
     return switch (this) {
-      case Scan _, Values _, Range _, ShuffleRead _, BroadcastRead _ -> List.of();
+      case Scan _, Values _, Range _, ShuffleRead _, BroadcastRead _, DefaultRow _, BufferRead _ -> List.of();
+      case FirstRowMark node -> List.of(node.input());
+      case Buffer node -> List.of(node.input(), node.body());
+      case ExceptionMerge node -> List.of(node.input(), node.exceptionIds(), node.rows());
       case Filter node -> List.of(node.input());
       case Project node -> List.of(node.input());
       case Aggregate node -> List.of(node.input());

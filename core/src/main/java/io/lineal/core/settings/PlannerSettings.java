@@ -14,6 +14,7 @@ public final class PlannerSettings {
     AUTO,
     ALWAYS,
     OUTPUT,
+    EXCEPTIONS,
     NEVER
   }
 
@@ -46,7 +47,7 @@ public final class PlannerSettings {
           "scan.late_materialization",
           "auto",
           SettingParsers.createEnumParser(LateMaterialization.class),
-          "Where stages read Parquet columns from the table again, so that shuffles do not carry them: never, output (in the last stage), always (also after an aggregation), or auto, by estimated cost.");
+          "Where stages read Parquet columns from the table again, so that shuffles do not carry them: never, output (in the last stage), always (also after an aggregation), exceptions (like output, but only dropped, drawn and matched rows are sent to that stage), or auto, by estimated cost.");
 
   static final List<SettingKey<?>> KEYS =
       List.of(SCAN_TASKS, BROADCAST_THRESHOLD, SHARED_FILTER, LATE_MATERIALIZATION);

@@ -14,6 +14,11 @@ public final class RowIds {
     return ((long) taskIndex << POSITION_BITS) + position;
   }
 
+  /** Returns an id that no row has. It stands for all rows of the task that are no exceptions. */
+  public static long createDefaultId(int taskIndex) {
+    return createId(taskIndex, (1L << POSITION_BITS) - 1);
+  }
+
   public static int getTaskIndex(long rowId) {
     return (int) (rowId >>> POSITION_BITS);
   }

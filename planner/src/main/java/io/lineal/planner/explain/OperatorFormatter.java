@@ -53,6 +53,8 @@ final class OperatorFormatter {
       case Partitioning.HashOrTask hash ->
           "hash of %s, or by task where $%d is NULL"
               .formatted(formatColumns(hash.columns()), hash.nullColumn());
+      case Partitioning.HashOrSpread hash ->
+          "hash of %s, or of %s where $%d".formatted(formatColumns(hash.columns()), formatColumns(hash.spreadColumns()), hash.flagColumn());
       case Partitioning.LaterHash hash ->
           "hash of %s, or of %s for the frequent keys of stage %d"
               .formatted(
@@ -99,6 +101,11 @@ final class OperatorFormatter {
                   formatList(node.calls(), OperatorFormatter::formatAggregate));
       case PlanNode.Join node -> formatJoin(node);
       case PlanNode.RowLookup node -> "RowLookup by $" + node.rowIdColumn();
+      case PlanNode.ExceptionMerge node -> "ExceptionMerge by $" + node.rowIdColumn();
+      case PlanNode.FirstRowMark node -> "FirstRowMark by %s order $%d".formatted(formatColumns(node.keyColumns()), node.rowIdColumn());
+      case PlanNode.DefaultRow node -> "DefaultRow with row id $" + node.rowIdColumn();
+      case PlanNode.Buffer _ -> "Buffer the first input for the second";
+      case PlanNode.BufferRead _ -> "BufferRead";
       case PlanNode.Window node ->
           "Window by %s order %s %s"
               .formatted(

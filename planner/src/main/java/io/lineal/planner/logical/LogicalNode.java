@@ -33,6 +33,7 @@ public sealed interface LogicalNode {
 
   /**
    * Adds the columns of {@code scan} to each row, from the table row that {@code rowId} names.
+   * Above {@link Exceptions}, the id of a default row names all rows that are no exceptions.
    *
    * @param sourceRowId the column of the first scan, from which {@code rowId} derives
    * @param columns the output, which consists of columns of the input and of the scan
@@ -44,6 +45,15 @@ public sealed interface LogicalNode {
       Scan scan,
       List<ColumnReference> columns)
       implements LogicalNode {}
+
+  /**
+   * Emits the rows of a table that {@code criteria} selects. In place of all others it emits one
+   * default row of NULLs per scan task, from which a {@link RowLookup} restores them.
+   *
+   * @param others the input of each of the criteria's matches
+   * @param columns the output, which consists of columns of {@code input}
+   */
+  record Exceptions(LogicalNode input, List<LogicalNode> others, ExceptionCriteria criteria, List<ColumnReference> columns) implements LogicalNode {}
 
   record Values(List<List<Expression>> rows, List<ColumnReference> columns)
       implements LogicalNode {}
@@ -197,6 +207,7 @@ public sealed interface LogicalNode {
       case Repartition node -> List.of(node.input());
       case BroadcastHint node -> List.of(node.input());
       case RowLookup node -> List.of(node.input());
+      case Exceptions node -> Lists.concat(List.of(node.input()), node.others());
     };
   }
 
@@ -207,6 +218,7 @@ public sealed interface LogicalNode {
       case Aggregate node -> Lists.concat(node.keys(), getDefinedColumns());
       case Union _ -> getDefinedColumns();
       case RowLookup node -> node.columns();
+      case Exceptions node -> node.columns();
       case Join node when !node.kind().emitsRightColumns() ->
           Lists.concat(node.left().getColumns(), getDefinedColumns());
       default ->
@@ -232,7 +244,7 @@ public sealed interface LogicalNode {
       case Union node -> node.columns();
       case Expand node -> node.columns();
       case Explode node -> List.of(node.index(), node.element());
-      case Filter _, Sort _, Limit _, Repartition _, BroadcastHint _ -> List.of();
+      case Filter _, Sort _, Limit _, Repartition _, BroadcastHint _, Exceptions _ -> List.of();
     };
   }
 
@@ -258,6 +270,7 @@ public sealed interface LogicalNode {
       case Expand node -> Lists.flatMap(node.projections(), row -> row);
       case Explode node -> List.of(node.array());
       case RowLookup node -> List.of(node.rowId());
+      case Exceptions node -> node.criteria().getExpressions();
       case Repartition node -> List.copyOf(node.keys());
     };
   }
@@ -285,6 +298,7 @@ public sealed interface LogicalNode {
           new Explode(input, node.array(), node.outer(), node.index(), node.element());
       case Repartition node ->
           new Repartition(input, node.keys(), node.partitionCount(), node.position());
+      case Exceptions node -> new Exceptions(input, inputs.subList(1, inputs.size()), node.criteria(), node.columns());
       case BroadcastHint _ -> new BroadcastHint(input);
       case RowLookup node ->
           new RowLookup(input, node.rowId(), node.sourceRowId(), node.scan(), node.columns());

@@ -1,5 +1,7 @@
 package io.lineal.planner.optimizer;
 
+import io.lineal.planner.exceptions.ExceptionRule;
+import io.lineal.planner.logical.Plans;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.type.DataType;
@@ -64,6 +66,28 @@ public final class LateMaterialization {
   public @Nullable List<QueryOutput> rewriteOutputs(
       List<QueryOutput> outputs, boolean looksUpKeys) {
     Estimator estimator = new Estimator();
+    List<QueryOutput> rewritten = addLookups(outputs, estimator);
+    return rewritten != null
+        ? ColumnPruner.pruneOutputs(
+            rewritten, new KeyDigests(registry, estimator, groupSources, looksUpKeys))
+        : null;
+  }
+
+  /** Like {@link #rewriteOutputs}, but returns null unless {@link ExceptionRule} applies too. */
+  public @Nullable List<QueryOutput> rewriteWithExceptions(List<QueryOutput> outputs, long broadcastThreshold) {
+    List<QueryOutput> late = addLookups(outputs, new Estimator());
+    if (late == null) {
+      return null;
+    }
+    KeyDigests digests = new KeyDigests(registry, new Estimator(), groupSources, false);
+    List<QueryOutput> rewritten =
+        new ExceptionRule(registry, factory, broadcastThreshold, digests::replaceAllKeys).rewriteOutputs(ColumnPruner.pruneOutputs(late));
+    return Plans.listAllNodes(Lists.map(rewritten, QueryOutput::plan)).stream().anyMatch(LogicalNode.Exceptions.class::isInstance)
+        ? ColumnPruner.pruneOutputs(rewritten, digests)
+        : null;
+  }
+
+  private @Nullable List<QueryOutput> addLookups(List<QueryOutput> outputs, Estimator estimator) {
     List<QueryOutput> rewritten = new ArrayList<>();
     boolean changed = false;
     for (QueryOutput output : outputs) {
@@ -71,10 +95,7 @@ public final class LateMaterialization {
       changed |= plan != null;
       rewritten.add(plan == null ? output : output.withPlan(plan));
     }
-    return changed
-        ? ColumnPruner.pruneOutputs(
-            rewritten, new KeyDigests(registry, estimator, groupSources, looksUpKeys))
-        : null;
+    return changed ? rewritten : null;
   }
 
   /** A lookup reorders rows, so it goes below the operators that arrange the output. */

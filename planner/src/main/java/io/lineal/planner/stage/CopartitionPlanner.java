@@ -1,5 +1,6 @@
 package io.lineal.planner.stage;
 
+import java.util.function.UnaryOperator;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Partitioning;
@@ -24,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * partition too large. See journal/copartitioning.md.
  */
 record CopartitionPlanner(StageContext context, Aggregate aggregate) {
-  /** A key with this many sampled rows is frequent, since it alone would fill a partition. */
-  private static final int SAMPLE_ROWS_PER_PARTITION = 16;
-
   private static final int SAMPLE_STAGE_COUNT = 2;
 
   /** The groups must have this many times the bytes of the columns that the sample reads. */
@@ -48,7 +46,8 @@ record CopartitionPlanner(StageContext context, Aggregate aggregate) {
     if (scan == null || !(context.laterKeys().isForced() || isCheaper(scan, sampledBytes))) {
       return context.graph().shuffleByHash(producer, keys, size);
     }
-    PlanNode.BroadcastRead frequentKeys = planFrequentKeys(scan, columns, sampledBytes);
+    PlanNode.BroadcastRead frequentKeys = (PlanNode.BroadcastRead) new FrequentKeyPlanner(context)
+        .planFrequentKeys(scan, columns, UnaryOperator.identity(), context.estimateSize(aggregate.input())).root();
     List<Expression> boundKeys =
         Lists.map(laterKeys, key -> Fragment.bindExpression(key, producer.columns()));
     return context
@@ -105,52 +104,4 @@ record CopartitionPlanner(StageContext context, Aggregate aggregate) {
         : null;
   }
 
-  /**
-   * Samples by row position, which every run agrees on. It ignores the filters above the scan,
-   * since they can only make a key less frequent.
-   */
-  private PlanNode.BroadcastRead planFrequentKeys(
-      TableScan scan, List<ColumnReference> columns, double sampledBytes) {
-    TaskCount taskCount = TaskCount.createForScan(0);
-    taskCount.raiseEstimate(context.sizing().countForInput((double) scan.splits().byteCount()));
-    ColumnReference draw = context.registry().createColumn("", DataType.BIGINT, List.of());
-    List<ColumnReference> drawnColumns = Lists.append(columns, draw);
-    PlanNode drawKey =
-        new PlanNode.DrawKey(
-            new PlanNode.Scan(scan, Fragment.getTypes(columns)),
-            List.of(),
-            true,
-            Fragment.getTypes(drawnColumns));
-    Estimate inputSize = context.estimateSize(aggregate.input());
-    int partitionCount =
-        Math.max(
-            context.graph().getConfiguredPartitionCount(),
-            context.sizing().countForState(inputSize.getByteCount()));
-    double fraction =
-        Math.min(1, SAMPLE_ROWS_PER_PARTITION * partitionCount / inputSize.rowCount());
-    Expression bound = Expressions.createBigint((long) ((2 * fraction - 1) * 0x1p63));
-    StageTraits traits = StageTraits.createForInput(List.of(), sampledBytes);
-    Fragment sample =
-        new Fragment(drawKey, drawnColumns, Distribution.ARBITRARY, taskCount, traits)
-            .addFilter(Expressions.createPredicate("<=", draw, bound))
-            .selectColumns(columns)
-            .addStep("sample " + scan.tableName());
-    Estimate sampleSize = new Estimate(fraction * countScannedRows(), inputSize.columns());
-    Aggregation count =
-        context
-            .factory()
-            .createAggregation(context.registry(), "count", List.of(), null, SourcePosition.NONE);
-    Fragment frequentKeys =
-        AggregatePlanner.addAggregate(
-                context.graph().shuffleByHash(sample, List.of(), sampleSize),
-                new Aggregate(aggregate.input(), columns, List.of(count)),
-                PlanNode.Mode.COMPLETE)
-            .addFilter(
-                Expressions.createPredicate(
-                    ">=", count.column(), Expressions.createBigint(SAMPLE_ROWS_PER_PARTITION)))
-            .selectColumns(columns)
-            .addStep("find frequent keys");
-    Estimate keySize = new Estimate(partitionCount, inputSize.columns());
-    return (PlanNode.BroadcastRead) context.graph().broadcastRows(frequentKeys, keySize).root();
-  }
 }

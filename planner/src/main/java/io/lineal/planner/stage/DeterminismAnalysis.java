@@ -107,7 +107,7 @@ record DeterminismAnalysis(SourceText source, ColumnRegistry registry, Functions
           PlanNode.Range _,
           PlanNode.ShuffleRead _,
           PlanNode.BroadcastRead _,
-          PlanNode.RowLookup _,
+          PlanNode.RowLookup _, PlanNode.ExceptionMerge _, PlanNode.DefaultRow _, PlanNode.FirstRowMark _, PlanNode.Buffer _, PlanNode.BufferRead _,
           PlanNode.DrawKey _,
           PlanNode.Union _,
           PlanNode.Explode _,

@@ -1,5 +1,7 @@
 package io.lineal.planner.stage;
 
+import io.lineal.planner.logical.LogicalNode;
+import java.util.function.UnaryOperator;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PlanNode;
@@ -59,6 +61,18 @@ record Fragment(
     return Lists.map(
         orderings,
         key -> new SortKey(getIndex(key.column(), columns), key.descending(), key.nullsFirst()));
+  }
+
+  /** Returns a logical input with these columns, for an operator that stage planning adds. */
+  LogicalNode toPlaceholder() {
+    return new LogicalNode.Values(List.of(), columns);
+  }
+
+  /** Returns the result of {@code body}, which may use its argument, these rows, several times. */
+  Fragment bufferRows(UnaryOperator<Fragment> body) {
+    StageTraits noTraits = StageTraits.createForInput(List.of(), 0);
+    Fragment result = body.apply(new Fragment(new PlanNode.BufferRead(root.outputTypes()), columns, distribution, taskCount, noTraits));
+    return addTraits(result.traits).withRoot(new PlanNode.Buffer(root, result.root, result.root.outputTypes()), result.columns);
   }
 
   boolean isSingleTask() {

@@ -100,6 +100,21 @@ final class JoinPlanner {
         .taskCount()
         .raiseEstimate(
             context.sizing().countForParallelism(Math.max(pairCount, getByteCount(join))));
+    List<PlanNode.JoinKey> joinKeys = bindKeys(keys, probe, probeInput, build, buildInput);
+    return createJoin(probeInput, buildInput, joinKeys, leftIsBuilt)
+        .withDistribution(deriveDistribution(probe, probeInput, build, buildInput, leftIsBuilt));
+  }
+
+  /** Joins planned inputs whose matching rows already share a task. The right one is built. */
+  Fragment joinFragments(Fragment leftInput, Fragment rightInput) {
+    Side left = createSide(true, Lists.map(equalities, EquiCondition::left));
+    Side right = createSide(false, Lists.map(equalities, EquiCondition::right));
+    Fragment probe = leftInput.addColumns(left.computedKeys());
+    Fragment build = rightInput.addColumns(right.computedKeys());
+    return createJoin(probe, build, bindKeys(equalities, left, probe, right, build), false);
+  }
+
+  private static List<PlanNode.JoinKey> bindKeys(List<EquiCondition> keys, Side probe, Fragment probeInput, Side build, Fragment buildInput) {
     List<PlanNode.JoinKey> joinKeys = new ArrayList<>();
     for (int i = 0; i < keys.size(); i++) {
       joinKeys.add(
@@ -108,8 +123,7 @@ final class JoinPlanner {
               Fragment.getIndex(build.keys().get(i), buildInput.columns()),
               keys.get(i).nullSafe()));
     }
-    return createJoin(probeInput, buildInput, joinKeys, leftIsBuilt)
-        .withDistribution(deriveDistribution(probe, probeInput, build, buildInput, leftIsBuilt));
+    return joinKeys;
   }
 
   private static EquiCondition convertMembership(Call membership) {

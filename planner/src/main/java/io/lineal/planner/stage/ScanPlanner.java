@@ -1,5 +1,7 @@
 package io.lineal.planner.stage;
 
+import io.lineal.planner.logical.TableRows;
+import io.lineal.planner.statistics.Estimate;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Partitioning;
@@ -32,8 +34,12 @@ final class ScanPlanner {
   /** Row ids are valid only for the same files, divided among the same number of tasks. */
   private record IdentifiedScan(TableScan scan, TaskCount taskCount) {}
 
+  /** {@code ids} reads the ids of the {@code rows} that no default row stands for. */
+  private record ExceptionIds(TableRows rows, Fragment ids) {}
+
   private final Map<ColumnReference, IdentifiedScan> scansByRowId = new HashMap<>();
 
+  private final Map<ColumnReference, ExceptionIds> exceptionsByRowId = new HashMap<>();
   private final Set<Scan> interleavedScans = Collections.newSetFromMap(new IdentityHashMap<>());
 
   /**
@@ -62,7 +68,8 @@ final class ScanPlanner {
     }
   }
 
-  Fragment planScan(StageContext context, Scan scan, List<Expression> filters) {
+  /** Returns the read of the files that {@code filters} do not exclude. */
+  static TableScan pinScan(StageContext context, Scan scan, List<Expression> filters) {
     Map<ColumnReference, ColumnReference> fields = new HashMap<>();
     for (int i = 0; i < scan.columns().size(); i++) {
       fields.put(
@@ -73,7 +80,7 @@ final class ScanPlanner {
         Lists.filter(
             Lists.map(filters, Fallibility::unwrapPrefilter),
             filter -> !Expressions.isVolatile(filter));
-    TableScan tableScan =
+    return
         scan.table()
             .planScan(
                 Lists.filter(scan.fields(), field -> field != Scan.ROW_ID_FIELD),
@@ -83,6 +90,10 @@ final class ScanPlanner {
                         .addRanges(
                             Expressions.substituteColumns(
                                 Expressions.combineConjuncts(pruning), fields)));
+  }
+
+  Fragment planScan(StageContext context, Scan scan, List<Expression> filters) {
+    TableScan tableScan = pinScan(context, scan, filters);
     TaskCount taskCount = TaskCount.createForScan(0);
     taskCount.raiseEstimate(
         context.sizing().countForInput((double) tableScan.splits().byteCount()));
@@ -99,37 +110,58 @@ final class ScanPlanner {
         .addStep("scan " + scan.name());
   }
 
+  /** Sends the exceptions back to the tasks of their scan, each of which adds its default row. */
+  Fragment planExceptions(StageContext context, LogicalNode.Exceptions node) {
+    TableRows rows = node.criteria().rows();
+    ColumnReference rowId = rows.getRowId();
+    ColumnReference isKept = context.registry().createColumn("", DataType.BOOLEAN, List.of());
+    Fragment found = new ExceptionPlanner(context, node).findExceptions(isKept);
+    Fragment stored = shuffleByRowId(context, found, rowId, getScan(rowId), context.estimateSize(node));
+    exceptionsByRowId.put(rowId, new ExceptionIds(rows, stored.selectColumns(List.of(rowId))));
+    Fragment kept = stored.addFilter(isKept).selectColumns(node.columns());
+    List<DataType> types = Fragment.getTypes(node.columns());
+    PlanNode defaultRow = new PlanNode.DefaultRow(Fragment.getIndex(rowId, node.columns()), types);
+    return kept.withRoot(new PlanNode.Union(List.of(kept.root(), defaultRow), types), node.columns());
+  }
+
   Fragment planLookup(StageContext context, RowLookup lookup) {
     Fragment narrow = context.planInput(lookup.input(), List.of());
-    IdentifiedScan first = Objects.requireNonNull(scansByRowId.get(lookup.sourceRowId()));
-    int rowIdIndex = Fragment.getIndex(lookup.rowId(), narrow.columns());
+    IdentifiedScan first = getScan(lookup.sourceRowId());
+    ExceptionIds exceptions = exceptionsByRowId.get(lookup.sourceRowId());
+    Estimate size = context.estimateSize(lookup.input());
+    // Each other shuffle has a task count of its own, so these rows are still in their scan's task.
     Fragment input =
-        context
-            .graph()
-            .shuffleRows(
-                narrow,
-                count -> new Partitioning.ByRowId(rowIdIndex, count),
-                first.taskCount(),
-                context.estimateSize(lookup.input()),
-                "");
-    context.graph().addSortCost(input, context.estimateSize(lookup));
-    Scan scan = lookup.scan();
-    List<ColumnReference> scanned =
-        Lists.append(
-            scan.columns(), context.registry().createColumn("", DataType.BIGINT, List.of()));
+        exceptions != null && narrow.taskCount().equals(first.taskCount()) ? narrow : shuffleByRowId(context, narrow, lookup.rowId(), first, size);
+    context.graph().addSortCost(input, size);
+    Scan scan = exceptions == null ? lookup.scan() : exceptions.rows().extendScan(lookup.scan(), exceptions.rows().conjuncts(), context.registry());
+    List<ColumnReference> scanned = Lists.append(scan.columns(), context.registry().createColumn("", DataType.BIGINT, List.of()));
+    PlanNode.Scan secondScan = new PlanNode.Scan(first.scan().withRowIds(scan.fields(), first.scan().columns()), Fragment.getTypes(scanned));
     List<ColumnReference> columns = Lists.concat(input.columns(), scanned);
+    List<DataType> types = Fragment.getTypes(columns);
+    int rowIdIndex = Fragment.getIndex(lookup.rowId(), input.columns());
     PlanNode node =
-        new PlanNode.RowLookup(
-            input.root(),
-            rowIdIndex,
-            new PlanNode.Scan(
-                first.scan().withRowIds(scan.fields(), first.scan().columns()),
-                Fragment.getTypes(scanned)),
-            Fragment.getTypes(columns));
+        exceptions == null
+            ? new PlanNode.RowLookup(input.root(), rowIdIndex, secondScan, types)
+            : new PlanNode.ExceptionMerge(input.root(), rowIdIndex, exceptions.ids().root(), repeatFilter(exceptions.rows(), scan, secondScan), types);
     return input
         .withRoot(node, columns)
+        .withDistribution(Distribution.ARBITRARY)
         .addTraits(StageTraits.createForInput(List.of(), context.estimateSize(scan).getByteCount()))
         .addStep("look up " + scan.name())
         .selectColumns(lookup.columns());
+  }
+
+  private static PlanNode repeatFilter(TableRows rows, Scan scan, PlanNode input) {
+    Expression predicate = rows.bindToScan(Expressions.combineConjuncts(rows.conjuncts()), scan);
+    return rows.conjuncts().isEmpty() ? input : new PlanNode.Filter(input, Fragment.bindExpression(predicate, scan.columns()), input.outputTypes());
+  }
+
+  private IdentifiedScan getScan(ColumnReference rowId) {
+    return Objects.requireNonNull(scansByRowId.get(rowId));
+  }
+
+  private static Fragment shuffleByRowId(StageContext context, Fragment rows, ColumnReference rowId, IdentifiedScan scan, Estimate size) {
+    int rowIdIndex = Fragment.getIndex(rowId, rows.columns());
+    return context.graph().shuffleRows(rows, count -> new Partitioning.ByRowId(rowIdIndex, count), scan.taskCount(), size, "");
   }
 }

@@ -66,6 +66,11 @@ final class SharedKeys {
               context);
       case Window window -> collectKeys(window.input(), window.partitionKeys(), context);
       case TopN top -> collectKeys(top.input(), top.partitionKeys(), context);
+      case LogicalNode.Exceptions node -> {
+        for (int i = 0; i < node.others().size(); i++) {
+          collectKeys(node.others().get(i), selectColumns(node.criteria().matches().get(i).otherKeys()), context);
+        }
+      }
       case Join join -> {
         List<EquiCondition> conditions = EquiCondition.findAll(join);
         LogicalNode tiny = new JoinPlanner(context, join).findTinyInput();

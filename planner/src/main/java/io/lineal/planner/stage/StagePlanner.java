@@ -105,6 +105,7 @@ public final class StagePlanner {
     return switch (plan) {
       case Scan scan -> scans.planScan(context, scan, List.of());
       case LogicalNode.RowLookup lookup -> scans.planLookup(context, lookup);
+      case LogicalNode.Exceptions exceptions -> scans.planExceptions(context, exceptions);
       case Values values -> planValues(values);
       case Range range -> planRange(range);
       case SharedRead read -> planSharedRead(read);

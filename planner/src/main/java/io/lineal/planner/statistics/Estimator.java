@@ -1,5 +1,7 @@
 package io.lineal.planner.statistics;
 
+import io.lineal.planner.logical.ExceptionCriteria;
+import io.lineal.planner.logical.JoinKind;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.EquiCondition;
@@ -35,7 +37,13 @@ public final class Estimator {
   private static final double OUTLIER_SELECTIVITY = 0.1;
   private static final double ANTI_JOIN_SELECTIVITY = 0.75;
 
+  /** Allows for frequent keys and for the rows that draw, which no statistics count. */
+  private static final double MIN_EXCEPTION_SHARE = 0.1;
+
   private final IdentityHashMap<LogicalNode, Estimate> estimates = new IdentityHashMap<>();
+
+  /** The rows that a lookup restores from default rows, by the row id column of their scan. */
+  private final Map<ColumnReference, Double> defaultRowCounts = new HashMap<>();
 
   public Estimate estimateSize(LogicalNode node) {
     Estimate estimate = estimates.get(node);
@@ -60,6 +68,7 @@ public final class Estimator {
               .projectColumns(project.getColumns(), project.getExpressions());
       case Join join -> withOutputs(estimateJoin(join), join);
       case LogicalNode.RowLookup lookup -> estimateLookup(lookup);
+      case LogicalNode.Exceptions exceptions -> estimateExceptions(exceptions);
       case Union union -> estimateUnion(union);
       case Expand expand -> estimateExpand(expand);
       case Aggregate node -> resizeEstimate(node, input -> input.countGroups(node.keys()));
@@ -125,7 +134,25 @@ public final class Estimator {
     Estimate input = estimateSize(lookup.input());
     Map<ColumnReference, ColumnEstimate> columns = new HashMap<>(input.columns());
     columns.putAll(estimateSize(lookup.scan()).columns());
-    return withOutputs(new Estimate(input.rowCount(), columns), lookup);
+    double rowCount = input.rowCount() + defaultRowCounts.getOrDefault(lookup.sourceRowId(), 0.0);
+    return withOutputs(new Estimate(rowCount, columns), lookup);
+  }
+
+  private Estimate estimateExceptions(LogicalNode.Exceptions node) {
+    Estimate input = estimateSize(node.input());
+    double share = MIN_EXCEPTION_SHARE;
+    for (int i = 0; i < node.others().size(); i++) {
+      share += estimateMatchCount(node, i) / input.rowCount();
+    }
+    double rowCount = input.rowCount() * Math.min(1, share);
+    defaultRowCounts.put(node.criteria().rows().getRowId(), input.rowCount() - rowCount);
+    return withOutputs(input.withRowCount(rowCount), node);
+  }
+
+  private double estimateMatchCount(LogicalNode.Exceptions node, int matchIndex) {
+    ExceptionCriteria.Match match = node.criteria().matches().get(matchIndex);
+    LogicalNode other = node.others().get(matchIndex);
+    return estimateSize(new Join(JoinKind.SEMI, node.input(), other, match.getExpressions())).rowCount();
   }
 
   private static Estimate estimateRange(Range range) {

@@ -53,7 +53,7 @@ class EnrichmentDifferentialTest {
     String sql = generator.generateQuery();
     Map<String, String> settings =
         Map.of(
-            "scan.late_materialization", generator.chooseText("always", "always", "output", "auto"),
+            "scan.late_materialization", generator.chooseText("exceptions", "exceptions", "exceptions", "always", "output", "auto"),
             "join.shared_filter", generator.chooseText("always", "auto"),
             "join.broadcast_threshold", generator.chooseText("0", "1k", "32m"),
             "scan.tasks", generator.chooseText("1", "4"),

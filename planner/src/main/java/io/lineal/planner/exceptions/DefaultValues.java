@@ -1,0 +1,127 @@
+package io.lineal.planner.exceptions;
+
+import java.util.ArrayList;
+import io.lineal.core.plan.Expression.Call;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Expression;
+import io.lineal.planner.logical.ExpressionFactory;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Fallibility;
+import java.util.HashSet;
+import io.lineal.core.plan.Lambdas;
+import java.util.LinkedHashSet;
+import java.util.List;
+import io.lineal.planner.logical.Lists;
+import io.lineal.core.plan.Expression.Literal;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+/**
+ * Evaluates expressions symbolically for a row that is no exception. For a click without a hot
+ * visitor, {@code CASE WHEN h.id IS NULL THEN 0 ELSE rand() END} is 0, because {@code h.id} is NULL.
+ */
+final class DefaultValues {
+  private final ExpressionFactory factory;
+  private final Map<ColumnReference, Expression> nullRow;
+  private final Set<Expression> conditions = new LinkedHashSet<>();
+  private final Set<ColumnReference> untrueColumns = new HashSet<>();
+
+  DefaultValues(ExpressionFactory factory, List<ColumnReference> tableColumns) {
+    this.factory = factory;
+    nullRow = Lists.zipToMap(tableColumns, Lists.map(tableColumns, column -> Expressions.createNull(column.type())));
+  }
+
+  /** Returns the predicates that the results so far assume not to be true. */
+  List<Expression> getConditions() {
+    return List.copyOf(conditions);
+  }
+
+  /** Records that {@code column} is FALSE or NULL, as the result of IN is without a match. */
+  void addUntrueColumn(ColumnReference column) {
+    untrueColumns.add(column);
+  }
+
+  /**
+   * Returns the value of {@code expression}, or null if one evaluation on the default row cannot
+   * replace those on the real rows, because it calls a volatile function or could fail.
+   */
+  @Nullable Expression findValue(Expression expression, Map<ColumnReference, Expression> inputValues) {
+    Expression value = removeVolatileBranches(substituteValues(expression, inputValues));
+    boolean canFail = Fallibility.canFail(value) && !(evaluateOnDefaultRow(value) instanceof Literal);
+    return hasRowCall(value) || canFail || Expressions.isLarge(value) ? null : value;
+  }
+
+  Expression substituteValues(Expression expression, Map<ColumnReference, Expression> inputValues) {
+    Expression value = simplifyWith(convertIfToCase(expression), inputValues);
+    for (ColumnReference column : Lists.filter(Expressions.getColumns(value), untrueColumns::contains)) {
+      Expression ifFalse = simplifyWith(value, Map.of(column, Expressions.FALSE));
+      if (ifFalse.equals(simplifyWith(value, Map.of(column, Expressions.createNull(column.type()))))) {
+        value = ifFalse;
+      }
+    }
+    return value;
+  }
+
+  /** Returns whether {@code value} follows from table columns and columns of other inputs. */
+  boolean isKnown(Expression value) {
+    return !Expressions.isVolatile(value) && !Expressions.usesAny(value, untrueColumns);
+  }
+
+  /** Returns whether {@code value} may be evaluated on any row of the table. */
+  boolean isTotal(Expression value) {
+    return isKnown(value) && !Fallibility.canFail(value);
+  }
+
+  /** The attempt id is never NULL, and its value cannot be known here, so 1 represents it. */
+  Expression evaluateOnDefaultRow(Expression value) {
+    return simplifyWith(replaceAttemptIds(value), nullRow);
+  }
+
+  private Expression simplifyWith(Expression expression, Map<ColumnReference, Expression> values) {
+    return factory.simplifyExpression(Expressions.substituteColumns(expression, values));
+  }
+
+  /** Makes the rows exceptions that reach a volatile branch, as in {@code if(is_hot, rand(), 0)}. */
+  private Expression removeVolatileBranches(Expression value) {
+    if (!hasRowCall(value) || Lambdas.isLambda(value)) {
+      return value;
+    }
+    Expression result = Expressions.mapArguments(value, this::removeVolatileBranches);
+    if (!Expressions.isCall(result, "case")) {
+      return result;
+    }
+    List<Expression> arguments = new ArrayList<>(Expressions.getArguments(result));
+    for (int i = 0; i + 1 < arguments.size(); i += 2) {
+      Expression condition = arguments.get(i);
+      if (hasRowCall(arguments.get(i + 1))) {
+        arguments.set(i, tryExclude(condition) ? Expressions.FALSE : condition);
+      } else if (i + 3 == arguments.size() && hasRowCall(arguments.getLast())) {
+        Expression isTrue = Expressions.createPredicate("<=>", condition, Expressions.TRUE);
+        arguments.set(i, tryExclude(Expressions.createPredicate("not", isTrue)) ? Expressions.TRUE : condition);
+      }
+    }
+    return factory.simplifyExpression(new Call("case", arguments, value.type(), null));
+  }
+
+  private boolean tryExclude(Expression condition) {
+    boolean isExcludable = isTotal(condition) && evaluateOnDefaultRow(condition) instanceof Literal result && !result.equals(Expressions.TRUE);
+    if (isExcludable) {
+      conditions.add(condition);
+    }
+    return isExcludable;
+  }
+
+  /** The attempt id is the only volatile value that all rows of a stage share. */
+  private static boolean hasRowCall(Expression value) {
+    return Expressions.isVolatile(replaceAttemptIds(value));
+  }
+
+  private static Expression replaceAttemptIds(Expression value) {
+    return Expressions.isCall(value, "stage_attempt_id") ? Expressions.createBigint(1) : Expressions.mapArguments(value, DefaultValues::replaceAttemptIds);
+  }
+
+  private static Expression convertIfToCase(Expression expression) {
+    Expression result = Expressions.mapArguments(expression, DefaultValues::convertIfToCase);
+    return Expressions.isCall(result, "if") ? new Call("case", Expressions.getArguments(result), result.type(), null) : result;
+  }
+}

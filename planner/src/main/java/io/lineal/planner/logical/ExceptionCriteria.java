@@ -1,0 +1,56 @@
+package io.lineal.planner.logical;
+
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Expression;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+/**
+ * Says which rows of a table are exceptions. Selecting further rows changes no result, so a row
+ * with a frequent partition key is one without being compared. See journal/exception-rows.md.
+ *
+ * @param duplicateKeys of the rows that are equal in these columns, all but the one with the least
+ *     row id are dropped; empty to drop none
+ * @param conditions a row for which one of them is true is an exception
+ * @param closureKeys a row that equals an exception in these columns is an exception too
+ * @param partitionKeys the columns and literals by which the rows meet the inputs of the matches
+ */
+public record ExceptionCriteria(
+    TableRows rows,
+    List<ColumnReference> duplicateKeys,
+    List<Expression> conditions,
+    List<Match> matches,
+    List<ColumnReference> closureKeys,
+    List<Expression> partitionKeys) {
+  /**
+   * Makes each row an exception that has a match in another input. The expressions are valid only
+   * for rows that no condition and no earlier match has selected.
+   *
+   * @param keys have the table's value, which may be a literal, on the left
+   * @param otherKeys the other input's value of each partition key; empty to broadcast it
+   */
+  public record Match(List<EquiCondition> keys, List<Expression> residual, List<Expression> otherKeys) {
+    public List<Expression> getExpressions() {
+      return Lists.concat(Lists.map(keys, EquiCondition::toExpression), residual);
+    }
+
+    public Match withOtherKeys(List<Expression> newKeys) {
+      return new Match(keys, residual, newKeys);
+    }
+
+    /** Renames columns of the other input. */
+    public Match replaceColumns(Map<ColumnReference, ColumnReference> mapping) {
+      UnaryOperator<Expression> replace = value -> Expressions.substituteColumns(value, mapping);
+      return new Match(
+          Lists.map(keys, key -> new EquiCondition(key.left(), replace.apply(key.right()), key.nullSafe())),
+          Lists.map(residual, replace),
+          Lists.map(otherKeys, replace));
+    }
+  }
+
+  public List<Expression> getExpressions() {
+    return Lists.flatMap(
+        List.of(List.of(rows.getRowId()), duplicateKeys, conditions, closureKeys, partitionKeys, Lists.flatMap(matches, Match::getExpressions)),
+        expressions -> expressions);
+  }
+}

@@ -1,0 +1,171 @@
+package io.lineal.planner.stage;
+
+import io.lineal.planner.logical.ExceptionCriteria;
+import io.lineal.planner.logical.TableRows;
+import java.util.ArrayList;
+import io.lineal.planner.logical.Assignment;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.type.DataType;
+import io.lineal.planner.logical.EquiCondition;
+import io.lineal.planner.statistics.Estimate;
+import io.lineal.core.plan.Expression;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Fallibility;
+import io.lineal.planner.logical.LogicalNode.Join;
+import io.lineal.planner.logical.JoinKind;
+import java.util.List;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.core.plan.Partitioning;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.planner.logical.LogicalNode.Scan;
+import io.lineal.planner.logical.ExceptionCriteria.Match;
+
+/** Plans the one shuffle of a table's keys, and the stage that finds the exceptions among them. */
+final class ExceptionPlanner {
+  private final StageContext context;
+  private final LogicalNode.Exceptions node;
+  private final ExceptionCriteria criteria;
+  private final ColumnReference rowId;
+
+  /** Predicates that are never NULL. A row is an exception if one of them is true. */
+  private final List<Expression> marks = new ArrayList<>();
+
+  /** The marks that can differ between rows with equal closure keys. */
+  private final List<Expression> unclosedMarks = new ArrayList<>();
+
+  ExceptionPlanner(StageContext context, LogicalNode.Exceptions node) {
+    this.context = context;
+    this.node = node;
+    criteria = node.criteria();
+    rowId = criteria.rows().getRowId();
+  }
+
+  /** Returns the exceptions and the dropped duplicates, in which {@code isKept} is false. */
+  Fragment findExceptions(ColumnReference isKept) {
+    Fragment rows = markSurvivors(shuffleKeys(context.planInput(node.input(), List.of())), isKept);
+    for (Expression condition : criteria.conditions()) {
+      addMark(Expressions.createPredicate("<=>", condition, Expressions.TRUE), List.of(condition));
+    }
+    for (int i = 0; i < criteria.matches().size(); i++) {
+      ColumnReference mark = createMark();
+      rows = joinOther(rows, i, mark);
+      addMark(mark, criteria.matches().get(i).getExpressions());
+    }
+    if (!criteria.closureKeys().isEmpty() && !unclosedMarks.isEmpty()) {
+      rows = rows.bufferRows(this::markClosure);
+    }
+    return rows.addFilter(Expressions.combineDisjuncts(Lists.append(marks, Expressions.createPredicate("not", isKept))))
+        .selectColumns(Lists.append(node.columns(), isKept))
+        .addStep("find exceptions");
+  }
+
+  private Fragment shuffleKeys(Fragment input) {
+    Estimate size = context.estimateSize(node.input());
+    Fragment shuffled;
+    if (!criteria.partitionKeys().isEmpty()) {
+      shuffled = shuffleByPartitionKeys(input, size);
+    } else if (!criteria.duplicateKeys().isEmpty()) {
+      shuffled = context.graph().shuffleByHash(input, criteria.duplicateKeys(), size);
+    } else {
+      return input;
+    }
+    shuffled.taskCount().raiseEstimate(context.sizing().countForState(size.getByteCount()));
+    return shuffled;
+  }
+
+  /** Spread rows cannot meet their matches, so they are exceptions unless a key is NULL. */
+  private Fragment shuffleByPartitionKeys(Fragment input, Estimate size) {
+    List<ColumnReference> columns = List.copyOf(Expressions.getColumns(criteria.partitionKeys()));
+    ColumnReference isSpread = createMark();
+    List<Assignment> literals = new ArrayList<>();
+    List<ColumnReference> keys = assignColumns(criteria.partitionKeys(), literals);
+    Fragment producer = markEqualRows(input, columns, planFrequentKeys(columns, size), isSpread).addColumns(literals);
+    marks.add(Expressions.combineConjuncts(Lists.concat(List.of(isSpread), Lists.map(columns, column -> Expressions.createPredicate("is_not_null", column)))));
+    List<ColumnReference> spreadKeys = criteria.duplicateKeys().isEmpty() ? List.of(rowId) : criteria.duplicateKeys();
+    return context.graph().shuffleRows(
+        producer,
+        count -> new Partitioning.HashOrSpread(producer.getIndexes(keys), Fragment.getIndex(isSpread, producer.columns()), producer.getIndexes(spreadKeys), count),
+        TaskCount.createForShuffle(0), size, "");
+  }
+
+  private Fragment planFrequentKeys(List<ColumnReference> keys, Estimate size) {
+    TableRows rows = criteria.rows();
+    List<Assignment> values = Lists.map(keys, key -> new Assignment(context.registry().createAlias(key), rows.expandColumns(key)));
+    Scan scan = rows.pruneScan(Lists.concat(rows.conjuncts(), Lists.map(values, Assignment::expression)));
+    return new FrequentKeyPlanner(context).planFrequentKeys(
+        ScanPlanner.pinScan(context, scan, rows.conjuncts()), scan.columns(),
+        sample -> sample.addFilter(Expressions.combineConjuncts(rows.conjuncts())).addProject(values), size);
+  }
+
+  private Fragment markSurvivors(Fragment input, ColumnReference isKept) {
+    List<ColumnReference> keys = criteria.duplicateKeys();
+    if (keys.isEmpty()) {
+      return input.addColumns(List.of(new Assignment(isKept, Expressions.TRUE)));
+    }
+    List<ColumnReference> columns = Lists.append(input.columns(), isKept);
+    return input
+        .withRoot(new PlanNode.FirstRowMark(input.root(), input.getIndexes(keys), Fragment.getIndex(rowId, input.columns()), Fragment.getTypes(columns)), columns)
+        .addStep("deduplicate");
+  }
+
+  private Fragment joinOther(Fragment rows, int matchIndex, ColumnReference mark) {
+    Match match = criteria.matches().get(matchIndex);
+    List<Assignment> computedKeys = new ArrayList<>();
+    List<Expression> conditions =
+        Lists.map(match.keys(), key -> new EquiCondition(context.registry().assignColumn(key.left(), computedKeys), key.right(), key.nullSafe()).toExpression());
+    // An exception has other values in the real join, where the residual may not see this pair.
+    if (match.residual().stream().anyMatch(Fallibility::canFail)) {
+      conditions.add(Expressions.createPredicate("not", Expressions.combineDisjuncts(marks)));
+    }
+    conditions.addAll(match.residual());
+    Fragment probe = rows.addColumns(computedKeys);
+    Fragment build = planOther(node.others().get(matchIndex), match, rows.taskCount());
+    Join join = new Join(JoinKind.MARK, probe.toPlaceholder(), build.toPlaceholder(), conditions, mark, null);
+    return new JoinPlanner(context, join).joinFragments(probe, build);
+  }
+
+  private Fragment planOther(LogicalNode other, Match match, TaskCount taskCount) {
+    List<Assignment> computedKeys = new ArrayList<>();
+    List<ColumnReference> keys = assignColumns(match.otherKeys(), computedKeys);
+    Fragment input = context.planInput(other, keys).addColumns(computedKeys);
+    if (keys.isEmpty()) {
+      return context.graph().broadcastRows(input, context.estimateSize(other));
+    }
+    if (!input.isSingleTask() && input.distribution().isHashedBy(keys) && taskCount.canMerge(input.taskCount())) {
+      taskCount.merge(input.taskCount());
+      return input;
+    }
+    return context.graph().shuffleByHash(input, keys, taskCount, context.estimateSize(other), "");
+  }
+
+  private Fragment markClosure(Fragment rows) {
+    List<ColumnReference> keys = criteria.closureKeys();
+    List<Assignment> aliases = Lists.map(keys, key -> new Assignment(context.registry().createAlias(key), key));
+    Fragment seeds = rows.addFilter(Expressions.combineDisjuncts(unclosedMarks)).addProject(aliases);
+    ColumnReference mark = createMark();
+    marks.add(mark);
+    return markEqualRows(rows, keys, seeds, mark);
+  }
+
+  /** Appends {@code mark}, which says whether {@code values} has a row equal to {@code keys}. */
+  private Fragment markEqualRows(Fragment rows, List<ColumnReference> keys, Fragment values, ColumnReference mark) {
+    Join join = new Join(JoinKind.MARK, rows.toPlaceholder(), values.toPlaceholder(), Expressions.matchNullSafely(keys, values.columns()), mark, null);
+    return new JoinPlanner(context, join).joinFragments(rows, values);
+  }
+
+  private void addMark(Expression mark, List<Expression> sources) {
+    marks.add(mark);
+    if (!criteria.closureKeys().containsAll(Lists.filter(Expressions.getColumns(sources), node.input().getColumns()::contains))) {
+      unclosedMarks.add(mark);
+    }
+  }
+
+  private ColumnReference createMark() {
+    return context.registry().createColumn("", DataType.BOOLEAN, List.of());
+  }
+
+  private List<ColumnReference> assignColumns(List<Expression> values, List<Assignment> assignments) {
+    return Lists.map(values, value -> context.registry().assignColumn(value, assignments));
+  }
+}
