@@ -181,6 +181,7 @@ public final class Planner {
       }
       StagePlanner latePlanner = plannerFactory.get();
       List<StagePlan> lateStages = latePlanner.planStages(reduction.rewriteOutputs(lateOutputs));
+      System.err.println("COST " + leastCost + " " + latePlanner.getCost());
       if (mode != PlannerSettings.LateMaterialization.AUTO || latePlanner.getCost() < leastCost) {
         cheapestStages = lateStages;
         leastCost = latePlanner.getCost();

@@ -1,5 +1,8 @@
 package io.lineal.planner.exceptions;
 
+import io.lineal.planner.statistics.Estimate;
+import io.lineal.planner.logical.LogicalNode.Join;
+import io.lineal.planner.logical.JoinKind;
 import io.lineal.planner.logical.ExceptionCriteria;
 import io.lineal.planner.logical.TableRows;
 import io.lineal.planner.logical.LogicalNode.Aggregate;
@@ -40,6 +43,9 @@ import io.lineal.planner.logical.ExceptionCriteria.Match;
  * @param digestKeys replaces the wide keys of an aggregation by their digest
  */
 public record ExceptionRule(ColumnRegistry registry, ExpressionFactory factory, long broadcastThreshold, UnaryOperator<Aggregate> digestKeys) {
+  /** Allows for the frequent and the listed keys, whose rows no statistics count. */
+  private static final double MIN_EXCEPTION_SHARE = 0.1;
+
   /** Rewrites {@code outputs}, whose columns must be pruned, and changes their shared plans. */
   public List<QueryOutput> rewriteOutputs(List<QueryOutput> outputs) {
     List<QueryOutput> result = new ArrayList<>();
@@ -88,13 +94,30 @@ public record ExceptionRule(ColumnRegistry registry, ExpressionFactory factory, 
       matches.add(match.replaceColumns(copy.columnMapping()));
     }
     Aggregate groups = digestKeys.apply(new Aggregate(rows.createPlan(), table instanceof Aggregate aggregate ? aggregate.keys() : List.of(), List.of()));
-    ExceptionCriteria criteria = new ExceptionCriteria(rows, groups.keys(), values.getConditions(), matches, analysis.getClosureKeys(), partitionKeys);
+    ExceptionCriteria criteria = new ExceptionCriteria(rows, groups.keys(), values.getConditions(), matches, analysis.getClosureKeys(), partitionKeys, estimateShare(table, analysis.getJoinedInputs()));
     LogicalNode exceptions = new LogicalNode.Exceptions(groups.input(), others, criteria, List.copyOf(rows.values().keySet()));
     // The only column that the rows lack is the least row id of a group.
     List<ColumnReference> sources = Lists.map(table.getColumns(), column -> rows.values().containsKey(column) ? column : rows.getRowId());
     replacements.put(table, Plans.renameColumns(exceptions, sources, table.getColumns()));
     analysis.listDependentPlans().forEach(shared -> shared.setPlan(replaceNodes(shared.getPlan(), replacements)));
     return recomputeColumns(lookup, replaceNodes(lookup.input(), replacements), rows, flow);
+  }
+
+  /**
+   * The estimator assumes that every row finds its key in a smaller table. That fits a dimension,
+   * but not a small table of only keys, such as the hot visitors.
+   */
+  private double estimateShare(LogicalNode table, List<JoinedInput> inputs) {
+    Estimator estimator = new Estimator();
+    double matchCount = 0;
+    for (JoinedInput input : inputs) {
+      Estimate other = estimator.estimateSize(input.other());
+      Match match = input.match();
+      if (other.getByteCount() > broadcastThreshold || !Lists.map(match.keys(), EquiCondition::right).containsAll(input.other().getColumns())) {
+        matchCount += estimator.estimateSize(new Join(JoinKind.SEMI, table, input.other(), match.getExpressions())).rowCount();
+      }
+    }
+    return Math.min(1, MIN_EXCEPTION_SHARE + matchCount / estimator.estimateSize(table).rowCount());
   }
 
   /** Also matches a deduplication of the rows, whose keys have 0.0 in place of -0.0. */

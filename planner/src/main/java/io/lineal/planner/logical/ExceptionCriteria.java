@@ -14,6 +14,7 @@ import java.util.function.UnaryOperator;
  * @param conditions a row for which one of them is true is an exception
  * @param closureKeys a row that equals an exception in these columns is an exception too
  * @param partitionKeys the columns and literals by which the rows meet the inputs of the matches
+ * @param estimatedShare of the rows that are exceptions, from 0 to 1
  */
 public record ExceptionCriteria(
     TableRows rows,
@@ -21,7 +22,8 @@ public record ExceptionCriteria(
     List<Expression> conditions,
     List<Match> matches,
     List<ColumnReference> closureKeys,
-    List<Expression> partitionKeys) {
+    List<Expression> partitionKeys,
+    double estimatedShare) {
   /**
    * Makes each row an exception that has a match in another input. The expressions are valid only
    * for rows that no condition and no earlier match has selected.

@@ -37,9 +37,6 @@ public final class Estimator {
   private static final double OUTLIER_SELECTIVITY = 0.1;
   private static final double ANTI_JOIN_SELECTIVITY = 0.75;
 
-  /** Allows for frequent keys and for the rows that draw, which no statistics count. */
-  private static final double MIN_EXCEPTION_SHARE = 0.1;
-
   private final IdentityHashMap<LogicalNode, Estimate> estimates = new IdentityHashMap<>();
 
   /** The rows that a lookup restores from default rows, by the row id column of their scan. */
@@ -140,19 +137,9 @@ public final class Estimator {
 
   private Estimate estimateExceptions(LogicalNode.Exceptions node) {
     Estimate input = estimateSize(node.input());
-    double share = MIN_EXCEPTION_SHARE;
-    for (int i = 0; i < node.others().size(); i++) {
-      share += estimateMatchCount(node, i) / input.rowCount();
-    }
-    double rowCount = input.rowCount() * Math.min(1, share);
+    double rowCount = input.rowCount() * node.criteria().estimatedShare();
     defaultRowCounts.put(node.criteria().rows().getRowId(), input.rowCount() - rowCount);
     return withOutputs(input.withRowCount(rowCount), node);
-  }
-
-  private double estimateMatchCount(LogicalNode.Exceptions node, int matchIndex) {
-    ExceptionCriteria.Match match = node.criteria().matches().get(matchIndex);
-    LogicalNode other = node.others().get(matchIndex);
-    return estimateSize(new Join(JoinKind.SEMI, node.input(), other, match.getExpressions())).rowCount();
   }
 
   private static Estimate estimateRange(Range range) {

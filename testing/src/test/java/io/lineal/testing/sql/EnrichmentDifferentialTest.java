@@ -43,12 +43,15 @@ class EnrichmentDifferentialTest {
 
   @Test
   void matchesDuckDb() throws SQLException {
+    int exceptionPlanCount = 0;
     for (int seed = FIRST_SEED; seed < FIRST_SEED + QUERY_COUNT; seed++) {
-      checkQuery(seed);
+      exceptionPlanCount += Explainer.formatText(checkQuery(seed)).contains("ExceptionMerge") ? 1 : 0;
     }
+    System.out.println("EXC " + exceptionPlanCount);
+    assertThat(exceptionPlanCount).isGreaterThan(QUERY_COUNT / 10);
   }
 
-  private static void checkQuery(int seed) throws SQLException {
+  private static JobPlan checkQuery(int seed) throws SQLException {
     EnrichmentQueryGenerator generator = new EnrichmentQueryGenerator(new Random(seed));
     String sql = generator.generateQuery();
     Map<String, String> settings =
@@ -78,6 +81,7 @@ class EnrichmentDifferentialTest {
             .isEqualTo(inMemory.fingerprints().get(stage.id() - 1));
       }
     }
+    return plan;
   }
 
   private static List<String> sortRows(List<List<Object>> rows) {
