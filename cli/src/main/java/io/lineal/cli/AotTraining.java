@@ -66,7 +66,7 @@ public final class AotTraining {
       List<String> options = generateInput(data.resolve("realistic"), "realistic", 500_000);
       runCommand(options, "explain", job);
       runCommand(simpleOptions, "run", job, "--worker-cores=2", "--set=checkpoint=always");
-      for (String mode : List.of("never", "always")) {
+      for (String mode : List.of("never", "exceptions")) {
         runCommand(
             options,
             "run",

@@ -25,13 +25,14 @@ class AttributionPlanTest {
   private static List<StagePlan> listMainStages(JobPlan plan) {
     return plan.stages().stream()
         .filter(stage -> !stage.description().endsWith("broadcast"))
+.filter(stage -> !stage.description().startsWith("sample"))
         .toList();
   }
 
   @ParameterizedTest
   @ValueSource(longs = {5_000_000, 100_000_000, 150_000_000_000L})
   void hasSixStagesOfWhichOnlyTheSecondIsRandom(long clickCount) throws IOException {
-    JobPlan plan = planAttribution(clickCount, "join.broadcast_threshold=4m");
+    JobPlan plan = planAttribution(clickCount, "join.broadcast_threshold=4m", "scan.late_materialization=never");
 
     assertThat(listMainStages(plan))
         .extracting(StagePlan::description)
@@ -48,9 +49,26 @@ class AttributionPlanTest {
     assertThat(plan.stages()).allMatch(stage -> stage.taskCount() <= 60_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {5_000_000, 100_000_000, 150_000_000_000L})
+  void drawsOnlyAfterADeterministicStageHasFoundTheExceptions(long clickCount) throws IOException {
+    List<StagePlan> stages = listMainStages(planAttribution(clickCount, "scan.late_materialization=exceptions"));
+
+    assertThat(stages)
+        .filteredOn(stage -> stage.effectiveDeterminism() == Determinism.DETERMINISTIC)
+        .extracting(StagePlan::description)
+        .containsExactly("scan clicks, join", "scan orders, outer join", "deduplicate, join, find exceptions");
+    assertThat(stages)
+        .filteredOn(stage -> stage.determinism() == Determinism.RANDOM)
+        .extracting(StagePlan::description)
+        .containsExactly("salted_clicks: outer join");
+    assertThat(Explainer.formatStage(stages.getLast()))
+        .contains("salt <- draw <- RAND()", "attempt_tag <- STAGE_ATTEMPT_ID()", "ExceptionMerge");
+  }
+
   @Test
   void tracesTheSaltToItsRandomCall() throws IOException {
-    JobPlan plan = planAttribution(100_000_000);
+    JobPlan plan = planAttribution(100_000_000, "scan.late_materialization=never");
     StagePlan last = plan.stages().getLast();
 
     assertThat(last.effectiveDeterminism()).isEqualTo(Determinism.RANDOM);

@@ -114,7 +114,8 @@ public record ExceptionRule(ColumnRegistry registry, ExpressionFactory factory, 
       Estimate other = estimator.estimateSize(input.other());
       Match match = input.match();
       if (other.getByteCount() > broadcastThreshold || !Lists.map(match.keys(), EquiCondition::right).containsAll(input.other().getColumns())) {
-        matchCount += estimator.estimateSize(new Join(JoinKind.SEMI, table, input.other(), match.getExpressions())).rowCount();
+        double rowCount = estimator.estimateSize(new Join(JoinKind.SEMI, table, input.other(), match.getConditions())).rowCount();
+        matchCount += match.nearest() == null ? rowCount : Math.min(rowCount, other.rowCount() * match.nearest().limit());
       }
     }
     return Math.min(1, MIN_EXCEPTION_SHARE + matchCount / estimator.estimateSize(table).rowCount());

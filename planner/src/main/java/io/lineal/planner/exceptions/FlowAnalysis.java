@@ -1,5 +1,8 @@
 package io.lineal.planner.exceptions;
 
+import io.lineal.planner.logical.LogicalNode.Nearest;
+import org.jspecify.annotations.Nullable;
+import io.lineal.planner.logical.Ordering;
 import java.util.ArrayList;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.core.plan.Expression.ColumnReference;
@@ -179,8 +182,24 @@ final class FlowAnalysis {
     joinedInputs.add(
         new JoinedInput(
             isLeft ? join.right() : join.left(),
-            new Match(usableKeys, residual, List.of()),
+            new Match(usableKeys, residual, isExact ? translateNearest(join, carried) : null, List.of()),
             isLeft ? join.membership() == null : join.kind() == JoinKind.INNER));
+  }
+
+  /** Keeps a prefix of the orderings, under which more rows tie, and so more are exceptions. */
+  private @Nullable Nearest translateNearest(Join join, Carried carried) {
+    Nearest nearest = join.nearest();
+    if (nearest == null) {
+      return null;
+    }
+    List<Ordering> orderings = new ArrayList<>();
+    for (Ordering ordering : nearest.orderings()) {
+      if (!(carried.defaults().get(ordering.column()) instanceof ColumnReference column) || !values.isKnown(column)) {
+        break;
+      }
+      orderings.add(ordering.mapColumn(_ -> column));
+    }
+    return orderings.isEmpty() ? null : new Nearest(orderings, nearest.limit());
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.lineal.planner.logical;
 
+import io.lineal.planner.logical.LogicalNode.Nearest;
+import org.jspecify.annotations.Nullable;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression;
 import java.util.List;
@@ -29,15 +31,20 @@ public record ExceptionCriteria(
    * for rows that no condition and no earlier match has selected.
    *
    * @param keys have the table's value, which may be a literal, on the left
+   * @param nearest if not null, only the best rows for each row of the other input are matches
    * @param otherKeys the other input's value of each partition key; empty to broadcast it
    */
-  public record Match(List<EquiCondition> keys, List<Expression> residual, List<Expression> otherKeys) {
+  public record Match(List<EquiCondition> keys, List<Expression> residual, @Nullable Nearest nearest, List<Expression> otherKeys) {
     public List<Expression> getExpressions() {
+      return Lists.concat(getConditions(), nearest == null ? List.of() : Ordering.getColumns(nearest.orderings()));
+    }
+
+    public List<Expression> getConditions() {
       return Lists.concat(Lists.map(keys, EquiCondition::toExpression), residual);
     }
 
     public Match withOtherKeys(List<Expression> newKeys) {
-      return new Match(keys, residual, newKeys);
+      return new Match(keys, residual, nearest, newKeys);
     }
 
     /** Renames columns of the other input. */
@@ -45,7 +52,7 @@ public record ExceptionCriteria(
       UnaryOperator<Expression> replace = value -> Expressions.substituteColumns(value, mapping);
       return new Match(
           Lists.map(keys, key -> new EquiCondition(key.left(), replace.apply(key.right()), key.nullSafe())),
-          Lists.map(residual, replace),
+          Lists.map(residual, replace), nearest,
           Lists.map(otherKeys, replace));
     }
   }

@@ -1,5 +1,6 @@
 package io.lineal.planner.stage;
 
+import org.jspecify.annotations.Nullable;
 import io.lineal.planner.logical.ExceptionCriteria;
 import io.lineal.planner.logical.TableRows;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ final class ExceptionPlanner {
   private final LogicalNode.Exceptions node;
   private final ExceptionCriteria criteria;
   private final ColumnReference rowId;
+  private final ColumnReference isKept;
 
   /** Predicates that are never NULL. A row is an exception if one of them is true. */
   private final List<Expression> marks = new ArrayList<>();
@@ -34,7 +36,8 @@ final class ExceptionPlanner {
   /** The marks that can differ between rows with equal closure keys. */
   private final List<Expression> unclosedMarks = new ArrayList<>();
 
-  ExceptionPlanner(StageContext context, LogicalNode.Exceptions node) {
+  ExceptionPlanner(StageContext context, LogicalNode.Exceptions node, ColumnReference isKept) {
+    this.isKept = isKept;
     this.context = context;
     this.node = node;
     criteria = node.criteria();
@@ -42,20 +45,20 @@ final class ExceptionPlanner {
   }
 
   /** Returns the exceptions and the dropped duplicates, in which {@code isKept} is false. */
-  Fragment findExceptions(ColumnReference isKept) {
-    Fragment rows = markSurvivors(shuffleKeys(context.planInput(node.input(), List.of())), isKept);
+  Fragment findExceptions() {
+    Fragment rows = markSurvivors(shuffleKeys(context.planInput(node.input(), List.of())));
     for (Expression condition : criteria.conditions()) {
       addMark(Expressions.createPredicate("<=>", condition, Expressions.TRUE), List.of(condition));
     }
-    for (int i = 0; i < criteria.matches().size(); i++) {
+    for (int i : Lists.findIndexes(criteria.matches(), match -> match.nearest() == null)) {
       ColumnReference mark = createMark();
       rows = joinOther(rows, i, mark);
       addMark(mark, criteria.matches().get(i).getExpressions());
     }
-    if (!criteria.closureKeys().isEmpty() && !unclosedMarks.isEmpty()) {
+    if (!listNearestMatches().isEmpty() || !unclosedMarks.isEmpty()) {
       rows = rows.bufferRows(this::markClosure);
     }
-    return rows.addFilter(Expressions.combineDisjuncts(Lists.append(marks, Expressions.createPredicate("not", isKept))))
+    return rows.addFilter(Expressions.combineDisjuncts(marks))
         .selectColumns(Lists.append(node.columns(), isKept))
         .addStep("find exceptions");
   }
@@ -98,30 +101,32 @@ final class ExceptionPlanner {
         sample -> sample.addFilter(Expressions.combineConjuncts(rows.conjuncts())).addProject(values), size);
   }
 
-  private Fragment markSurvivors(Fragment input, ColumnReference isKept) {
+  private Fragment markSurvivors(Fragment input) {
     List<ColumnReference> keys = criteria.duplicateKeys();
     if (keys.isEmpty()) {
       return input.addColumns(List.of(new Assignment(isKept, Expressions.TRUE)));
     }
+    marks.add(Expressions.createPredicate("not", isKept));
     List<ColumnReference> columns = Lists.append(input.columns(), isKept);
     return input
         .withRoot(new PlanNode.FirstRowMark(input.root(), input.getIndexes(keys), Fragment.getIndex(rowId, input.columns()), Fragment.getTypes(columns)), columns)
         .addStep("deduplicate");
   }
 
-  private Fragment joinOther(Fragment rows, int matchIndex, ColumnReference mark) {
+  /** Appends {@code mark}, or without one returns the nearest pairs. */
+  private Fragment joinOther(Fragment rows, int matchIndex, @Nullable ColumnReference mark) {
     Match match = criteria.matches().get(matchIndex);
     List<Assignment> computedKeys = new ArrayList<>();
     List<Expression> conditions =
         Lists.map(match.keys(), key -> new EquiCondition(context.registry().assignColumn(key.left(), computedKeys), key.right(), key.nullSafe()).toExpression());
-    // An exception has other values in the real join, where the residual may not see this pair.
-    if (match.residual().stream().anyMatch(Fallibility::canFail)) {
+    // An exception has other values in the real join, so here it must neither fail nor win.
+    if (mark == null || match.residual().stream().anyMatch(Fallibility::canFail)) {
       conditions.add(Expressions.createPredicate("not", Expressions.combineDisjuncts(marks)));
     }
     conditions.addAll(match.residual());
     Fragment probe = rows.addColumns(computedKeys);
     Fragment build = planOther(node.others().get(matchIndex), match, rows.taskCount());
-    Join join = new Join(JoinKind.MARK, probe.toPlaceholder(), build.toPlaceholder(), conditions, mark, null);
+    Join join = new Join(mark == null ? JoinKind.INNER : JoinKind.MARK, probe.toPlaceholder(), build.toPlaceholder(), conditions, mark, null, match.nearest());
     return new JoinPlanner(context, join).joinFragments(probe, build);
   }
 
@@ -139,10 +144,21 @@ final class ExceptionPlanner {
     return context.graph().shuffleByHash(input, keys, taskCount, context.estimateSize(other), "");
   }
 
+  private List<Integer> listNearestMatches() {
+    return Lists.findIndexes(criteria.matches(), match -> match.nearest() != null);
+  }
+
+  /** Marks the rows whose closure keys occur in a nearest match or in a marked row. */
   private Fragment markClosure(Fragment rows) {
-    List<ColumnReference> keys = criteria.closureKeys();
+    List<ColumnReference> keys = criteria.closureKeys().isEmpty() ? List.of(rowId) : criteria.closureKeys();
     List<Assignment> aliases = Lists.map(keys, key -> new Assignment(context.registry().createAlias(key), key));
-    Fragment seeds = rows.addFilter(Expressions.combineDisjuncts(unclosedMarks)).addProject(aliases);
+    List<Fragment> sources = Lists.map(listNearestMatches(), i -> joinOther(rows, i, null).addProject(aliases));
+    if (!unclosedMarks.isEmpty()) {
+      sources.add(rows.addFilter(Expressions.combineDisjuncts(unclosedMarks)).addProject(aliases));
+    }
+    Fragment seeds =
+        sources.stream().reduce((first, second) -> first.addTraits(second.traits())
+            .withRoot(new PlanNode.Union(List.of(first.root(), second.root()), Fragment.getTypes(keys)), first.columns())).orElseThrow();
     ColumnReference mark = createMark();
     marks.add(mark);
     return markEqualRows(rows, keys, seeds, mark);
@@ -156,7 +172,7 @@ final class ExceptionPlanner {
 
   private void addMark(Expression mark, List<Expression> sources) {
     marks.add(mark);
-    if (!criteria.closureKeys().containsAll(Lists.filter(Expressions.getColumns(sources), node.input().getColumns()::contains))) {
+    if (!criteria.closureKeys().isEmpty() && !criteria.closureKeys().containsAll(Lists.filter(Expressions.getColumns(sources), node.input().getColumns()::contains))) {
       unclosedMarks.add(mark);
     }
   }

@@ -115,7 +115,7 @@ final class ScanPlanner {
     TableRows rows = node.criteria().rows();
     ColumnReference rowId = rows.getRowId();
     ColumnReference isKept = context.registry().createColumn("", DataType.BOOLEAN, List.of());
-    Fragment found = new ExceptionPlanner(context, node).findExceptions(isKept);
+    Fragment found = new ExceptionPlanner(context, node, isKept).findExceptions();
     Fragment stored = shuffleByRowId(context, found, rowId, getScan(rowId), context.estimateSize(node));
     exceptionsByRowId.put(rowId, new ExceptionIds(rows, stored.selectColumns(List.of(rowId))));
     Fragment kept = stored.addFilter(isKept).selectColumns(node.columns());

@@ -1,5 +1,6 @@
 package io.lineal.testing.job;
 
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.JobRequest;
@@ -66,10 +67,11 @@ class RealisticWorkerLossTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"SALT, never, 1", "LOOKUP, never, 1", "LOOKUP, always, 0"})
+  @CsvSource({"always, SALT, never, 1", "always, LOOKUP, never, 1", "always, LOOKUP, always, 0", "exceptions, SALT, never, 1", "exceptions, LOOKUP, never, 1", "exceptions, LOOKUP, always, 0"})
   void commitsOutputThatMatchesReference(
-      KilledStage killedStage, String checkpoint, int expectedRollbackCount) throws Exception {
-    Map<String, String> settings = createSettings(checkpoint);
+      String lateMode, KilledStage killedStage, String checkpoint, int expectedRollbackCount) throws Exception {
+    Map<String, String> settings = new HashMap<>(createSettings(checkpoint));
+    settings.put("scan.late_materialization", lateMode);
 
     JobStatus status =
         KilledRun.runWithKill(

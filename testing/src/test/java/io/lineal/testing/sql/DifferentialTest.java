@@ -101,7 +101,7 @@ class DifferentialTest {
             "join.shared_filter",
             seed % 3 == 0 ? "auto" : "always",
             "scan.late_materialization",
-            seed % 2 == 0 ? "auto" : "always",
+            seed % 2 == 0 ? (seed % 4 == 0 ? "auto" : "exceptions") : "always",
             "join.broadcast_threshold",
             chooseElement(random, "0", "1k", "32m", "32m"));
     long memoryBytes = chooseElement(random, 1L << 30, 1L << 30, 200_000L, 0L);

@@ -47,7 +47,6 @@ class EnrichmentDifferentialTest {
     for (int seed = FIRST_SEED; seed < FIRST_SEED + QUERY_COUNT; seed++) {
       exceptionPlanCount += Explainer.formatText(checkQuery(seed)).contains("ExceptionMerge") ? 1 : 0;
     }
-    System.out.println("EXC " + exceptionPlanCount);
     assertThat(exceptionPlanCount).isGreaterThan(QUERY_COUNT / 10);
   }
 

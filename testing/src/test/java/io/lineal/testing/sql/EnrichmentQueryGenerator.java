@@ -54,8 +54,9 @@ final class EnrichmentQueryGenerator {
             generateOutput());
   }
 
+  /** Prefers the first, so that many queries differ from the plain job in only a few respects. */
   String chooseText(String... alternatives) {
-    return alternatives[random.nextInt(alternatives.length)];
+    return alternatives[random.nextInt(3) == 0 ? 0 : random.nextInt(alternatives.length)];
   }
 
   private String generateClicks() {

@@ -65,6 +65,7 @@ final class PlanRunner {
   private final Map<String, Long> scannedRows = new HashMap<>();
   private boolean splitsInputs;
   private int batchCount;
+  private boolean mixesAttempts;
   private Functions functions = FUNCTIONS;
 
   private PlanRunner(JobPlan plan, long seed, long memoryBytes, Path spillDirectory) {
@@ -100,6 +101,14 @@ final class PlanRunner {
 
   static List<List<Object>> runPlan(JobPlan plan, Path spillDirectory) {
     return runPlan(plan, 0, 1L << 30, spillDirectory).rows();
+  }
+
+  /** Runs even and odd tasks in different attempts, as a scheduler without rollbacks could. */
+  static List<List<Object>> runPlanInTwoAttempts(JobPlan plan, Path spillDirectory) {
+    PlanRunner runner = new PlanRunner(plan, 0, 1L << 30, spillDirectory);
+    runner.mixesAttempts = true;
+    plan.stages().forEach(runner::runStage);
+    return runner.rows;
   }
 
   /** Returns the number of rows that the scans of {@code tableNames} emit. */
@@ -186,7 +195,7 @@ final class PlanRunner {
         return List.of();
       }
       for (int start = 0; start < stage.taskCount(); ) {
-        int end = random.nextInt(start, stage.taskCount()) + 1;
+        int end = mixesAttempts ? start + 1 : random.nextInt(start, stage.taskCount()) + 1;
         TaskResults results =
             executor.executeBatch(new Batch(stage, new TaskRange(start, end), Map.of()));
         for (int i = 0; i < end - start; i++) {
@@ -257,7 +266,7 @@ final class PlanRunner {
 
     @Override
     public long getStageAttemptId() {
-      return stage.id();
+      return mixesAttempts ? 2L * stage.id() + tasks.start() % 2 : stage.id();
     }
 
     @Override

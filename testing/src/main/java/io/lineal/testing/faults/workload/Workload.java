@@ -289,6 +289,19 @@ public enum Workload {
     }
   },
 
+  /** The same, with one shuffle of the keys, and only exceptions in the later stages. */
+  EXCEPTION_ATTRIBUTION("", REALISTIC_ATTRIBUTION.getOutputs().getFirst()) {
+    @Override
+    public String createScript(List<String> tables, long marker) {
+      return REALISTIC_ATTRIBUTION.createScript(tables, marker);
+    }
+
+    @Override
+    public Map<String, String> getSettings() {
+      return Map.of("scan.late_materialization", "exceptions");
+    }
+  },
+
   /** The same with {@code RAND(42)}, whose lost draws are recomputed without a rollback. */
   SEEDED_ATTRIBUTION("", REALISTIC_ATTRIBUTION.getOutputs().getFirst()) {
     @Override

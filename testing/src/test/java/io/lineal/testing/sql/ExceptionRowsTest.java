@@ -1,0 +1,122 @@
+package io.lineal.testing.sql;
+
+import java.util.Arrays;
+import org.junit.jupiter.api.BeforeAll;
+import io.lineal.core.table.Catalog;
+import java.util.stream.Collectors;
+import org.junit.jupiter.params.provider.CsvSource;
+import io.lineal.core.plan.Determinism;
+import io.lineal.planner.explain.Explainer;
+import java.io.IOException;
+import io.lineal.core.plan.JobPlan;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Set;
+import io.lineal.core.plan.StagePlan;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Only exceptions pass the stages between the shuffle of the keys and the lookup. */
+class ExceptionRowsTest {
+  private static final String SALTED_QUERY =
+      """
+      WITH s AS (SELECT u.*, CASE WHEN h.k IS NULL THEN 0 ELSE int(rand() * 2) END AS salt, stage_attempt_id() AS tag
+                 FROM (SELECT DISTINCT * FROM clicks) u LEFT JOIN hot h USING (k)),
+      best AS (SELECT s.k, s.id FROM s JOIN orders o ON s.k = o.k AND s.id <= o.n
+               QUALIFY row_number() OVER (PARTITION BY o.n ORDER BY s.id DESC) = 1)
+      SELECT tag, s.k, salt, url, b.id FROM s LEFT JOIN best b ON s.k = b.k AND s.id = b.id
+      """;
+
+  @TempDir static Path directory;
+  private static Catalog catalog;
+
+  /** Of 10,000 distinct clicks, 500 occur twice and 200 are hot. Each of 30 orders has a best one. */
+  @BeforeAll
+  static void createTables() throws SQLException, IOException {
+    try (ReferenceDatabase database = new ReferenceDatabase()) {
+      database.execute(
+          """
+          CREATE TABLE clicks AS SELECT range % 10000 AS id, range % 1000 AS k, repeat('u', 40) || range % 10000 AS url FROM range(10500);
+          CREATE TABLE skewed AS SELECT id, if(id % 2 = 0, 500, k) AS k, url FROM clicks;
+          CREATE TABLE hot AS SELECT range AS k FROM range(20);
+          CREATE TABLE orders AS SELECT 500 + range AS k, 9000 + range AS n FROM range(30)
+          """);
+      database.exportTables(directory, 3);
+    }
+    catalog = PlanRunner.createCatalog(directory);
+  }
+
+  @Test
+  void randomStageHoldsTheHotRowsTheBestMatchesAndADefaultRowPerTask() {
+    JobPlan plan = planQuery(SALTED_QUERY, "exceptions");
+    StagePlan draw = findStage(plan, "s: ");
+
+    long[][] rowCounts = PlanRunner.countShuffledRows(plan, draw.id(), directory);
+
+    assertThat(draw.determinism()).isEqualTo(Determinism.RANDOM);
+    assertThat(Arrays.stream(rowCounts).flatMapToLong(Arrays::stream).sum()).isEqualTo(200 + 30 + 3);
+  }
+
+  @Test
+  void mixedAttemptsShowInDrawnRowsOfEachSaltAndInAllOtherRows() {
+    JobPlan plan = planQuery(SALTED_QUERY, "exceptions");
+    long firstTag = 2L * findStage(plan, "s: ").id();
+
+    Map<String, Set<Object>> tagsByKind =
+        PlanRunner.runPlanInTwoAttempts(plan, directory).stream()
+            .collect(Collectors.groupingBy(row -> (long) row.get(1) < 20 ? "salt " + row.get(2) : "default", Collectors.mapping(List::getFirst, Collectors.toSet())));
+
+    assertThat(tagsByKind).containsOnlyKeys("salt 0", "salt 1", "default");
+    assertThat(tagsByKind.values()).allMatch(Set.of(firstTag, firstTag + 1)::equals);
+  }
+
+  @Test
+  void spreadsAnUnlistedFrequentKey() {
+    JobPlan plan = planQuery(SALTED_QUERY.replace("clicks", "skewed"), "exceptions");
+
+    long[][] rowCounts = PlanRunner.countShuffledRows(plan, findStage(plan, "scan skewed").id(), directory);
+
+    // Each task has 3,500 rows for 7 partitions, and half of them have one key.
+    assertThat(Arrays.stream(rowCounts).flatMapToLong(Arrays::stream).max().orElseThrow()).isBetween(500L, 800L);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          true  | SELECT DISTINCT * FROM clicks
+          true  | SELECT DISTINCT id, upper(url), -0D * k FROM clicks WHERE k > 10
+          true  | SELECT * FROM clicks LEFT JOIN orders USING (k)
+          true  | SELECT * FROM skewed LEFT ANTI JOIN orders USING (k)
+          true  | SELECT u.*, n FROM (SELECT DISTINCT * FROM skewed) u LEFT JOIN orders USING (k) ORDER BY id LIMIT 600
+          true  | SELECT *, if(k IN (SELECT k FROM hot), int(rand()) + 1, 0) FROM (SELECT DISTINCT * FROM clicks)
+          true  | SELECT *, int(rand()) FROM (SELECT DISTINCT * FROM clicks)
+          false | SELECT *, count(*) FROM clicks GROUP BY ALL
+          false | SELECT * FROM clicks c LEFT JOIN orders o ON c.k <=> o.k
+          false | SELECT * FROM clicks WHERE k NOT IN (SELECT k FROM orders)
+          """)
+  void givesTheSameRows(boolean usesExceptions, String sql) {
+    JobPlan plan = planQuery(sql, "exceptions");
+
+    assertThat(Explainer.formatText(plan).contains("ExceptionMerge")).isEqualTo(usesExceptions);
+    assertThat(runQuery(plan)).isNotEmpty().isEqualTo(runQuery(planQuery(sql, "never")));
+  }
+
+  private static List<String> runQuery(JobPlan plan) {
+    return PlanRunner.runPlan(plan, directory).stream().map(Object::toString).sorted().toList();
+  }
+
+  private static StagePlan findStage(JobPlan plan, String prefix) {
+    return plan.stages().stream().filter(stage -> stage.description().startsWith(prefix)).findFirst().orElseThrow();
+  }
+
+  private static JobPlan planQuery(String sql, String mode) {
+    return PlanRunner.planQuery(sql, catalog,
+        Map.of("scan.late_materialization", mode, "scan.tasks", "3", "shuffle.partitions", "7", "join.broadcast_threshold", "300"));
+  }
+}
