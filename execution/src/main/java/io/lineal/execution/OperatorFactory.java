@@ -1,21 +1,18 @@
 package io.lineal.execution;
 
-import io.lineal.execution.lookup.DefaultRowOperator;
-import io.lineal.execution.lookup.ExceptionMergeOperator;
-import io.lineal.execution.aggregate.FirstRowMarkOperator;
-import io.lineal.execution.streaming.TaskBuffer;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.task.BatchContext;
 import io.lineal.core.task.TaskInput;
 import io.lineal.execution.aggregate.AggregateOperator;
 import io.lineal.execution.aggregate.AggregateTable;
 import io.lineal.execution.aggregate.DistinctOperator;
+import io.lineal.execution.aggregate.FirstRowMarkOperator;
 import io.lineal.execution.join.BroadcastTables;
 import io.lineal.execution.join.JoinOperator;
 import io.lineal.execution.join.RowLookupOperator;
 import io.lineal.execution.join.ScanPruning;
+import io.lineal.execution.lookup.DefaultRowOperator;
+import io.lineal.execution.lookup.ExceptionMergeOperator;
 import io.lineal.execution.partial.BypassPolicy;
 import io.lineal.execution.partial.PartialOperator;
 import io.lineal.execution.partial.Reducer;
@@ -34,12 +31,15 @@ import io.lineal.execution.streaming.LimitOperator;
 import io.lineal.execution.streaming.PageSplitOperator;
 import io.lineal.execution.streaming.ProjectOperator;
 import io.lineal.execution.streaming.RangeOperator;
+import io.lineal.execution.streaming.TaskBuffer;
 import io.lineal.execution.streaming.TaskIndexOperator;
 import io.lineal.execution.streaming.ValuesOperator;
 import io.lineal.execution.topn.TopNOperator;
 import io.lineal.execution.topn.TopNTable;
 import io.lineal.execution.window.EncodedWindowOperator;
 import io.lineal.execution.window.WindowEvaluator;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 
 /** Builds the operator tree of one batch. */
@@ -84,7 +84,8 @@ final class OperatorFactory {
       case PlanNode.Scan _,
           PlanNode.Project _,
           PlanNode.Join _,
-          PlanNode.RowLookup _, PlanNode.ExceptionMerge _,
+          PlanNode.RowLookup _,
+          PlanNode.ExceptionMerge _,
           PlanNode.Explode _,
           PlanNode.Window _ ->
           plan.outputTypes().stream().anyMatch(RowSizes::hasVariableWidth);
@@ -124,8 +125,14 @@ final class OperatorFactory {
               node,
               transientColumns.getColumns(node));
       case PlanNode.ExceptionMerge node ->
-          new ExceptionMergeOperator(resources, createInput(node), createOperator(node.exceptionIds()), createOperator(node.rows()), node);
-      case PlanNode.FirstRowMark node -> new FirstRowMarkOperator(resources, createInput(node), node);
+          new ExceptionMergeOperator(
+              resources,
+              createInput(node),
+              createOperator(node.exceptionIds()),
+              createOperator(node.rows()),
+              node);
+      case PlanNode.FirstRowMark node ->
+          new FirstRowMarkOperator(resources, createInput(node), node);
       case PlanNode.DefaultRow node -> new DefaultRowOperator(node);
       case PlanNode.Buffer node -> createBuffer(node);
       case PlanNode.BufferRead _ -> {

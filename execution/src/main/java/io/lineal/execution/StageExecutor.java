@@ -1,6 +1,5 @@
 package io.lineal.execution;
 
-import io.lineal.execution.output.HashOrSpreadPartitioner;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Partitioning;
@@ -15,6 +14,7 @@ import io.lineal.execution.join.BroadcastTables;
 import io.lineal.execution.key.FingerprintHasher;
 import io.lineal.execution.key.RowHasher;
 import io.lineal.execution.output.FrequentKeys;
+import io.lineal.execution.output.HashOrSpreadPartitioner;
 import io.lineal.execution.output.HashOrTaskPartitioner;
 import io.lineal.execution.output.HashPartitioner;
 import io.lineal.execution.output.LaterHashPartitioner;
@@ -132,7 +132,10 @@ public final class StageExecutor implements AutoCloseable {
           new HashOrTaskPartitioner(
               hash, createKeyHasher(hash.columns(), fingerprintHasher), stage.taskCount());
       case Partitioning.HashOrSpread hash ->
-          new HashOrSpreadPartitioner(hash, createKeyHasher(hash.columns(), fingerprintHasher), createKeyHasher(hash.spreadColumns(), fingerprintHasher));
+          new HashOrSpreadPartitioner(
+              hash,
+              createKeyHasher(hash.columns(), fingerprintHasher),
+              createKeyHasher(hash.spreadColumns(), fingerprintHasher));
       case Partitioning.LaterHash hash ->
           new LaterHashPartitioner(
               hash,

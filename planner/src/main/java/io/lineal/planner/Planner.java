@@ -1,6 +1,5 @@
 package io.lineal.planner;
 
-import org.jspecify.annotations.Nullable;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
@@ -35,6 +34,7 @@ import io.lineal.planner.stage.StagePlanner;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Converts a SQL script to a graph of stages. */
 public final class Planner {
@@ -167,10 +167,16 @@ public final class Planner {
     PlannerSettings.LateMaterialization mode =
         settings.getValue(PlannerSettings.LATE_MATERIALIZATION);
     double leastCost = earlyPlanner.getCost();
-    Supplier<@Nullable List<QueryOutput>> outputLookup = () -> rewriteFactory.get().rewriteOutputs(outputs, false);
-    Supplier<@Nullable List<QueryOutput>> keyLookups = () -> rewriteFactory.get().rewriteOutputs(outputs, true);
+    Supplier<@Nullable List<QueryOutput>> outputLookup =
+        () -> rewriteFactory.get().rewriteOutputs(outputs, false);
+    Supplier<@Nullable List<QueryOutput>> keyLookups =
+        () -> rewriteFactory.get().rewriteOutputs(outputs, true);
     Supplier<@Nullable List<QueryOutput>> exceptions =
-        () -> rewriteFactory.get().rewriteWithExceptions(outputs, settings.getValue(PlannerSettings.BROADCAST_THRESHOLD));
+        () ->
+            rewriteFactory
+                .get()
+                .rewriteWithExceptions(
+                    outputs, settings.getValue(PlannerSettings.BROADCAST_THRESHOLD));
     List<Supplier<@Nullable List<QueryOutput>>> rewrites =
         switch (mode) {
           case NEVER -> List.of();

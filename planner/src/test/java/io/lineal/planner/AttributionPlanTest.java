@@ -25,14 +25,16 @@ class AttributionPlanTest {
   private static List<StagePlan> listMainStages(JobPlan plan) {
     return plan.stages().stream()
         .filter(stage -> !stage.description().endsWith("broadcast"))
-.filter(stage -> !stage.description().startsWith("sample"))
+        .filter(stage -> !stage.description().startsWith("sample"))
         .toList();
   }
 
   @ParameterizedTest
   @ValueSource(longs = {5_000_000, 100_000_000, 150_000_000_000L})
   void hasSixStagesOfWhichOnlyTheSecondIsRandom(long clickCount) throws IOException {
-    JobPlan plan = planAttribution(clickCount, "join.broadcast_threshold=4m", "scan.late_materialization=never");
+    JobPlan plan =
+        planAttribution(
+            clickCount, "join.broadcast_threshold=4m", "scan.late_materialization=never");
 
     assertThat(listMainStages(plan))
         .extracting(StagePlan::description)
@@ -52,12 +54,14 @@ class AttributionPlanTest {
   @ParameterizedTest
   @ValueSource(longs = {5_000_000, 100_000_000, 150_000_000_000L})
   void drawsOnlyAfterADeterministicStageHasFoundTheExceptions(long clickCount) throws IOException {
-    List<StagePlan> stages = listMainStages(planAttribution(clickCount, "scan.late_materialization=exceptions"));
+    List<StagePlan> stages =
+        listMainStages(planAttribution(clickCount, "scan.late_materialization=exceptions"));
 
     assertThat(stages)
         .filteredOn(stage -> stage.effectiveDeterminism() == Determinism.DETERMINISTIC)
         .extracting(StagePlan::description)
-        .containsExactly("scan clicks, join", "scan orders, outer join", "deduplicate, join, find exceptions");
+        .containsExactly(
+            "scan clicks, join", "scan orders, outer join", "deduplicate, join, find exceptions");
     assertThat(stages)
         .filteredOn(stage -> stage.determinism() == Determinism.RANDOM)
         .extracting(StagePlan::description)

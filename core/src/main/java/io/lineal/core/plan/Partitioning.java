@@ -17,7 +17,9 @@ public sealed interface Partitioning {
       implements Partitioning {}
 
   /** Like {@link Hash}, but by {@code spreadColumns} where {@code flagColumn} is true. */
-  record HashOrSpread(List<Integer> columns, int flagColumn, List<Integer> spreadColumns, int partitionCount) implements Partitioning {}
+  record HashOrSpread(
+      List<Integer> columns, int flagColumn, List<Integer> spreadColumns, int partitionCount)
+      implements Partitioning {}
 
   /** The partition is the producing task's index modulo the partition count. */
   record ByTask(int partitionCount) implements Partitioning {}

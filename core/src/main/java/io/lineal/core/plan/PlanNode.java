@@ -115,10 +115,18 @@ public sealed interface PlanNode {
    * @param exceptionIds one column, with every other id of the input, and those of dropped rows
    * @param rows a scan with row ids, or a filter of one
    */
-  record ExceptionMerge(PlanNode input, int rowIdColumn, PlanNode exceptionIds, PlanNode rows, List<DataType> outputTypes) implements PlanNode {}
+  record ExceptionMerge(
+      PlanNode input,
+      int rowIdColumn,
+      PlanNode exceptionIds,
+      PlanNode rows,
+      List<DataType> outputTypes)
+      implements PlanNode {}
 
   /** Appends a BOOLEAN: whether the row has the least id among those with equal keys. */
-  record FirstRowMark(PlanNode input, List<Integer> keyColumns, int rowIdColumn, List<DataType> outputTypes) implements PlanNode {}
+  record FirstRowMark(
+      PlanNode input, List<Integer> keyColumns, int rowIdColumn, List<DataType> outputTypes)
+      implements PlanNode {}
 
   /** One row per task, which is NULL except for the task's default row id. */
   record DefaultRow(int rowIdColumn, List<DataType> outputTypes) implements PlanNode {}
@@ -187,7 +195,8 @@ public sealed interface PlanNode {
 
   default List<PlanNode> getInputs() {
     return switch (this) {
-      case Scan _, Values _, Range _, ShuffleRead _, BroadcastRead _, DefaultRow _, BufferRead _ -> List.of();
+      case Scan _, Values _, Range _, ShuffleRead _, BroadcastRead _, DefaultRow _, BufferRead _ ->
+          List.of();
       case FirstRowMark node -> List.of(node.input());
       case Buffer node -> List.of(node.input(), node.body());
       case ExceptionMerge node -> List.of(node.input(), node.exceptionIds(), node.rows());

@@ -1,24 +1,25 @@
 package io.lineal.execution.aggregate;
 
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import io.lineal.execution.runtime.BatchResources;
-import io.lineal.execution.runtime.Columns;
-import io.lineal.core.type.DataType;
-import java.util.Deque;
-import io.lineal.core.column.FloatNormalizer;
 import io.lineal.core.Heap;
+import io.lineal.core.column.FloatNormalizer;
+import io.lineal.core.column.LongColumn;
+import io.lineal.core.column.Page;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.type.DataType;
 import io.lineal.execution.key.KeyLookup;
 import io.lineal.execution.key.KeyTable;
-import java.util.List;
-import io.lineal.core.column.LongColumn;
+import io.lineal.execution.runtime.BatchResources;
+import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.MemoryReservation;
 import io.lineal.execution.runtime.Operator;
-import io.lineal.core.column.Page;
 import io.lineal.execution.runtime.PageSource;
-import io.lineal.core.plan.PlanNode;
 import io.lineal.execution.runtime.SpillFile;
 import io.lineal.execution.runtime.SpillPartitioner;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+
 /**
  * Evaluates a {@link PlanNode.FirstRowMark}. It holds the input pages until it has seen all ids. An
  * input beyond its reservation is divided into spill partitions, each of which is read twice, so
@@ -37,7 +38,8 @@ public final class FirstRowMarkOperator implements Operator {
   private KeyTable table;
   private long[] leastRowIds = new long[0];
 
-  public FirstRowMarkOperator(BatchResources resources, Operator input, PlanNode.FirstRowMark node) {
+  public FirstRowMarkOperator(
+      BatchResources resources, Operator input, PlanNode.FirstRowMark node) {
     this.resources = resources;
     this.input = input;
     this.node = node;
@@ -68,7 +70,8 @@ public final class FirstRowMarkOperator implements Operator {
 
   private PageSource markInPartitions(PageSource pages, int level) {
     clearGroups();
-    SpillPartitioner partitioner = new SpillPartitioner(resources, node.input().outputTypes(), node.keyColumns(), level);
+    SpillPartitioner partitioner =
+        new SpillPartitioner(resources, node.input().outputTypes(), node.keyColumns(), level);
     pages.forEachPage(partitioner::addPage);
     List<SpillFile> files = partitioner.finish();
     return PageSource.concatenate(files.size(), i -> markPartition(files.get(i), level + 1));
@@ -77,18 +80,22 @@ public final class FirstRowMarkOperator implements Operator {
   private PageSource markPartition(SpillFile file, int level) {
     for (int i = 0; i < file.getPageCount(); i++) {
       addGroups(file.readPage(i));
-      boolean isDivisible = level < SpillPartitioner.MAX_LEVEL && table.getGroupCount() > Page.TARGET_ROW_COUNT;
+      boolean isDivisible =
+          level < SpillPartitioner.MAX_LEVEL && table.getGroupCount() > Page.TARGET_ROW_COUNT;
       if (!reservation.tryReserveGrowth(getGroupBytes()) && isDivisible) {
         return markInPartitions(file.consumePages(), level);
       }
     }
-    return file.consumePages().transformPages(page -> markRows(new GroupedPage(page, addGroups(page)))).runAtEnd(this::clearGroups);
+    return file.consumePages()
+        .transformPages(page -> markRows(new GroupedPage(page, addGroups(page))))
+        .runAtEnd(this::clearGroups);
   }
 
   private int[] addGroups(Page page) {
     int[] groupIds = Heap.allocateInts(page.rowCount());
     int oldGroupCount = table.getGroupCount();
-    lookup.addGroups(table, normalizer.normalizePage(page.selectColumns(node.keyColumns())), groupIds);
+    lookup.addGroups(
+        table, normalizer.normalizePage(page.selectColumns(node.keyColumns())), groupIds);
     if (leastRowIds.length < table.getGroupCount()) {
       leastRowIds = Heap.copyArray(leastRowIds, 2 * table.getGroupCount());
     }

@@ -1,21 +1,22 @@
 package io.lineal.execution.lookup;
 
-import java.util.Arrays;
-import io.lineal.execution.runtime.BatchResources;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnViews;
-import io.lineal.core.type.DataType;
 import io.lineal.core.column.DictionaryColumn;
-import io.lineal.execution.sort.ExternalSorter;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.lineal.execution.runtime.Operator;
 import io.lineal.core.column.Page;
 import io.lineal.core.column.PageBuilder;
-import io.lineal.execution.runtime.PageSource;
 import io.lineal.core.plan.PlanNode;
-import io.lineal.core.table.RowIds;
 import io.lineal.core.plan.SortKey;
+import io.lineal.core.table.RowIds;
+import io.lineal.core.type.DataType;
+import io.lineal.execution.runtime.BatchResources;
+import io.lineal.execution.runtime.Operator;
+import io.lineal.execution.runtime.PageSource;
+import io.lineal.execution.sort.ExternalSorter;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Evaluates a {@link PlanNode.ExceptionMerge}. Only the exceptions are sorted. In each output page,
  * an input column is a dictionary of the default value and of that page's exceptions.
@@ -30,23 +31,37 @@ public final class ExceptionMergeOperator implements Operator {
   private final ExternalSorter idSorter;
   private final int[] scanRows = new int[Page.TARGET_ROW_COUNT];
 
-  public ExceptionMergeOperator(BatchResources resources, Operator input, Operator exceptionIds, Operator scan, PlanNode.ExceptionMerge node) {
+  public ExceptionMergeOperator(
+      BatchResources resources,
+      Operator input,
+      Operator exceptionIds,
+      Operator scan,
+      PlanNode.ExceptionMerge node) {
     this.input = input;
     this.exceptionIds = exceptionIds;
     this.scan = scan;
     inputTypes = node.input().outputTypes();
     rowIdColumn = node.rowIdColumn();
-    inputSorter = new ExternalSorter(resources, inputTypes, List.of(new SortKey(rowIdColumn, false, true)));
-    idSorter = new ExternalSorter(resources, List.of(DataType.BIGINT), List.of(new SortKey(0, false, true)));
+    inputSorter =
+        new ExternalSorter(resources, inputTypes, List.of(new SortKey(rowIdColumn, false, true)));
+    idSorter =
+        new ExternalSorter(
+            resources, List.of(DataType.BIGINT), List.of(new SortKey(0, false, true)));
   }
 
   @Override
   public PageSource openTask(int taskIndex) {
     long defaultId = RowIds.createDefaultId(taskIndex);
     PageBuilder defaultRow = new PageBuilder(inputTypes);
-    PageSource inputPages = inputSorter.sortPages(input.openTask(taskIndex).transformPages(page -> copyRows(page, defaultId, defaultRow)));
+    PageSource inputPages =
+        inputSorter.sortPages(
+            input
+                .openTask(taskIndex)
+                .transformPages(page -> copyRows(page, defaultId, defaultRow)));
     if (defaultRow.getRowCount() != 1) {
-      throw new IllegalStateException("Task %d has %d default rows instead of 1".formatted(taskIndex, defaultRow.getRowCount()));
+      throw new IllegalStateException(
+          "Task %d has %d default rows instead of 1"
+              .formatted(taskIndex, defaultRow.getRowCount()));
     }
     return new Merge(
         new RowIdCursor(inputPages, rowIdColumn),
@@ -100,7 +115,8 @@ public final class ExceptionMergeOperator implements Operator {
           values.flushCopies(entries);
           Column[] columns = entries.build().columns();
           Arrays.setAll(columns, i -> new DictionaryColumn(count, entryIds, columns[i].flatten()));
-          return new Page(count, columns).appendColumns(ColumnViews.selectRows(scanned, scanRows, count).columns());
+          return new Page(count, columns)
+              .appendColumns(ColumnViews.selectRows(scanned, scanRows, count).columns());
         }
       }
     }
@@ -131,8 +147,11 @@ public final class ExceptionMergeOperator implements Operator {
 
     /** A cursor stops at an id that the scan lacks, and the default row's id is the greatest. */
     private void checkAllApplied() {
-      if (exceptions.getRowId() != RowIdCursor.END || values.getRowId() != RowIdCursor.getRowIds(defaultRow, rowIdColumn)[0]) {
-        throw new IllegalStateException("The second scan of a table has no exception with row id " + Math.min(exceptions.getRowId(), values.getRowId()));
+      if (exceptions.getRowId() != RowIdCursor.END
+          || values.getRowId() != RowIdCursor.getRowIds(defaultRow, rowIdColumn)[0]) {
+        throw new IllegalStateException(
+            "The second scan of a table has no exception with row id "
+                + Math.min(exceptions.getRowId(), values.getRowId()));
       }
     }
   }

@@ -1,11 +1,12 @@
 package io.lineal.execution.lookup;
 
 import io.lineal.core.column.LongColumn;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.lineal.core.column.Page;
 import io.lineal.core.column.PageBuilder;
 import io.lineal.execution.runtime.PageSource;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** A position in pages that are sorted by row id. */
 final class RowIdCursor {
   static final long END = Long.MAX_VALUE;

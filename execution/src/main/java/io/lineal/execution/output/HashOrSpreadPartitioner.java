@@ -1,17 +1,19 @@
 package io.lineal.execution.output;
 
-import io.lineal.execution.key.Hashes;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.Partitioning;
+import io.lineal.execution.key.Hashes;
 import io.lineal.execution.key.RowHasher;
+
 /** Partitions rows by their keys, but spreads the flagged rows by other columns. */
 public final class HashOrSpreadPartitioner implements Partitioner {
   private final Partitioning.HashOrSpread partitioning;
   private final RowHasher keyHasher;
   private final RowHasher spreadHasher;
 
-  public HashOrSpreadPartitioner(Partitioning.HashOrSpread partitioning, RowHasher keyHasher, RowHasher spreadHasher) {
+  public HashOrSpreadPartitioner(
+      Partitioning.HashOrSpread partitioning, RowHasher keyHasher, RowHasher spreadHasher) {
     this.partitioning = partitioning;
     this.keyHasher = keyHasher;
     this.spreadHasher = spreadHasher;
@@ -30,7 +32,9 @@ public final class HashOrSpreadPartitioner implements Partitioner {
     int partitionCount = partitioning.partitionCount();
     for (int row = 0; row < page.rowCount(); row++) {
       long mask = -flags[row];
-      partitions[row] = Hashes.getPartition((keyHashes[row] & ~mask) | (spreadHashes[row] & mask), partitionCount);
+      partitions[row] =
+          Hashes.getPartition(
+              (keyHashes[row] & ~mask) | (spreadHashes[row] & mask), partitionCount);
     }
   }
 }

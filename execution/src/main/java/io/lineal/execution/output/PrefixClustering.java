@@ -28,7 +28,8 @@ public final class PrefixClustering {
 
   /** Returns whether {@code root} emits wide rows in an order that no clause of the query chose. */
   public static boolean appliesTo(PlanNode root) {
-    return root instanceof PlanNode.RowLookup || root instanceof PlanNode.ExceptionMerge
+    return root instanceof PlanNode.RowLookup
+        || root instanceof PlanNode.ExceptionMerge
         || (root instanceof PlanNode.Project project && appliesTo(project.input()));
   }
 

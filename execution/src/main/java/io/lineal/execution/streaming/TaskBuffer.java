@@ -1,13 +1,14 @@
 package io.lineal.execution.streaming;
 
-import java.util.ArrayList;
-import io.lineal.execution.runtime.BatchResources;
-import java.util.List;
-import io.lineal.execution.runtime.MemoryReservation;
-import org.jspecify.annotations.Nullable;
 import io.lineal.core.column.Page;
+import io.lineal.execution.runtime.BatchResources;
+import io.lineal.execution.runtime.MemoryReservation;
 import io.lineal.execution.runtime.PageSource;
 import io.lineal.execution.runtime.SpillFile;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The pages of one task, for several readers. Those beyond its reservation go to a spill file. */
 public final class TaskBuffer {
   private final BatchResources resources;

@@ -1,24 +1,26 @@
 package io.lineal.planner.exceptions;
 
-import java.util.ArrayList;
+import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.plan.Lambdas;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Fallibility;
+import io.lineal.planner.logical.Lists;
+import java.util.ArrayList;
 import java.util.HashSet;
-import io.lineal.core.plan.Lambdas;
 import java.util.LinkedHashSet;
 import java.util.List;
-import io.lineal.planner.logical.Lists;
-import io.lineal.core.plan.Expression.Literal;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Evaluates expressions symbolically for a row that is no exception. For a click without a hot
- * visitor, {@code CASE WHEN h.id IS NULL THEN 0 ELSE rand() END} is 0, because {@code h.id} is NULL.
+ * visitor, {@code CASE WHEN h.id IS NULL THEN 0 ELSE rand() END} is 0, because {@code h.id} is
+ * NULL.
  */
 final class DefaultValues {
   private final ExpressionFactory factory;
@@ -28,7 +30,9 @@ final class DefaultValues {
 
   DefaultValues(ExpressionFactory factory, List<ColumnReference> tableColumns) {
     this.factory = factory;
-    nullRow = Lists.zipToMap(tableColumns, Lists.map(tableColumns, column -> Expressions.createNull(column.type())));
+    nullRow =
+        Lists.zipToMap(
+            tableColumns, Lists.map(tableColumns, column -> Expressions.createNull(column.type())));
   }
 
   /** Returns the predicates that the results so far assume not to be true. */
@@ -45,17 +49,21 @@ final class DefaultValues {
    * Returns the value of {@code expression}, or null if one evaluation on the default row cannot
    * replace those on the real rows, because it calls a volatile function or could fail.
    */
-  @Nullable Expression findValue(Expression expression, Map<ColumnReference, Expression> inputValues) {
+  @Nullable Expression findValue(
+      Expression expression, Map<ColumnReference, Expression> inputValues) {
     Expression value = removeVolatileBranches(substituteValues(expression, inputValues));
-    boolean canFail = Fallibility.canFail(value) && !(evaluateOnDefaultRow(value) instanceof Literal);
+    boolean canFail =
+        Fallibility.canFail(value) && !(evaluateOnDefaultRow(value) instanceof Literal);
     return hasRowCall(value) || canFail || Expressions.isLarge(value) ? null : value;
   }
 
   Expression substituteValues(Expression expression, Map<ColumnReference, Expression> inputValues) {
     Expression value = simplifyWith(convertIfToCase(expression), inputValues);
-    for (ColumnReference column : Lists.filter(Expressions.getColumns(value), untrueColumns::contains)) {
+    for (ColumnReference column :
+        Lists.filter(Expressions.getColumns(value), untrueColumns::contains)) {
       Expression ifFalse = simplifyWith(value, Map.of(column, Expressions.FALSE));
-      if (ifFalse.equals(simplifyWith(value, Map.of(column, Expressions.createNull(column.type()))))) {
+      if (ifFalse.equals(
+          simplifyWith(value, Map.of(column, Expressions.createNull(column.type()))))) {
         value = ifFalse;
       }
     }
@@ -81,7 +89,9 @@ final class DefaultValues {
     return factory.simplifyExpression(Expressions.substituteColumns(expression, values));
   }
 
-  /** Makes the rows exceptions that reach a volatile branch, as in {@code if(is_hot, rand(), 0)}. */
+  /**
+   * Makes the rows exceptions that reach a volatile branch, as in {@code if(is_hot, rand(), 0)}.
+   */
   private Expression removeVolatileBranches(Expression value) {
     if (!hasRowCall(value) || Lambdas.isLambda(value)) {
       return value;
@@ -97,14 +107,19 @@ final class DefaultValues {
         arguments.set(i, tryExclude(condition) ? Expressions.FALSE : condition);
       } else if (i + 3 == arguments.size() && hasRowCall(arguments.getLast())) {
         Expression isTrue = Expressions.createPredicate("<=>", condition, Expressions.TRUE);
-        arguments.set(i, tryExclude(Expressions.createPredicate("not", isTrue)) ? Expressions.TRUE : condition);
+        arguments.set(
+            i,
+            tryExclude(Expressions.createPredicate("not", isTrue)) ? Expressions.TRUE : condition);
       }
     }
     return factory.simplifyExpression(new Call("case", arguments, value.type(), null));
   }
 
   private boolean tryExclude(Expression condition) {
-    boolean isExcludable = isTotal(condition) && evaluateOnDefaultRow(condition) instanceof Literal result && !result.equals(Expressions.TRUE);
+    boolean isExcludable =
+        isTotal(condition)
+            && evaluateOnDefaultRow(condition) instanceof Literal result
+            && !result.equals(Expressions.TRUE);
     if (isExcludable) {
       conditions.add(condition);
     }
@@ -117,11 +132,15 @@ final class DefaultValues {
   }
 
   private static Expression replaceAttemptIds(Expression value) {
-    return Expressions.isCall(value, "stage_attempt_id") ? Expressions.createBigint(1) : Expressions.mapArguments(value, DefaultValues::replaceAttemptIds);
+    return Expressions.isCall(value, "stage_attempt_id")
+        ? Expressions.createBigint(1)
+        : Expressions.mapArguments(value, DefaultValues::replaceAttemptIds);
   }
 
   private static Expression convertIfToCase(Expression expression) {
     Expression result = Expressions.mapArguments(expression, DefaultValues::convertIfToCase);
-    return Expressions.isCall(result, "if") ? new Call("case", Expressions.getArguments(result), result.type(), null) : result;
+    return Expressions.isCall(result, "if")
+        ? new Call("case", Expressions.getArguments(result), result.type(), null)
+        : result;
   }
 }

@@ -1,34 +1,34 @@
 package io.lineal.planner.exceptions;
 
-import io.lineal.planner.logical.LogicalNode.Nearest;
-import org.jspecify.annotations.Nullable;
-import io.lineal.planner.logical.Ordering;
-import java.util.ArrayList;
-import io.lineal.planner.logical.Assignment;
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.planner.logical.EquiCondition;
 import io.lineal.core.plan.Expression;
-import io.lineal.planner.logical.Expressions;
-import io.lineal.planner.logical.LogicalNode.Filter;
-import java.util.HashMap;
-import io.lineal.planner.logical.LogicalNode.Join;
-import io.lineal.planner.logical.JoinKind;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import io.lineal.planner.logical.Lists;
-import io.lineal.planner.logical.LogicalNode;
-import java.util.Map;
-import io.lineal.planner.logical.Plans;
-import io.lineal.planner.logical.LogicalNode.Project;
-import java.util.Set;
-import io.lineal.planner.logical.SharedPlan;
-import io.lineal.planner.logical.LogicalNode.SharedRead;
-import java.util.function.UnaryOperator;
+import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.exceptions.RowFlow.Carried;
 import io.lineal.planner.exceptions.RowFlow.Reduced;
 import io.lineal.planner.exceptions.RowFlow.Untraced;
+import io.lineal.planner.logical.Assignment;
+import io.lineal.planner.logical.EquiCondition;
 import io.lineal.planner.logical.ExceptionCriteria.Match;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.JoinKind;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Filter;
+import io.lineal.planner.logical.LogicalNode.Join;
+import io.lineal.planner.logical.LogicalNode.Nearest;
+import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.planner.logical.LogicalNode.SharedRead;
+import io.lineal.planner.logical.Ordering;
+import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.SharedPlan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows a table's rows through a plan on the assumption that they match in no join, and collects
@@ -63,12 +63,14 @@ final class FlowAnalysis {
   }
 
   List<SharedPlan> listDependentPlans() {
-    return Lists.filter(sharedFlows.keySet(), shared -> sharedFlows.get(shared) != Untraced.INDEPENDENT);
+    return Lists.filter(
+        sharedFlows.keySet(), shared -> sharedFlows.get(shared) != Untraced.INDEPENDENT);
   }
 
   RowFlow findFlow(LogicalNode plan) {
     if (plan.equals(table)) {
-      Map<ColumnReference, Expression> identities = Lists.zipToMap(plan.getColumns(), plan.getColumns());
+      Map<ColumnReference, Expression> identities =
+          Lists.zipToMap(plan.getColumns(), plan.getColumns());
       return new Carried(identities, List.of(), identities);
     }
     if (plan instanceof SharedRead read) {
@@ -92,7 +94,10 @@ final class FlowAnalysis {
       case Project project -> projectFlow(input, project);
       case Filter filter when input instanceof Carried carried -> filterFlow(carried, filter);
       // Other operators keep the ids of the columns that they pass on.
-      default -> inputs.stream().anyMatch(Carried.class::isInstance) ? Untraced.UNSUPPORTED : new Reduced(input.sources());
+      default ->
+          inputs.stream().anyMatch(Carried.class::isInstance)
+              ? Untraced.UNSUPPORTED
+              : new Reduced(input.sources());
     };
   }
 
@@ -105,7 +110,9 @@ final class FlowAnalysis {
     for (Assignment assignment : project.assignments()) {
       Expression expression = assignment.expression();
       Expression source = Expressions.substituteColumns(expression, input.sources());
-      if (Expressions.usesOnly(expression, input.sources().keySet()) && !Expressions.isVolatile(source) && !Expressions.isLarge(source)) {
+      if (Expressions.usesOnly(expression, input.sources().keySet())
+          && !Expressions.isVolatile(source)
+          && !Expressions.isLarge(source)) {
         sources.put(assignment.column(), source);
       }
       if (input instanceof Carried carried) {
@@ -116,7 +123,9 @@ final class FlowAnalysis {
         defaults.put(assignment.column(), value);
       }
     }
-    return input instanceof Carried carried ? new Carried(defaults, carried.filters(), sources) : new Reduced(sources);
+    return input instanceof Carried carried
+        ? new Carried(defaults, carried.filters(), sources)
+        : new Reduced(sources);
   }
 
   private RowFlow filterFlow(Carried input, Filter filter) {
@@ -138,10 +147,14 @@ final class FlowAnalysis {
       return left instanceof Reduced ? left : right;
     }
     // On the right of IN, a row without a match can still turn FALSE into NULL.
-    if (other instanceof Carried || join.kind() == JoinKind.FULL || Plans.hasVolatileCall(join) || (!isLeft && join.membership() != null)) {
+    if (other instanceof Carried
+        || join.kind() == JoinKind.FULL
+        || Plans.hasVolatileCall(join)
+        || (!isLeft && join.membership() != null)) {
       return Untraced.UNSUPPORTED;
     }
-    List<EquiCondition> keys = Lists.map(EquiCondition.findAll(join), key -> isLeft ? key : key.swapSides());
+    List<EquiCondition> keys =
+        Lists.map(EquiCondition.findAll(join), key -> isLeft ? key : key.swapSides());
     if (join.membership() != null) {
       List<Expression> operands = join.membership().arguments();
       keys.add(new EquiCondition(operands.getFirst(), operands.getLast(), false));
@@ -154,7 +167,9 @@ final class FlowAnalysis {
     } else if (!tryNarrowClosure(keys, carried, other)) {
       return Untraced.UNSUPPORTED;
     }
-    return isLeft && join.kind() != JoinKind.INNER && join.kind() != JoinKind.SEMI ? padUnmatchedRows(join, carried) : reduceToMatches(join, keys, carried);
+    return isLeft && join.kind() != JoinKind.INNER && join.kind() != JoinKind.SEMI
+        ? padUnmatchedRows(join, carried)
+        : reduceToMatches(join, keys, carried);
   }
 
   /** The default row takes the path of an unmatched row only if one of its keys is NULL. */
@@ -165,24 +180,47 @@ final class FlowAnalysis {
       if (value == null) {
         return false;
       }
-      isRejected |= !key.nullSafe() && values.isTotal(value) && Expressions.isNull(values.evaluateOnDefaultRow(value));
+      isRejected |=
+          !key.nullSafe()
+              && values.isTotal(value)
+              && Expressions.isNull(values.evaluateOnDefaultRow(value));
     }
     return isRejected;
   }
 
   /** Omitting a condition only adds exceptions, but it may have guarded one that can fail. */
-  private void addJoinedInput(Join join, boolean isLeft, List<EquiCondition> keys, Carried carried) {
-    UnaryOperator<Expression> translate = value -> values.substituteValues(value, carried.defaults());
+  private void addJoinedInput(
+      Join join, boolean isLeft, List<EquiCondition> keys, Carried carried) {
+    UnaryOperator<Expression> translate =
+        value -> values.substituteValues(value, carried.defaults());
     List<EquiCondition> usableKeys =
-        Lists.filter(Lists.map(keys, key -> new EquiCondition(translate.apply(key.left()), key.right(), key.nullSafe())), key -> values.isTotal(key.left()));
+        Lists.filter(
+            Lists.map(
+                keys,
+                key -> new EquiCondition(translate.apply(key.left()), key.right(), key.nullSafe())),
+            key -> values.isTotal(key.left()));
     List<Expression> conditions =
-        Lists.map(Lists.filter(join.conditions(), condition -> EquiCondition.matchCondition(condition, join.left().getColumns(), join.right().getColumns()) == null), translate);
-    boolean isExact = usableKeys.size() == keys.size() && carried.filters().stream().allMatch(values::isTotal) && conditions.stream().allMatch(values::isKnown);
-    List<Expression> residual = Lists.filter(Lists.concat(carried.filters(), conditions), condition -> isExact || values.isTotal(condition));
+        Lists.map(
+            Lists.filter(
+                join.conditions(),
+                condition ->
+                    EquiCondition.matchCondition(
+                            condition, join.left().getColumns(), join.right().getColumns())
+                        == null),
+            translate);
+    boolean isExact =
+        usableKeys.size() == keys.size()
+            && carried.filters().stream().allMatch(values::isTotal)
+            && conditions.stream().allMatch(values::isKnown);
+    List<Expression> residual =
+        Lists.filter(
+            Lists.concat(carried.filters(), conditions),
+            condition -> isExact || values.isTotal(condition));
     joinedInputs.add(
         new JoinedInput(
             isLeft ? join.right() : join.left(),
-            new Match(usableKeys, residual, isExact ? translateNearest(join, carried) : null, List.of()),
+            new Match(
+                usableKeys, residual, isExact ? translateNearest(join, carried) : null, List.of()),
             isLeft ? join.membership() == null : join.kind() == JoinKind.INNER));
   }
 
@@ -194,7 +232,8 @@ final class FlowAnalysis {
     }
     List<Ordering> orderings = new ArrayList<>();
     for (Ordering ordering : nearest.orderings()) {
-      if (!(carried.defaults().get(ordering.column()) instanceof ColumnReference column) || !values.isKnown(column)) {
+      if (!(carried.defaults().get(ordering.column()) instanceof ColumnReference column)
+          || !values.isKnown(column)) {
         break;
       }
       orderings.add(ordering.mapColumn(_ -> column));
@@ -222,7 +261,9 @@ final class FlowAnalysis {
 
   private Carried padUnmatchedRows(Join join, Carried left) {
     Map<ColumnReference, Expression> defaults = new HashMap<>(left.defaults());
-    join.right().getColumns().forEach(column -> defaults.put(column, Expressions.createNull(column.type())));
+    join.right()
+        .getColumns()
+        .forEach(column -> defaults.put(column, Expressions.createNull(column.type())));
     if (join.mark() != null && join.membership() != null) {
       values.addUntrueColumn(join.mark());
       defaults.put(join.mark(), join.mark());
@@ -236,7 +277,9 @@ final class FlowAnalysis {
     Map<ColumnReference, Expression> sources = new HashMap<>(carried.sources());
     for (EquiCondition key : keys) {
       Expression source = carried.sources().get(key.left());
-      if (join.kind() == JoinKind.INNER && source != null && key.right() instanceof ColumnReference alias) {
+      if (join.kind() == JoinKind.INNER
+          && source != null
+          && key.right() instanceof ColumnReference alias) {
         sources.put(alias, source);
       }
     }

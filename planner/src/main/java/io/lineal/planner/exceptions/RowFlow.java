@@ -1,9 +1,10 @@
 package io.lineal.planner.exceptions;
 
-import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
 import java.util.List;
 import java.util.Map;
+
 /** What the output of an operator has of the table rows that are no exceptions. */
 sealed interface RowFlow {
   enum Untraced implements RowFlow {
@@ -19,7 +20,11 @@ sealed interface RowFlow {
    * @param defaults the value of each column in such a row, over the table's columns
    * @param sources the columns that are a function of the table's columns in the exceptions too
    */
-  record Carried(Map<ColumnReference, Expression> defaults, List<Expression> filters, Map<ColumnReference, Expression> sources) implements RowFlow {}
+  record Carried(
+      Map<ColumnReference, Expression> defaults,
+      List<Expression> filters,
+      Map<ColumnReference, Expression> sources)
+      implements RowFlow {}
 
   /**
    * The output is the same without those rows, since a join has dropped them.

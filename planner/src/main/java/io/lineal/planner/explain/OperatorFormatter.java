@@ -54,7 +54,11 @@ final class OperatorFormatter {
           "hash of %s, or by task where $%d is NULL"
               .formatted(formatColumns(hash.columns()), hash.nullColumn());
       case Partitioning.HashOrSpread hash ->
-          "hash of %s, or of %s where $%d".formatted(formatColumns(hash.columns()), formatColumns(hash.spreadColumns()), hash.flagColumn());
+          "hash of %s, or of %s where $%d"
+              .formatted(
+                  formatColumns(hash.columns()),
+                  formatColumns(hash.spreadColumns()),
+                  hash.flagColumn());
       case Partitioning.LaterHash hash ->
           "hash of %s, or of %s for the frequent keys of stage %d"
               .formatted(
@@ -102,7 +106,9 @@ final class OperatorFormatter {
       case PlanNode.Join node -> formatJoin(node);
       case PlanNode.RowLookup node -> "RowLookup by $" + node.rowIdColumn();
       case PlanNode.ExceptionMerge node -> "ExceptionMerge by $" + node.rowIdColumn();
-      case PlanNode.FirstRowMark node -> "FirstRowMark by %s order $%d".formatted(formatColumns(node.keyColumns()), node.rowIdColumn());
+      case PlanNode.FirstRowMark node ->
+          "FirstRowMark by %s order $%d"
+              .formatted(formatColumns(node.keyColumns()), node.rowIdColumn());
       case PlanNode.DefaultRow node -> "DefaultRow with row id $" + node.rowIdColumn();
       case PlanNode.Buffer _ -> "Buffer the first input for the second";
       case PlanNode.BufferRead _ -> "BufferRead";

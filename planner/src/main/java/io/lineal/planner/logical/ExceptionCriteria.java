@@ -1,12 +1,13 @@
 package io.lineal.planner.logical;
 
-import io.lineal.planner.logical.LogicalNode.Nearest;
-import org.jspecify.annotations.Nullable;
-import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.planner.logical.LogicalNode.Nearest;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Says which rows of a table are exceptions. Selecting further rows changes no result, so a row
  * with a frequent partition key is one without being compared. See journal/exception-rows.md.
@@ -34,9 +35,14 @@ public record ExceptionCriteria(
    * @param nearest if not null, only the best rows for each row of the other input are matches
    * @param otherKeys the other input's value of each partition key; empty to broadcast it
    */
-  public record Match(List<EquiCondition> keys, List<Expression> residual, @Nullable Nearest nearest, List<Expression> otherKeys) {
+  public record Match(
+      List<EquiCondition> keys,
+      List<Expression> residual,
+      @Nullable Nearest nearest,
+      List<Expression> otherKeys) {
     public List<Expression> getExpressions() {
-      return Lists.concat(getConditions(), nearest == null ? List.of() : Ordering.getColumns(nearest.orderings()));
+      return Lists.concat(
+          getConditions(), nearest == null ? List.of() : Ordering.getColumns(nearest.orderings()));
     }
 
     public List<Expression> getConditions() {
@@ -51,15 +57,24 @@ public record ExceptionCriteria(
     public Match replaceColumns(Map<ColumnReference, ColumnReference> mapping) {
       UnaryOperator<Expression> replace = value -> Expressions.substituteColumns(value, mapping);
       return new Match(
-          Lists.map(keys, key -> new EquiCondition(key.left(), replace.apply(key.right()), key.nullSafe())),
-          Lists.map(residual, replace), nearest,
+          Lists.map(
+              keys,
+              key -> new EquiCondition(key.left(), replace.apply(key.right()), key.nullSafe())),
+          Lists.map(residual, replace),
+          nearest,
           Lists.map(otherKeys, replace));
     }
   }
 
   public List<Expression> getExpressions() {
     return Lists.flatMap(
-        List.of(List.of(rows.getRowId()), duplicateKeys, conditions, closureKeys, partitionKeys, Lists.flatMap(matches, Match::getExpressions)),
+        List.of(
+            List.of(rows.getRowId()),
+            duplicateKeys,
+            conditions,
+            closureKeys,
+            partitionKeys,
+            Lists.flatMap(matches, Match::getExpressions)),
         expressions -> expressions);
   }
 }

@@ -53,7 +53,12 @@ public sealed interface LogicalNode {
    * @param others the input of each of the criteria's matches
    * @param columns the output, which consists of columns of {@code input}
    */
-  record Exceptions(LogicalNode input, List<LogicalNode> others, ExceptionCriteria criteria, List<ColumnReference> columns) implements LogicalNode {}
+  record Exceptions(
+      LogicalNode input,
+      List<LogicalNode> others,
+      ExceptionCriteria criteria,
+      List<ColumnReference> columns)
+      implements LogicalNode {}
 
   record Values(List<List<Expression>> rows, List<ColumnReference> columns)
       implements LogicalNode {}
@@ -298,7 +303,8 @@ public sealed interface LogicalNode {
           new Explode(input, node.array(), node.outer(), node.index(), node.element());
       case Repartition node ->
           new Repartition(input, node.keys(), node.partitionCount(), node.position());
-      case Exceptions node -> new Exceptions(input, inputs.subList(1, inputs.size()), node.criteria(), node.columns());
+      case Exceptions node ->
+          new Exceptions(input, inputs.subList(1, inputs.size()), node.criteria(), node.columns());
       case BroadcastHint _ -> new BroadcastHint(input);
       case RowLookup node ->
           new RowLookup(input, node.rowId(), node.sourceRowId(), node.scan(), node.columns());

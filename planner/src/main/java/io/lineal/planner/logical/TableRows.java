@@ -1,13 +1,14 @@
 package io.lineal.planner.logical;
 
-import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.LogicalNode.Filter;
+import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.planner.logical.LogicalNode.Scan;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.lineal.planner.logical.LogicalNode.Project;
-import io.lineal.planner.logical.LogicalNode.Scan;
+
 /**
  * A scan with row ids and the deterministic filters and projections above it, in a form that a
  * second scan can repeat.
@@ -15,7 +16,8 @@ import io.lineal.planner.logical.LogicalNode.Scan;
  * @param conjuncts over the columns of {@code scan}, in the order of their evaluation
  * @param values each output column as an expression over the columns of {@code scan}
  */
-public record TableRows(Scan scan, List<Expression> conjuncts, Map<ColumnReference, Expression> values) {
+public record TableRows(
+    Scan scan, List<Expression> conjuncts, Map<ColumnReference, Expression> values) {
   /** Returns null unless {@code plan} has this form, with the scan that defines {@code rowId}. */
   public static @Nullable TableRows matchPlan(LogicalNode plan, ColumnReference rowId) {
     if (plan instanceof Scan scan && scan.columns().contains(rowId)) {
@@ -23,7 +25,8 @@ public record TableRows(Scan scan, List<Expression> conjuncts, Map<ColumnReferen
     }
     TableRows input =
         (plan instanceof Filter || plan instanceof Project) && !Plans.hasVolatileCall(plan)
-            ? matchPlan(plan.getInputs().getFirst(), rowId) : null;
+            ? matchPlan(plan.getInputs().getFirst(), rowId)
+            : null;
     if (input == null) {
       return null;
     }
@@ -34,7 +37,8 @@ public record TableRows(Scan scan, List<Expression> conjuncts, Map<ColumnReferen
     List<Expression> expressions = Lists.map(plan.getExpressions(), input::expandColumns);
     return plan instanceof Filter
         ? new TableRows(input.scan, Lists.concat(input.conjuncts, expressions), input.values)
-        : new TableRows(input.scan, input.conjuncts, Lists.zipToMap(plan.getColumns(), expressions));
+        : new TableRows(
+            input.scan, input.conjuncts, Lists.zipToMap(plan.getColumns(), expressions));
   }
 
   public ColumnReference getRowId() {
@@ -48,8 +52,13 @@ public record TableRows(Scan scan, List<Expression> conjuncts, Map<ColumnReferen
 
   /** Returns a scan of only the columns that {@code expressions} read. */
   public Scan pruneScan(List<Expression> expressions) {
-    List<Integer> indexes = Lists.findIndexes(scan.columns(), Expressions.getColumns(expressions)::contains);
-    return new Scan(scan.name(), scan.table(), Lists.select(scan.fields(), indexes), Lists.select(scan.columns(), indexes));
+    List<Integer> indexes =
+        Lists.findIndexes(scan.columns(), Expressions.getColumns(expressions)::contains);
+    return new Scan(
+        scan.name(),
+        scan.table(),
+        Lists.select(scan.fields(), indexes),
+        Lists.select(scan.columns(), indexes));
   }
 
   /** Returns {@code second}, another scan of the table, with all fields of {@code expressions}. */
@@ -57,8 +66,13 @@ public record TableRows(Scan scan, List<Expression> conjuncts, Map<ColumnReferen
     Map<Integer, ColumnReference> columns = Lists.zipToMap(second.fields(), second.columns());
     Scan needed = pruneScan(expressions);
     Lists.zipToMap(needed.fields(), needed.columns())
-        .forEach((field, column) -> columns.computeIfAbsent(field, _ -> registry.createAlias(column)));
-    return new Scan(second.name(), second.table(), List.copyOf(columns.keySet()), List.copyOf(columns.values()));
+        .forEach(
+            (field, column) -> columns.computeIfAbsent(field, _ -> registry.createAlias(column)));
+    return new Scan(
+        second.name(),
+        second.table(),
+        List.copyOf(columns.keySet()),
+        List.copyOf(columns.values()));
   }
 
   /** Converts an expression over the scanned columns to one over the columns of {@code second}. */
@@ -66,10 +80,15 @@ public record TableRows(Scan scan, List<Expression> conjuncts, Map<ColumnReferen
     Scan needed = pruneScan(List.of(expression));
     return Expressions.substituteColumns(
         expression,
-        Lists.zipToMap(needed.columns(), Lists.select(second.columns(), Lists.map(needed.fields(), second.fields()::indexOf))));
+        Lists.zipToMap(
+            needed.columns(),
+            Lists.select(second.columns(), Lists.map(needed.fields(), second.fields()::indexOf))));
   }
 
   public LogicalNode createPlan() {
-    return Plans.renameColumns(Plans.addFilter(scan, conjuncts), List.copyOf(values.values()), List.copyOf(values.keySet()));
+    return Plans.renameColumns(
+        Plans.addFilter(scan, conjuncts),
+        List.copyOf(values.values()),
+        List.copyOf(values.keySet()));
   }
 }

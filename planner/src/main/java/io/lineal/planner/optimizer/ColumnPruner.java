@@ -109,7 +109,11 @@ final class ColumnPruner {
               (Scan) pruneDefinitions(node.scan(), required),
               Lists.filter(node.columns(), required::contains));
       case LogicalNode.Exceptions node ->
- new LogicalNode.Exceptions(node.input(), node.others(), node.criteria(), Lists.filter(node.columns(), required::contains));
+          new LogicalNode.Exceptions(
+              node.input(),
+              node.others(),
+              node.criteria(),
+              Lists.filter(node.columns(), required::contains));
       case Values node ->
           new Values(
               Lists.map(node.rows(), row -> Lists.select(row, kept)),

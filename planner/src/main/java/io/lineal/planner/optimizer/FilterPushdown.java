@@ -69,7 +69,14 @@ record FilterPushdown(ExpressionFactory factory) {
       case Window window -> pushIntoWindow(window, conjuncts);
       case Sort _, Repartition _, BroadcastHint _, Explode _, Expand _ ->
           pushOnColumns(plan, conjuncts, plan.getInputs().getFirst().getColumns());
-      case Scan _, Values _, Range _, SharedRead _, Limit _, TopN _, LogicalNode.RowLookup _, LogicalNode.Exceptions _ ->
+      case Scan _,
+          Values _,
+          Range _,
+          SharedRead _,
+          Limit _,
+          TopN _,
+          LogicalNode.RowLookup _,
+          LogicalNode.Exceptions _ ->
           pushOnColumns(plan, Predicates.orderByCost(conjuncts), List.of());
     };
   }

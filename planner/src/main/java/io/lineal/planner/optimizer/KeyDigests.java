@@ -98,7 +98,10 @@ record KeyDigests(
   /** Replaces all keys that can be hashed, if the digest is narrower than they are. */
   Aggregate replaceAllKeys(Aggregate aggregate) {
     Scan scan = (Scan) Plans.listNodes(aggregate).getLast();
-    return replaceKeys(aggregate, Lists.filter(aggregate.keys(), KeyDigests::canHash), scan.table().estimateRowCount());
+    return replaceKeys(
+        aggregate,
+        Lists.filter(aggregate.keys(), KeyDigests::canHash),
+        scan.table().estimateRowCount());
   }
 
   private static boolean canHash(ColumnReference key) {

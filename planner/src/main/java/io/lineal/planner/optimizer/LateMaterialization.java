@@ -1,10 +1,9 @@
 package io.lineal.planner.optimizer;
 
-import io.lineal.planner.exceptions.ExceptionRule;
-import io.lineal.planner.logical.Plans;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.type.DataType;
+import io.lineal.planner.exceptions.ExceptionRule;
 import io.lineal.planner.logical.Aggregation;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.ColumnRegistry;
@@ -21,6 +20,7 @@ import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
 import io.lineal.planner.logical.LogicalNode.Sort;
 import io.lineal.planner.logical.LogicalNode.TopN;
+import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.logical.SharedPlan;
 import io.lineal.planner.optimizer.CarriedColumns.Route;
@@ -74,15 +74,18 @@ public final class LateMaterialization {
   }
 
   /** Like {@link #rewriteOutputs}, but returns null unless {@link ExceptionRule} applies too. */
-  public @Nullable List<QueryOutput> rewriteWithExceptions(List<QueryOutput> outputs, long broadcastThreshold) {
+  public @Nullable List<QueryOutput> rewriteWithExceptions(
+      List<QueryOutput> outputs, long broadcastThreshold) {
     List<QueryOutput> late = addLookups(outputs, new Estimator());
     if (late == null) {
       return null;
     }
     KeyDigests digests = new KeyDigests(registry, new Estimator(), groupSources, false);
     List<QueryOutput> rewritten =
-        new ExceptionRule(registry, factory, broadcastThreshold, digests::replaceAllKeys).rewriteOutputs(ColumnPruner.pruneOutputs(late));
-    return Plans.listAllNodes(Lists.map(rewritten, QueryOutput::plan)).stream().anyMatch(LogicalNode.Exceptions.class::isInstance)
+        new ExceptionRule(registry, factory, broadcastThreshold, digests::replaceAllKeys)
+            .rewriteOutputs(ColumnPruner.pruneOutputs(late));
+    return Plans.listAllNodes(Lists.map(rewritten, QueryOutput::plan)).stream()
+            .anyMatch(LogicalNode.Exceptions.class::isInstance)
         ? ColumnPruner.pruneOutputs(rewritten, digests)
         : null;
   }

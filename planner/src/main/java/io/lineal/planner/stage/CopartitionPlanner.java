@@ -1,22 +1,18 @@
 package io.lineal.planner.stage;
 
-import java.util.function.UnaryOperator;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
-import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.TableScan;
-import io.lineal.core.type.DataType;
-import io.lineal.planner.logical.Aggregation;
-import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Aggregate;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.statistics.Estimate;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,8 +42,15 @@ record CopartitionPlanner(StageContext context, Aggregate aggregate) {
     if (scan == null || !(context.laterKeys().isForced() || isCheaper(scan, sampledBytes))) {
       return context.graph().shuffleByHash(producer, keys, size);
     }
-    PlanNode.BroadcastRead frequentKeys = (PlanNode.BroadcastRead) new FrequentKeyPlanner(context)
-        .planFrequentKeys(scan, columns, UnaryOperator.identity(), context.estimateSize(aggregate.input())).root();
+    PlanNode.BroadcastRead frequentKeys =
+        (PlanNode.BroadcastRead)
+            new FrequentKeyPlanner(context)
+                .planFrequentKeys(
+                    scan,
+                    columns,
+                    UnaryOperator.identity(),
+                    context.estimateSize(aggregate.input()))
+                .root();
     List<Expression> boundKeys =
         Lists.map(laterKeys, key -> Fragment.bindExpression(key, producer.columns()));
     return context
@@ -103,5 +106,4 @@ record CopartitionPlanner(StageContext context, Aggregate aggregate) {
         ? scan.withColumns(selected)
         : null;
   }
-
 }

@@ -1,26 +1,26 @@
 package io.lineal.planner.stage;
 
-import org.jspecify.annotations.Nullable;
-import io.lineal.planner.logical.ExceptionCriteria;
-import io.lineal.planner.logical.TableRows;
-import java.util.ArrayList;
-import io.lineal.planner.logical.Assignment;
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.type.DataType;
-import io.lineal.planner.logical.EquiCondition;
-import io.lineal.planner.statistics.Estimate;
 import io.lineal.core.plan.Expression;
-import io.lineal.planner.logical.Expressions;
-import io.lineal.planner.logical.Fallibility;
-import io.lineal.planner.logical.LogicalNode.Join;
-import io.lineal.planner.logical.JoinKind;
-import java.util.List;
-import io.lineal.planner.logical.Lists;
-import io.lineal.planner.logical.LogicalNode;
+import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
-import io.lineal.planner.logical.LogicalNode.Scan;
+import io.lineal.core.type.DataType;
+import io.lineal.planner.logical.Assignment;
+import io.lineal.planner.logical.EquiCondition;
+import io.lineal.planner.logical.ExceptionCriteria;
 import io.lineal.planner.logical.ExceptionCriteria.Match;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Fallibility;
+import io.lineal.planner.logical.JoinKind;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Join;
+import io.lineal.planner.logical.LogicalNode.Scan;
+import io.lineal.planner.logical.TableRows;
+import io.lineal.planner.statistics.Estimate;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Plans the one shuffle of a table's keys, and the stage that finds the exceptions among them. */
 final class ExceptionPlanner {
@@ -83,22 +83,46 @@ final class ExceptionPlanner {
     ColumnReference isSpread = createMark();
     List<Assignment> literals = new ArrayList<>();
     List<ColumnReference> keys = assignColumns(criteria.partitionKeys(), literals);
-    Fragment producer = markEqualRows(input, columns, planFrequentKeys(columns, size), isSpread).addColumns(literals);
-    marks.add(Expressions.combineConjuncts(Lists.concat(List.of(isSpread), Lists.map(columns, column -> Expressions.createPredicate("is_not_null", column)))));
-    List<ColumnReference> spreadKeys = criteria.duplicateKeys().isEmpty() ? List.of(rowId) : criteria.duplicateKeys();
-    return context.graph().shuffleRows(
-        producer,
-        count -> new Partitioning.HashOrSpread(producer.getIndexes(keys), Fragment.getIndex(isSpread, producer.columns()), producer.getIndexes(spreadKeys), count),
-        TaskCount.createForShuffle(0), size, "");
+    Fragment producer =
+        markEqualRows(input, columns, planFrequentKeys(columns, size), isSpread)
+            .addColumns(literals);
+    marks.add(
+        Expressions.combineConjuncts(
+            Lists.concat(
+                List.of(isSpread),
+                Lists.map(columns, column -> Expressions.createPredicate("is_not_null", column)))));
+    List<ColumnReference> spreadKeys =
+        criteria.duplicateKeys().isEmpty() ? List.of(rowId) : criteria.duplicateKeys();
+    return context
+        .graph()
+        .shuffleRows(
+            producer,
+            count ->
+                new Partitioning.HashOrSpread(
+                    producer.getIndexes(keys),
+                    Fragment.getIndex(isSpread, producer.columns()),
+                    producer.getIndexes(spreadKeys),
+                    count),
+            TaskCount.createForShuffle(0),
+            size,
+            "");
   }
 
   private Fragment planFrequentKeys(List<ColumnReference> keys, Estimate size) {
     TableRows rows = criteria.rows();
-    List<Assignment> values = Lists.map(keys, key -> new Assignment(context.registry().createAlias(key), rows.expandColumns(key)));
-    Scan scan = rows.pruneScan(Lists.concat(rows.conjuncts(), Lists.map(values, Assignment::expression)));
-    return new FrequentKeyPlanner(context).planFrequentKeys(
-        ScanPlanner.pinScan(context, scan, rows.conjuncts()), scan.columns(),
-        sample -> sample.addFilter(Expressions.combineConjuncts(rows.conjuncts())).addProject(values), size);
+    List<Assignment> values =
+        Lists.map(
+            keys,
+            key -> new Assignment(context.registry().createAlias(key), rows.expandColumns(key)));
+    Scan scan =
+        rows.pruneScan(Lists.concat(rows.conjuncts(), Lists.map(values, Assignment::expression)));
+    return new FrequentKeyPlanner(context)
+        .planFrequentKeys(
+            ScanPlanner.pinScan(context, scan, rows.conjuncts()),
+            scan.columns(),
+            sample ->
+                sample.addFilter(Expressions.combineConjuncts(rows.conjuncts())).addProject(values),
+            size);
   }
 
   private Fragment markSurvivors(Fragment input) {
@@ -109,7 +133,13 @@ final class ExceptionPlanner {
     marks.add(Expressions.createPredicate("not", isKept));
     List<ColumnReference> columns = Lists.append(input.columns(), isKept);
     return input
-        .withRoot(new PlanNode.FirstRowMark(input.root(), input.getIndexes(keys), Fragment.getIndex(rowId, input.columns()), Fragment.getTypes(columns)), columns)
+        .withRoot(
+            new PlanNode.FirstRowMark(
+                input.root(),
+                input.getIndexes(keys),
+                Fragment.getIndex(rowId, input.columns()),
+                Fragment.getTypes(columns)),
+            columns)
         .addStep("deduplicate");
   }
 
@@ -118,7 +148,14 @@ final class ExceptionPlanner {
     Match match = criteria.matches().get(matchIndex);
     List<Assignment> computedKeys = new ArrayList<>();
     List<Expression> conditions =
-        Lists.map(match.keys(), key -> new EquiCondition(context.registry().assignColumn(key.left(), computedKeys), key.right(), key.nullSafe()).toExpression());
+        Lists.map(
+            match.keys(),
+            key ->
+                new EquiCondition(
+                        context.registry().assignColumn(key.left(), computedKeys),
+                        key.right(),
+                        key.nullSafe())
+                    .toExpression());
     // An exception has other values in the real join, so here it must neither fail nor win.
     if (mark == null || match.residual().stream().anyMatch(Fallibility::canFail)) {
       conditions.add(Expressions.createPredicate("not", Expressions.combineDisjuncts(marks)));
@@ -126,7 +163,15 @@ final class ExceptionPlanner {
     conditions.addAll(match.residual());
     Fragment probe = rows.addColumns(computedKeys);
     Fragment build = planOther(node.others().get(matchIndex), match, rows.taskCount());
-    Join join = new Join(mark == null ? JoinKind.INNER : JoinKind.MARK, probe.toPlaceholder(), build.toPlaceholder(), conditions, mark, null, match.nearest());
+    Join join =
+        new Join(
+            mark == null ? JoinKind.INNER : JoinKind.MARK,
+            probe.toPlaceholder(),
+            build.toPlaceholder(),
+            conditions,
+            mark,
+            null,
+            match.nearest());
     return new JoinPlanner(context, join).joinFragments(probe, build);
   }
 
@@ -137,7 +182,9 @@ final class ExceptionPlanner {
     if (keys.isEmpty()) {
       return context.graph().broadcastRows(input, context.estimateSize(other));
     }
-    if (!input.isSingleTask() && input.distribution().isHashedBy(keys) && taskCount.canMerge(input.taskCount())) {
+    if (!input.isSingleTask()
+        && input.distribution().isHashedBy(keys)
+        && taskCount.canMerge(input.taskCount())) {
       taskCount.merge(input.taskCount());
       return input;
     }
@@ -150,29 +197,53 @@ final class ExceptionPlanner {
 
   /** Marks the rows whose closure keys occur in a nearest match or in a marked row. */
   private Fragment markClosure(Fragment rows) {
-    List<ColumnReference> keys = criteria.closureKeys().isEmpty() ? List.of(rowId) : criteria.closureKeys();
-    List<Assignment> aliases = Lists.map(keys, key -> new Assignment(context.registry().createAlias(key), key));
-    List<Fragment> sources = Lists.map(listNearestMatches(), i -> joinOther(rows, i, null).addProject(aliases));
+    List<ColumnReference> keys =
+        criteria.closureKeys().isEmpty() ? List.of(rowId) : criteria.closureKeys();
+    List<Assignment> aliases =
+        Lists.map(keys, key -> new Assignment(context.registry().createAlias(key), key));
+    List<Fragment> sources =
+        Lists.map(listNearestMatches(), i -> joinOther(rows, i, null).addProject(aliases));
     if (!unclosedMarks.isEmpty()) {
       sources.add(rows.addFilter(Expressions.combineDisjuncts(unclosedMarks)).addProject(aliases));
     }
     Fragment seeds =
-        sources.stream().reduce((first, second) -> first.addTraits(second.traits())
-            .withRoot(new PlanNode.Union(List.of(first.root(), second.root()), Fragment.getTypes(keys)), first.columns())).orElseThrow();
+        sources.stream()
+            .reduce(
+                (first, second) ->
+                    first
+                        .addTraits(second.traits())
+                        .withRoot(
+                            new PlanNode.Union(
+                                List.of(first.root(), second.root()), Fragment.getTypes(keys)),
+                            first.columns()))
+            .orElseThrow();
     ColumnReference mark = createMark();
     marks.add(mark);
     return markEqualRows(rows, keys, seeds, mark);
   }
 
   /** Appends {@code mark}, which says whether {@code values} has a row equal to {@code keys}. */
-  private Fragment markEqualRows(Fragment rows, List<ColumnReference> keys, Fragment values, ColumnReference mark) {
-    Join join = new Join(JoinKind.MARK, rows.toPlaceholder(), values.toPlaceholder(), Expressions.matchNullSafely(keys, values.columns()), mark, null);
+  private Fragment markEqualRows(
+      Fragment rows, List<ColumnReference> keys, Fragment values, ColumnReference mark) {
+    Join join =
+        new Join(
+            JoinKind.MARK,
+            rows.toPlaceholder(),
+            values.toPlaceholder(),
+            Expressions.matchNullSafely(keys, values.columns()),
+            mark,
+            null);
     return new JoinPlanner(context, join).joinFragments(rows, values);
   }
 
   private void addMark(Expression mark, List<Expression> sources) {
     marks.add(mark);
-    if (!criteria.closureKeys().isEmpty() && !criteria.closureKeys().containsAll(Lists.filter(Expressions.getColumns(sources), node.input().getColumns()::contains))) {
+    if (!criteria.closureKeys().isEmpty()
+        && !criteria
+            .closureKeys()
+            .containsAll(
+                Lists.filter(
+                    Expressions.getColumns(sources), node.input().getColumns()::contains))) {
       unclosedMarks.add(mark);
     }
   }
@@ -181,7 +252,8 @@ final class ExceptionPlanner {
     return context.registry().createColumn("", DataType.BOOLEAN, List.of());
   }
 
-  private List<ColumnReference> assignColumns(List<Expression> values, List<Assignment> assignments) {
+  private List<ColumnReference> assignColumns(
+      List<Expression> values, List<Assignment> assignments) {
     return Lists.map(values, value -> context.registry().assignColumn(value, assignments));
   }
 }

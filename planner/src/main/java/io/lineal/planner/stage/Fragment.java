@@ -1,7 +1,5 @@
 package io.lineal.planner.stage;
 
-import io.lineal.planner.logical.LogicalNode;
-import java.util.function.UnaryOperator;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PlanNode;
@@ -11,12 +9,14 @@ import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.Ordering;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
 
 /**
  * The operators of a stage whose output is not decided yet.
@@ -71,8 +71,17 @@ record Fragment(
   /** Returns the result of {@code body}, which may use its argument, these rows, several times. */
   Fragment bufferRows(UnaryOperator<Fragment> body) {
     StageTraits noTraits = StageTraits.createForInput(List.of(), 0);
-    Fragment result = body.apply(new Fragment(new PlanNode.BufferRead(root.outputTypes()), columns, distribution, taskCount, noTraits));
-    return addTraits(result.traits).withRoot(new PlanNode.Buffer(root, result.root, result.root.outputTypes()), result.columns);
+    Fragment result =
+        body.apply(
+            new Fragment(
+                new PlanNode.BufferRead(root.outputTypes()),
+                columns,
+                distribution,
+                taskCount,
+                noTraits));
+    return addTraits(result.traits)
+        .withRoot(
+            new PlanNode.Buffer(root, result.root, result.root.outputTypes()), result.columns);
   }
 
   boolean isSingleTask() {

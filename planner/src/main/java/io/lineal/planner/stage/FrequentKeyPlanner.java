@@ -1,19 +1,19 @@
 package io.lineal.planner.stage;
 
-import io.lineal.planner.logical.LogicalNode.Aggregate;
-import io.lineal.planner.logical.Aggregation;
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.type.DataType;
-import io.lineal.planner.statistics.Estimate;
 import io.lineal.core.plan.Expression;
-import io.lineal.planner.logical.Expressions;
-import io.lineal.core.table.FileList;
-import java.util.List;
-import io.lineal.planner.logical.Lists;
+import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PlanNode;
-import java.util.Random;
 import io.lineal.core.plan.SourcePosition;
+import io.lineal.core.table.FileList;
 import io.lineal.core.table.TableScan;
+import io.lineal.core.type.DataType;
+import io.lineal.planner.logical.Aggregation;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode.Aggregate;
+import io.lineal.planner.statistics.Estimate;
+import java.util.List;
+import java.util.Random;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 
@@ -36,7 +36,11 @@ record FrequentKeyPlanner(StageContext context) {
    * @param computeKeys converts the sampled {@code columns} of {@code scan} to the keys
    * @param size of the rows that are partitioned
    */
-  Fragment planFrequentKeys(TableScan scan, List<ColumnReference> columns, UnaryOperator<Fragment> computeKeys, Estimate size) {
+  Fragment planFrequentKeys(
+      TableScan scan,
+      List<ColumnReference> columns,
+      UnaryOperator<Fragment> computeKeys,
+      Estimate size) {
     TableScan sampledScan = sampleFiles(scan);
     double byteCount = (double) sampledScan.splits().byteCount();
     double rowCount = size.rowCount() * (byteCount + 1) / (double) (scan.splits().byteCount() + 1);
@@ -46,10 +50,16 @@ record FrequentKeyPlanner(StageContext context) {
     taskCount.raiseEstimate(context.sizing().countForInput(byteCount));
     ColumnReference draw = context.registry().createColumn("", DataType.BIGINT, List.of());
     List<ColumnReference> drawnColumns = Lists.append(columns, draw);
-    PlanNode drawKey = new PlanNode.DrawKey(new PlanNode.Scan(sampledScan, Fragment.getTypes(columns)), List.of(), true, Fragment.getTypes(drawnColumns));
+    PlanNode drawKey =
+        new PlanNode.DrawKey(
+            new PlanNode.Scan(sampledScan, Fragment.getTypes(columns)),
+            List.of(),
+            true,
+            Fragment.getTypes(drawnColumns));
     double fraction = Math.min(1, SAMPLE_ROWS_PER_PARTITION * countPartitions(size) / rowCount);
     Expression bound = Expressions.createBigint((long) ((2 * fraction - 1) * 0x1p63));
-    StageTraits traits = StageTraits.createForInput(List.of(), rowCount * size.getRowWidth(columns));
+    StageTraits traits =
+        StageTraits.createForInput(List.of(), rowCount * size.getRowWidth(columns));
     Fragment sample =
         computeKeys.apply(
             new Fragment(drawKey, drawnColumns, Distribution.ARBITRARY, taskCount, traits)
@@ -60,19 +70,34 @@ record FrequentKeyPlanner(StageContext context) {
   }
 
   private int countPartitions(Estimate size) {
-    int partitionCount = Math.max(context.graph().getConfiguredPartitionCount(), context.sizing().countForState(size.getByteCount()));
+    int partitionCount =
+        Math.max(
+            context.graph().getConfiguredPartitionCount(),
+            context.sizing().countForState(size.getByteCount()));
     return Math.min(partitionCount, MAX_PARTITIONS_PER_SLOT * context.sizing().slotCount());
   }
 
   private Fragment countKeys(Fragment sample, Estimate size) {
     List<ColumnReference> keys = sample.columns();
-    Aggregation count = context.factory().createAggregation(context.registry(), "count", List.of(), null, SourcePosition.NONE);
+    Aggregation count =
+        context
+            .factory()
+            .createAggregation(context.registry(), "count", List.of(), null, SourcePosition.NONE);
     Fragment frequentKeys =
-        AggregatePlanner.addAggregate(context.graph().shuffleByHash(sample, List.of(), size), new Aggregate(sample.toPlaceholder(), keys, List.of(count)), PlanNode.Mode.COMPLETE)
-            .addFilter(Expressions.createPredicate(">=", count.column(), Expressions.createBigint(SAMPLE_ROWS_PER_PARTITION)))
+        AggregatePlanner.addAggregate(
+                context.graph().shuffleByHash(sample, List.of(), size),
+                new Aggregate(sample.toPlaceholder(), keys, List.of(count)),
+                PlanNode.Mode.COMPLETE)
+            .addFilter(
+                Expressions.createPredicate(
+                    ">=", count.column(), Expressions.createBigint(SAMPLE_ROWS_PER_PARTITION)))
             .selectColumns(keys)
             .addStep("find frequent keys");
-    return context.graph().broadcastRows(frequentKeys, new Estimate(size.rowCount() / SAMPLE_ROWS_PER_PARTITION, size.columns()));
+    return context
+        .graph()
+        .broadcastRows(
+            frequentKeys,
+            new Estimate(size.rowCount() / SAMPLE_ROWS_PER_PARTITION, size.columns()));
   }
 
   /** Takes one file of each run, at a varying offset, since tables often repeat with a period. */
@@ -81,7 +106,10 @@ record FrequentKeyPlanner(StageContext context) {
     int stride = Math.clamp(files.fileCount() / MIN_SAMPLED_FILE_COUNT, 1, MAX_FILE_STRIDE);
     Random offsets = new Random(0);
     FileList.Builder sample = new FileList.Builder();
-    files.streamFiles().gather(Gatherers.windowFixed(stride)).forEachOrdered(run -> sample.addFile(run.get(offsets.nextInt(run.size()))));
+    files
+        .streamFiles()
+        .gather(Gatherers.windowFixed(stride))
+        .forEachOrdered(run -> sample.addFile(run.get(offsets.nextInt(run.size()))));
     return scan.withSplits(sample.buildList().withDeleteGroups(files.deleteGroups()));
   }
 }

@@ -114,7 +114,8 @@ final class JoinPlanner {
     return createJoin(probe, build, bindKeys(equalities, left, probe, right, build), false);
   }
 
-  private static List<PlanNode.JoinKey> bindKeys(List<EquiCondition> keys, Side probe, Fragment probeInput, Side build, Fragment buildInput) {
+  private static List<PlanNode.JoinKey> bindKeys(
+      List<EquiCondition> keys, Side probe, Fragment probeInput, Side build, Fragment buildInput) {
     List<PlanNode.JoinKey> joinKeys = new ArrayList<>();
     for (int i = 0; i < keys.size(); i++) {
       joinKeys.add(

@@ -1,7 +1,5 @@
 package io.lineal.planner.stage;
 
-import io.lineal.planner.logical.TableRows;
-import io.lineal.planner.statistics.Estimate;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Partitioning;
@@ -21,6 +19,8 @@ import io.lineal.planner.logical.LogicalNode.RowLookup;
 import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.LogicalNode.Union;
 import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.TableRows;
+import io.lineal.planner.statistics.Estimate;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -80,16 +80,15 @@ final class ScanPlanner {
         Lists.filter(
             Lists.map(filters, Fallibility::unwrapPrefilter),
             filter -> !Expressions.isVolatile(filter));
-    return
-        scan.table()
-            .planScan(
-                Lists.filter(scan.fields(), field -> field != Scan.ROW_ID_FIELD),
-                pruning.isEmpty()
-                    ? null
-                    : new PruningRanges(context.factory().getTimeZone())
-                        .addRanges(
-                            Expressions.substituteColumns(
-                                Expressions.combineConjuncts(pruning), fields)));
+    return scan.table()
+        .planScan(
+            Lists.filter(scan.fields(), field -> field != Scan.ROW_ID_FIELD),
+            pruning.isEmpty()
+                ? null
+                : new PruningRanges(context.factory().getTimeZone())
+                    .addRanges(
+                        Expressions.substituteColumns(
+                            Expressions.combineConjuncts(pruning), fields)));
   }
 
   Fragment planScan(StageContext context, Scan scan, List<Expression> filters) {
@@ -116,12 +115,14 @@ final class ScanPlanner {
     ColumnReference rowId = rows.getRowId();
     ColumnReference isKept = context.registry().createColumn("", DataType.BOOLEAN, List.of());
     Fragment found = new ExceptionPlanner(context, node, isKept).findExceptions();
-    Fragment stored = shuffleByRowId(context, found, rowId, getScan(rowId), context.estimateSize(node));
+    Fragment stored =
+        shuffleByRowId(context, found, rowId, getScan(rowId), context.estimateSize(node));
     exceptionsByRowId.put(rowId, new ExceptionIds(rows, stored.selectColumns(List.of(rowId))));
     Fragment kept = stored.addFilter(isKept).selectColumns(node.columns());
     List<DataType> types = Fragment.getTypes(node.columns());
     PlanNode defaultRow = new PlanNode.DefaultRow(Fragment.getIndex(rowId, node.columns()), types);
-    return kept.withRoot(new PlanNode.Union(List.of(kept.root(), defaultRow), types), node.columns());
+    return kept.withRoot(
+        new PlanNode.Union(List.of(kept.root(), defaultRow), types), node.columns());
   }
 
   Fragment planLookup(StageContext context, RowLookup lookup) {
@@ -131,18 +132,35 @@ final class ScanPlanner {
     Estimate size = context.estimateSize(lookup.input());
     // Each other shuffle has a task count of its own, so these rows are still in their scan's task.
     Fragment input =
-        exceptions != null && narrow.taskCount().equals(first.taskCount()) ? narrow : shuffleByRowId(context, narrow, lookup.rowId(), first, size);
+        exceptions != null && narrow.taskCount().equals(first.taskCount())
+            ? narrow
+            : shuffleByRowId(context, narrow, lookup.rowId(), first, size);
     context.graph().addSortCost(input, size);
-    Scan scan = exceptions == null ? lookup.scan() : exceptions.rows().extendScan(lookup.scan(), exceptions.rows().conjuncts(), context.registry());
-    List<ColumnReference> scanned = Lists.append(scan.columns(), context.registry().createColumn("", DataType.BIGINT, List.of()));
-    PlanNode.Scan secondScan = new PlanNode.Scan(first.scan().withRowIds(scan.fields(), first.scan().columns()), Fragment.getTypes(scanned));
+    Scan scan =
+        exceptions == null
+            ? lookup.scan()
+            : exceptions
+                .rows()
+                .extendScan(lookup.scan(), exceptions.rows().conjuncts(), context.registry());
+    List<ColumnReference> scanned =
+        Lists.append(
+            scan.columns(), context.registry().createColumn("", DataType.BIGINT, List.of()));
+    PlanNode.Scan secondScan =
+        new PlanNode.Scan(
+            first.scan().withRowIds(scan.fields(), first.scan().columns()),
+            Fragment.getTypes(scanned));
     List<ColumnReference> columns = Lists.concat(input.columns(), scanned);
     List<DataType> types = Fragment.getTypes(columns);
     int rowIdIndex = Fragment.getIndex(lookup.rowId(), input.columns());
     PlanNode node =
         exceptions == null
             ? new PlanNode.RowLookup(input.root(), rowIdIndex, secondScan, types)
-            : new PlanNode.ExceptionMerge(input.root(), rowIdIndex, exceptions.ids().root(), repeatFilter(exceptions.rows(), scan, secondScan), types);
+            : new PlanNode.ExceptionMerge(
+                input.root(),
+                rowIdIndex,
+                exceptions.ids().root(),
+                repeatFilter(exceptions.rows(), scan, secondScan),
+                types);
     return input
         .withRoot(node, columns)
         .withDistribution(Distribution.ARBITRARY)
@@ -153,15 +171,26 @@ final class ScanPlanner {
 
   private static PlanNode repeatFilter(TableRows rows, Scan scan, PlanNode input) {
     Expression predicate = rows.bindToScan(Expressions.combineConjuncts(rows.conjuncts()), scan);
-    return rows.conjuncts().isEmpty() ? input : new PlanNode.Filter(input, Fragment.bindExpression(predicate, scan.columns()), input.outputTypes());
+    return rows.conjuncts().isEmpty()
+        ? input
+        : new PlanNode.Filter(
+            input, Fragment.bindExpression(predicate, scan.columns()), input.outputTypes());
   }
 
   private IdentifiedScan getScan(ColumnReference rowId) {
     return Objects.requireNonNull(scansByRowId.get(rowId));
   }
 
-  private static Fragment shuffleByRowId(StageContext context, Fragment rows, ColumnReference rowId, IdentifiedScan scan, Estimate size) {
+  private static Fragment shuffleByRowId(
+      StageContext context,
+      Fragment rows,
+      ColumnReference rowId,
+      IdentifiedScan scan,
+      Estimate size) {
     int rowIdIndex = Fragment.getIndex(rowId, rows.columns());
-    return context.graph().shuffleRows(rows, count -> new Partitioning.ByRowId(rowIdIndex, count), scan.taskCount(), size, "");
+    return context
+        .graph()
+        .shuffleRows(
+            rows, count -> new Partitioning.ByRowId(rowIdIndex, count), scan.taskCount(), size, "");
   }
 }

@@ -68,7 +68,10 @@ final class SharedKeys {
       case TopN top -> collectKeys(top.input(), top.partitionKeys(), context);
       case LogicalNode.Exceptions node -> {
         for (int i = 0; i < node.others().size(); i++) {
-          collectKeys(node.others().get(i), selectColumns(node.criteria().matches().get(i).otherKeys()), context);
+          collectKeys(
+              node.others().get(i),
+              selectColumns(node.criteria().matches().get(i).otherKeys()),
+              context);
         }
       }
       case Join join -> {

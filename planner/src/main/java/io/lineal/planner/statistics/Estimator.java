@@ -1,7 +1,5 @@
 package io.lineal.planner.statistics;
 
-import io.lineal.planner.logical.ExceptionCriteria;
-import io.lineal.planner.logical.JoinKind;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.EquiCondition;

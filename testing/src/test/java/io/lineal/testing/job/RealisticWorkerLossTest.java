@@ -1,6 +1,5 @@
 package io.lineal.testing.job;
 
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.JobRequest;
@@ -15,6 +14,7 @@ import io.lineal.testing.process.ProcessCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -67,9 +67,17 @@ class RealisticWorkerLossTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"always, SALT, never, 1", "always, LOOKUP, never, 1", "always, LOOKUP, always, 0", "exceptions, SALT, never, 1", "exceptions, LOOKUP, never, 1", "exceptions, LOOKUP, always, 0"})
+  @CsvSource({
+    "always, SALT, never, 1",
+    "always, LOOKUP, never, 1",
+    "always, LOOKUP, always, 0",
+    "exceptions, SALT, never, 1",
+    "exceptions, LOOKUP, never, 1",
+    "exceptions, LOOKUP, always, 0"
+  })
   void commitsOutputThatMatchesReference(
-      String lateMode, KilledStage killedStage, String checkpoint, int expectedRollbackCount) throws Exception {
+      String lateMode, KilledStage killedStage, String checkpoint, int expectedRollbackCount)
+      throws Exception {
     Map<String, String> settings = new HashMap<>(createSettings(checkpoint));
     settings.put("scan.late_materialization", lateMode);
 

@@ -45,7 +45,8 @@ class EnrichmentDifferentialTest {
   void matchesDuckDb() throws SQLException {
     int exceptionPlanCount = 0;
     for (int seed = FIRST_SEED; seed < FIRST_SEED + QUERY_COUNT; seed++) {
-      exceptionPlanCount += Explainer.formatText(checkQuery(seed)).contains("ExceptionMerge") ? 1 : 0;
+      exceptionPlanCount +=
+          Explainer.formatText(checkQuery(seed)).contains("ExceptionMerge") ? 1 : 0;
     }
     assertThat(exceptionPlanCount).isGreaterThan(QUERY_COUNT / 10);
   }
@@ -55,7 +56,9 @@ class EnrichmentDifferentialTest {
     String sql = generator.generateQuery();
     Map<String, String> settings =
         Map.of(
-            "scan.late_materialization", generator.chooseText("exceptions", "exceptions", "exceptions", "always", "output", "auto"),
+            "scan.late_materialization",
+                generator.chooseText(
+                    "exceptions", "exceptions", "exceptions", "always", "output", "auto"),
             "join.shared_filter", generator.chooseText("always", "auto"),
             "join.broadcast_threshold", generator.chooseText("0", "1k", "32m"),
             "scan.tasks", generator.chooseText("1", "4"),

@@ -1,24 +1,25 @@
 package io.lineal.testing.sql;
 
-import java.util.Arrays;
-import org.junit.jupiter.api.BeforeAll;
-import io.lineal.core.table.Catalog;
-import java.util.stream.Collectors;
-import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lineal.core.plan.Determinism;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.StagePlan;
+import io.lineal.core.table.Catalog;
 import io.lineal.planner.explain.Explainer;
 import java.io.IOException;
-import io.lineal.core.plan.JobPlan;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import io.lineal.core.plan.StagePlan;
-import org.junit.jupiter.api.io.TempDir;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Only exceptions pass the stages between the shuffle of the keys and the lookup. */
 class ExceptionRowsTest {
@@ -34,7 +35,9 @@ class ExceptionRowsTest {
   @TempDir static Path directory;
   private static Catalog catalog;
 
-  /** Of 10,000 distinct clicks, 500 occur twice and 200 are hot. Each of 30 orders has a best one. */
+  /**
+   * Of 10,000 distinct clicks, 500 occur twice and 200 are hot. Each of 30 orders has a best one.
+   */
   @BeforeAll
   static void createTables() throws SQLException, IOException {
     try (ReferenceDatabase database = new ReferenceDatabase()) {
@@ -58,7 +61,8 @@ class ExceptionRowsTest {
     long[][] rowCounts = PlanRunner.countShuffledRows(plan, draw.id(), directory);
 
     assertThat(draw.determinism()).isEqualTo(Determinism.RANDOM);
-    assertThat(Arrays.stream(rowCounts).flatMapToLong(Arrays::stream).sum()).isEqualTo(200 + 30 + 3);
+    assertThat(Arrays.stream(rowCounts).flatMapToLong(Arrays::stream).sum())
+        .isEqualTo(200 + 30 + 3);
   }
 
   @Test
@@ -68,7 +72,10 @@ class ExceptionRowsTest {
 
     Map<String, Set<Object>> tagsByKind =
         PlanRunner.runPlanInTwoAttempts(plan, directory).stream()
-            .collect(Collectors.groupingBy(row -> (long) row.get(1) < 20 ? "salt " + row.get(2) : "default", Collectors.mapping(List::getFirst, Collectors.toSet())));
+            .collect(
+                Collectors.groupingBy(
+                    row -> (long) row.get(1) < 20 ? "salt " + row.get(2) : "default",
+                    Collectors.mapping(List::getFirst, Collectors.toSet())));
 
     assertThat(tagsByKind).containsOnlyKeys("salt 0", "salt 1", "default");
     assertThat(tagsByKind.values()).allMatch(Set.of(firstTag, firstTag + 1)::equals);
@@ -78,10 +85,12 @@ class ExceptionRowsTest {
   void spreadsAnUnlistedFrequentKey() {
     JobPlan plan = planQuery(SALTED_QUERY.replace("clicks", "skewed"), "exceptions");
 
-    long[][] rowCounts = PlanRunner.countShuffledRows(plan, findStage(plan, "scan skewed").id(), directory);
+    long[][] rowCounts =
+        PlanRunner.countShuffledRows(plan, findStage(plan, "scan skewed").id(), directory);
 
     // Each task has 3,500 rows for 7 partitions, and half of them have one key.
-    assertThat(Arrays.stream(rowCounts).flatMapToLong(Arrays::stream).max().orElseThrow()).isBetween(500L, 800L);
+    assertThat(Arrays.stream(rowCounts).flatMapToLong(Arrays::stream).max().orElseThrow())
+        .isBetween(500L, 800L);
   }
 
   @ParameterizedTest
@@ -94,7 +103,8 @@ class ExceptionRowsTest {
           true  | SELECT * FROM clicks LEFT JOIN orders USING (k)
           true  | SELECT * FROM skewed LEFT ANTI JOIN orders USING (k)
           true  | SELECT u.*, n FROM (SELECT DISTINCT * FROM skewed) u LEFT JOIN orders USING (k) ORDER BY id LIMIT 600
-          true  | SELECT *, if(k IN (SELECT k FROM hot), int(rand()) + 1, 0) FROM (SELECT DISTINCT * FROM clicks)
+          true  | SELECT *, EXISTS (SELECT 1 FROM hot WHERE hot.k = u.k) FROM (SELECT DISTINCT * FROM clicks) u
+          false | SELECT *, k IN (SELECT k FROM hot) FROM (SELECT DISTINCT * FROM clicks)
           true  | SELECT *, int(rand()) FROM (SELECT DISTINCT * FROM clicks)
           false | SELECT *, count(*) FROM clicks GROUP BY ALL
           false | SELECT * FROM clicks c LEFT JOIN orders o ON c.k <=> o.k
@@ -112,11 +122,24 @@ class ExceptionRowsTest {
   }
 
   private static StagePlan findStage(JobPlan plan, String prefix) {
-    return plan.stages().stream().filter(stage -> stage.description().startsWith(prefix)).findFirst().orElseThrow();
+    return plan.stages().stream()
+        .filter(stage -> stage.description().startsWith(prefix))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static JobPlan planQuery(String sql, String mode) {
-    return PlanRunner.planQuery(sql, catalog,
-        Map.of("scan.late_materialization", mode, "scan.tasks", "3", "shuffle.partitions", "7", "join.broadcast_threshold", "300"));
+    return PlanRunner.planQuery(
+        sql,
+        catalog,
+        Map.of(
+            "scan.late_materialization",
+            mode,
+            "scan.tasks",
+            "3",
+            "shuffle.partitions",
+            "7",
+            "join.broadcast_threshold",
+            "300"));
   }
 }

@@ -1,0 +1,42 @@
+# One shuffle of keys, and only exceptions return
+
+## Problem
+
+In 0.3.0 four shuffles of the main job carry all 25 million rows, the keys are scanned three times, and the random stage holds every row (975 MB for
+26 million clicks), although a tenth of them draw. A hand-written plan with one shuffle took 3 CPU s for the deduplication and both joins, against 28.
+
+That plan assumes that `order_id` and `click_id` are unique, which the SQL does not say. Two orders with one id and different visitors compete in one
+`ROW_NUMBER` partition, so the ranking needs its own shuffle. Two distinct clicks with one id both get the credit, so the credits must be joined back by key.
+
+## Designs
+
+| Design | Verdict |
+| --- | --- |
+| Split each operator into a hot and a cold copy, with the cold copies fused into one stage of several outputs | Not built. A stage has one output in the scheduler, the shuffle and the simulator. The join back would still need every cold key a second time |
+| Ship only 64-bit hashes of the keys, and look up the true keys of the selected rows | Not built. It keeps the third scan of the key columns, which is about a quarter of the input at 30 TB |
+| Ship the ids of all survivors, as 0.3.0 does | 54 MB, but two shuffles and two sorts of all rows |
+| **Find a superset of the rows that matter in one stage, and run the unchanged plan on those** | Built. Selecting too many rows is harmless, so a frequent key needs no special join: its rows are spread, and all count as exceptions |
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Where do the other rows get their values? | One default row of NULLs per scan task passes through the real operators. The tag then arrives as data over existing, fingerprinted edges | Computing defaults in the planner, which needs the attempt id of another stage from the scheduler |
+| How does the join back stay exact? | Closure: a row that equals an exception in the keys of that join is one too | Speculating on unique ids |
+| How does the second stage know that a row was spread? | The scan joins with the frequent keys, and ships the mark | The bitmap of `LaterHash`. Its 1% of false positives would be spread without being exceptions, and lose their matches |
+| What is sampled? | One file of up to 16, and at least 8 files: 1.0 CPU s | The key column of all files, measured earlier at 3 to 4 CPU s |
+| How are duplicates marked? | An operator that holds the pages and one least id per key | An aggregation joined back to a second read, which hashes each key twice |
+
+## Measurements
+
+26 million realistic clicks, seed 11, three warm workers of four cores on a heavily loaded machine; task CPU s, medians of two alternating rounds, outputs verified.
+
+| Plan | Sample and scan | Middle stages | Last stage | Random stage | Shuffle written, read |
+| --- | --- | --- | --- | --- | --- |
+| Two lookups, as in 0.3.0 | 33.0 | 35.0 | 66.8 | 24.6 million rows, 975 MB | 1,753 MB, 2,553 MB |
+| Exceptions: any click within 7 days before an order | 36.0 | 23.2 | 66.8 | 5.4 million, 224 MB | 2,038 MB, 2,261 MB |
+
+**Wrong guesses.** The stage that finds the exceptions was expected to take 8 CPU s, and took 13.5: general operators format each identifier as text again, and hash it
+three times. The last stage was expected to gain from sorting a fifth of the rows, and did not measurably.
+
+**The cost model chose the plan for simple data too, where it loses.** On 30 million simple clicks its estimate was 0.63 of the early plan's, but it took 56 task CPU s
+against 48, and wrote 993 MB against 828, since the early plan's rows are clustered by visitor. Such rows shrink to 30 bytes in a shuffle, which the model ignores.
+So where no other lookup beats the early plan, exceptions must halve the estimate. Their random stage was 211 MB against 907 there, so a cluster with frequent losses may still prefer them.
