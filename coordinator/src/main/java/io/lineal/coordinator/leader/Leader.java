@@ -134,9 +134,10 @@ public final class Leader implements AutoCloseable {
     this.connections = new WorkerConnections(events::postEvent);
     this.context = context;
     this.catalogTasks = new CatalogTasks(context.store());
-    this.volumeTasks =
-        new VolumeTasks(context.store(), context.layout().rootUri(), new CommitTimeouts());
-    this.transactionTasks = new TransactionTasks(context, this::isOwnerAlive, new CommitTimeouts());
+    // Shared, so that stopping a job whose volume has timed out does not wait again.
+    CommitTimeouts timeouts = new CommitTimeouts();
+    this.volumeTasks = new VolumeTasks(context.store(), context.layout().rootUri(), timeouts);
+    this.transactionTasks = new TransactionTasks(context, this::isOwnerAlive, timeouts);
     this.cleanupTasks = new CleanupTasks(context);
   }
 

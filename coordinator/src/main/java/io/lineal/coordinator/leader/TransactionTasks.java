@@ -99,7 +99,9 @@ final class TransactionTasks {
   private OpenTransaction openTransaction(Command.RunTransaction command) {
     String jobId = command.job().jobId();
     Store store = getJobStore(command.job());
-    timeouts.removeJob(jobId);
+    if (transactionsByJobId.containsKey(jobId)) {
+      timeouts.removeJob(jobId);
+    }
     TransactionOwner owner =
         new TransactionOwner(
             new TransactionContext(
