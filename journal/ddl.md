@@ -46,3 +46,7 @@ New REST names are in lower case. The catalog then decides between two spellings
 - A repeated view creation recognized itself by the job id in the version's summary. The reference server discards that summary on creation, which only the test that interrupts the last change showed. The id is now a property too.
 - `ALTER; COMMIT; UPDATE` took the script's own schema change for another writer's, once `ALTER` no longer added a snapshot.
 - The stored text of a view escaped `${`, but parameters were bound after the escapes were decoded.
+
+## Comparison with Spark
+
+`bin/table-differential --ddl` ran 40 sequences in a directory and 40 in a REST catalog, against Spark 4.1.4 with Iceberg 1.12.0. Both engines accepted 664 `ALTER` statements and refused 324. No rows differed. Two REST sequences differed in the text of `sort-order`, where Spark writes `truncate(c, 2)`; Lineal now does too.
