@@ -99,10 +99,11 @@ class LocalCluster:
     """
 
     def __init__(self, directory: Path, worker_count: int, worker_cores: int, core_count: int, options: tuple = (),
-                 warm_up: bool = False):
+                 warm_up: bool = False, lineal: Path = LINEAL):
+        self.lineal = lineal
         self.directory = directory
         self.directory_option = f"--directory={directory}"
-        command = [LINEAL, "cluster", "start", self.directory_option, f"--workers={worker_count}",
+        command = [lineal, "cluster", "start", self.directory_option, f"--workers={worker_count}",
                    f"--worker-cores={worker_cores}", "--format=json", *options, *([] if warm_up else ["--no-warm-up"])]
         self.url = json.loads(subprocess.check_output(pin_command(command, core_count)))["url"]
 
@@ -115,7 +116,7 @@ class LocalCluster:
         return self
 
     def __exit__(self, *_):
-        subprocess.run([LINEAL, "cluster", "stop", self.directory_option], check=True)
+        subprocess.run([self.lineal, "cluster", "stop", self.directory_option], check=True)
 
 
 class KillSchedule:

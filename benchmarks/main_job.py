@@ -15,24 +15,42 @@ import common
 import realistic_logs
 
 PEERS = ["spark", "comet", "polars", "duckdb2", "duckdb"]
+WARM_UP_JOB_COUNT = 2
 
 
 def get_launcher(engine: str) -> Path:
-    return common.LINEAL if engine == "lineal" else Path(engine).resolve()
+    name = engine.partition("+")[0]
+    return common.LINEAL if name == "lineal" else Path(name).resolve()
 
 
-def run_lineal(lineal: Path, args: argparse.Namespace, data_directory: Path, warehouse: Path) -> dict:
+def run_lineal(engine: str, args: argparse.Namespace, data_directory: Path, warehouse: Path) -> dict:
+    lineal = get_launcher(engine)
     worker_cores = min(4, args.cores)
-    options = [*common.get_table_options(data_directory), f"--warehouse={warehouse}",
-               f"--workers={args.cores // worker_cores}", f"--worker-cores={worker_cores}",
-               f"--worker-memory={args.memory_per_core * worker_cores}m", *args.run_options]
+    worker_count = args.cores // worker_cores
+    memory_option = f"--worker-memory={args.memory_per_core * worker_cores}m"
+    options = [*common.get_table_options(data_directory), *(f"--set={setting}" for setting in engine.split("+")[1:]),
+               *args.run_options]
     job_file = common.MAIN_JOB
     if args.rand_seed is not None:
         job_file = warehouse / "seeded.sql"
         job_file.write_text(common.MAIN_JOB.read_text().replace("RAND()", f"RAND({args.rand_seed})"))
-    report = common.run_job(job_file, options, args.cores, lineal)
+
+    def run_job(directory: Path, *placement_options: str) -> dict:
+        return common.run_job(job_file, [*options, f"--warehouse={directory}", *placement_options], args.cores, lineal)
+
+    if args.running_cluster:
+        with (tempfile.TemporaryDirectory(dir=args.directory) as directory,
+              common.LocalCluster(Path(directory), worker_count, worker_cores, args.cores, (memory_option,), True, lineal) as cluster):
+            for index in range(WARM_UP_JOB_COUNT):
+                run_job(Path(directory) / f"warm-up-{index}", f"--coordinator={cluster.url}")
+                for data_file in (Path(directory) / f"warm-up-{index}").rglob("*.parquet"):
+                    data_file.unlink(missing_ok=True)
+            report = run_job(warehouse, f"--coordinator={cluster.url}")
+    else:
+        report = run_job(warehouse, f"--workers={worker_count}", f"--worker-cores={worker_cores}", memory_option)
     return {"wall_s": report["wall_seconds"], "cpu_s": report["cpu_seconds"],
-            "shuffle_gb": sum(stage["output_bytes"] for stage in report["stages"][:-1]) / 1e9}
+            "shuffle_gb": sum(stage["output_bytes"] for stage in report["stages"][:-1]) / 1e9,
+            "random_gb": sum(stage["output_bytes"] for stage in report["stages"] if stage["determinism"] == "RANDOM") / 1e9}
 
 
 def run_peer(peer: str, core_count: int, data_directory: Path, output_directory: Path) -> dict:
@@ -47,7 +65,7 @@ def measure_run(engine: str, args: argparse.Namespace, data_directory: Path) -> 
         if engine in PEERS:
             result = run_peer(engine, args.cores, data_directory, Path(warehouse))
         else:
-            result = run_lineal(get_launcher(engine), args, data_directory, Path(warehouse))
+            result = run_lineal(engine, args, data_directory, Path(warehouse))
         return result | {"output_gb": common.check_and_delete_output(data_directory, output_directory) / 1e9}
 
 
@@ -81,7 +99,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--memory-per-core", type=int, default=2048, help="MiB")
     parser.add_argument("--engines", type=lambda text: text.split(","), default="spark,comet,polars,duckdb2,lineal",
                         help=f"comma-separated: lineal, {', '.join(PEERS)} or the path of another bin/lineal; "
+                             "each suffix +KEY=VALUE gives a Lineal a setting; "
                              "ratios are relative to the last; default: %(default)s")
+    parser.add_argument("--running-cluster", action="store_true",
+                        help=f"time Lineal on a cluster that has run the job {WARM_UP_JOB_COUNT} times, instead of in fresh processes")
     parser.add_argument("--prepare-only", action="store_true",
                         help="generate the input and its reference, build each Lineal, and exit")
     args, run_options = parser.parse_known_args()
