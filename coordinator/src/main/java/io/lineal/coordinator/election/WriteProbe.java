@@ -1,6 +1,6 @@
 package io.lineal.coordinator.election;
 
-import io.lineal.coordinator.leader.Leader;
+import io.lineal.coordinator.leader.WriteFailure;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
@@ -53,7 +53,7 @@ final class WriteProbe {
     this.fileName = JobLayout.WRITE_PROBE_PREFIX + coordinatorId;
   }
 
-  void probeAsLeader(Leader.@Nullable WriteFailure failure) {
+  void probeAsLeader(@Nullable WriteFailure failure) {
     successCount = 0;
     unwritableDirectory =
         failure == null

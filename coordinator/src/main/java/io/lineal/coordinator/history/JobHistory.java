@@ -135,9 +135,12 @@ public final class JobHistory {
    * that a job has run and that an object is damaged or lost.
    */
   public @Nullable JobRecord findJobByPersistedKey(String submissionKey) {
-    JobRecord job = findJobByKey(submissionKey);
     String uri = getKeyUri(submissionKey);
-    if (job == null && store.findObject(uri) != null) {
+    if (store.findObject(uri) == null) {
+      return null;
+    }
+    JobRecord job = findJobByKey(submissionKey);
+    if (job == null) {
       throw new LinealException(
           ErrorCode.CORRUPT_INPUT,
           "Submission key '%s' has been used, but the job that %s names is not in history. Restore the objects, or check `lineal table history` and use a new key"

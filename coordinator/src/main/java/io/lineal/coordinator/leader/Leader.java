@@ -3,42 +3,28 @@ package io.lineal.coordinator.leader;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.JobStatus;
 import io.lineal.coordinator.common.Futures;
-import io.lineal.coordinator.common.Threads;
 import io.lineal.coordinator.history.JobHistory;
 import io.lineal.coordinator.history.JobRecord;
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.error.LinealException;
-import io.lineal.core.table.JobLayout;
-import io.lineal.core.table.TableTarget;
 import io.lineal.scheduler.Scheduler;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.EndedJob;
 import io.lineal.scheduler.api.Event;
 import io.lineal.scheduler.api.JobSubmission;
-import io.lineal.storage.Uris;
 import io.lineal.storage.log.FencedLog;
 import io.lineal.storage.log.ReservedRecord;
 import io.lineal.transaction.JobIdentity;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,23 +35,6 @@ import org.jspecify.annotations.Nullable;
  * and fail with NOT_LEADER once the term has ended.
  */
 public final class Leader implements AutoCloseable {
-  private interface Loop {
-    void runLoop() throws InterruptedException;
-  }
-
-  /**
-   * The tables of a job that a store has kept from its commit.
-   *
-   * @param isFirstWrite whether all are new and nothing was written, so that their warehouse may be
-   *     empty without being unmounted
-   */
-  public record WriteFailure(List<String> tableUris, boolean isFirstWrite, long timeNanos) {}
-
-  /** Longer than a store retries one request. */
-  private static final Duration WRITE_FAILURE_RETENTION = Duration.ofMinutes(2);
-
-  /** A call to a hung mount never fails, so the tables of a longer commit step are probed. */
-  private static final Duration SLOW_STEP_DURATION = Duration.ofSeconds(10);
 
   static final Duration ISOLATION_TIMEOUT = Duration.ofSeconds(5);
 
@@ -73,57 +42,44 @@ public final class Leader implements AutoCloseable {
   private static final Duration MAX_CONFIRMATION_AGE = Duration.ofSeconds(1);
 
   private final long epoch;
+  private final LeaderTerm term;
+  private final CommitExecutor commitExecutor;
+  private final CleanupExecutor cleanupExecutor;
   private final Scheduler scheduler;
   private final JobHistory history;
   private final EventLoop events;
   private final LogWriter logWriter;
   private final RejectedEntries rejectedEntries;
   private final WorkerConnections connections;
-  private final CatalogTasks catalogTasks;
   private final LeaderContext context;
   private final SplitManifestStore splitManifests;
-  private final VolumeTasks volumeTasks;
   private final TransactionTasks transactionTasks;
   private final CleanupTasks cleanupTasks;
   private final CpuMeter cpuMeter = new CpuMeter();
   private final JobAdmission admission = new JobAdmission(this::readLogUsage);
-  private final PendingCalls calls = new PendingCalls();
   private final AtomicLong lastRequestId = new AtomicLong();
   private final Map<Long, CompletableFuture<Command.Reply>> replies = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<Boolean>> jobEnds = new HashMap<>();
-  private final List<ExecutorService> executors = new CopyOnWriteArrayList<>();
-  private final ExecutorService loopExecutor = createExecutor("leader", 3);
+  private final ExecutorService loopExecutor;
 
-  /**
-   * Each catalog, bucket and local warehouse has its own threads, so one that hangs delays no
-   * other. An intent holds its table's metadata, so it does not wait for the preparation of others
-   * either.
-   */
-  private final Map<List<String>, ThreadPoolExecutor> commitExecutors = new HashMap<>();
-
-  private final ExecutorService historyExecutor = createExecutor("history", 4);
-  private final ExecutorService cleanupExecutor =
-      createTransientExecutor("cleanup", PassLimiter.MAX_PASS_COUNT);
-  private final ExecutorService repeatedCleanupExecutor =
-      createTransientExecutor("repeated-cleanup", PassLimiter.MAX_PASS_COUNT);
-  private final Set<String> cleaningJobIds = ConcurrentHashMap.newKeySet();
-  private final PassLimiter passLimiter = new PassLimiter();
-  private final PassLimiter firstPassLimiter = new PassLimiter();
-  private final Map<Thread, WriteFailure> runningSteps = new ConcurrentHashMap<>();
-  private final CompletableFuture<Throwable> endCause = new CompletableFuture<>();
-  private final AtomicReference<@Nullable WriteFailure> lastWriteFailure = new AtomicReference<>();
+  private final ExecutorService historyExecutor;
 
   Leader(LeaderContext context, FencedLog log, ReservedRecord stopRecord, Scheduler scheduler) {
     this.epoch = log.getEpoch();
+    this.term = new LeaderTerm(epoch);
+    this.loopExecutor = term.createExecutor("leader", 3);
+    this.historyExecutor = term.createExecutor("history", 4);
     this.scheduler = scheduler;
     this.rejectedEntries = context.rejectedEntries();
     this.history = new JobHistory(context.store(), context.layout());
     this.events = new EventLoop(scheduler, context.metrics());
+    this.cleanupTasks = new CleanupTasks(context);
+    this.cleanupExecutor = new CleanupExecutor(term, events, cleanupTasks);
     FullStoreRecovery recovery =
         new FullStoreRecovery(
             stopRecord,
             () -> runQuery((state, _) -> state.getRunningSubmissions()),
-            this::cleanStoppedJob);
+            cleanupExecutor::cleanStoppedJob);
     this.logWriter = new LogWriter(log, recovery, context, events::postEvent);
     this.splitManifests =
         new SplitManifestStore(
@@ -133,12 +89,10 @@ public final class Leader implements AutoCloseable {
             this::checkLeadership);
     this.connections = new WorkerConnections(events::postEvent);
     this.context = context;
-    this.catalogTasks = new CatalogTasks(context.store());
     // Shared, so that stopping a job whose volume has timed out does not wait again.
     CommitTimeouts timeouts = new CommitTimeouts();
-    this.volumeTasks = new VolumeTasks(context.store(), context.layout().rootUri(), timeouts);
     this.transactionTasks = new TransactionTasks(context, this::isOwnerAlive, timeouts);
-    this.cleanupTasks = new CleanupTasks(context);
+    this.commitExecutor = new CommitExecutor(term, events, context, transactionTasks, timeouts);
   }
 
   /** Starts the term, and announces it to the workers of {@code controlServer}. */
@@ -171,8 +125,7 @@ public final class Leader implements AutoCloseable {
    * learn that it was fenced, so it steps aside before a standby replaces it for that reason.
    */
   public boolean isSuperseded() {
-    return endCause.isDone()
-        || logWriter.getTimeSinceStoreContact().compareTo(ISOLATION_TIMEOUT) > 0;
+    return term.hasEnded() || logWriter.getTimeSinceStoreContact().compareTo(ISOLATION_TIMEOUT) > 0;
   }
 
   /**
@@ -195,24 +148,16 @@ public final class Leader implements AutoCloseable {
   }
 
   public @Nullable WriteFailure findRecentWriteFailure() {
-    WriteFailure failure = lastWriteFailure.get();
-    return failure != null
-            && System.nanoTime() - failure.timeNanos() < WRITE_FAILURE_RETENTION.toNanos()
-        ? failure
-        : runningSteps.values().stream()
-            .filter(step -> System.nanoTime() - step.timeNanos() > SLOW_STEP_DURATION.toNanos())
-            .findAny()
-            .orElse(null);
+    return commitExecutor.findRecentWriteFailure();
   }
 
-  /** Lets a standby that can write the warehouse take over. */
   public void recordMissingMount(String warehouseUri) {
-    lastWriteFailure.set(new WriteFailure(List.of(warehouseUri), false, System.nanoTime()));
+    commitExecutor.recordMissingMount(warehouseUri);
   }
 
   /** Returns why the term ended, or null if it lasts beyond {@code timeout}. */
   public @Nullable Throwable awaitEnd(Duration timeout) {
-    return Futures.awaitCompletion(endCause, timeout) ? endCause.resultNow() : null;
+    return term.awaitEnd(timeout);
   }
 
   /**
@@ -254,7 +199,7 @@ public final class Leader implements AutoCloseable {
             (state, _) ->
                 state.findAttachment(jobId) == null || state.findEndedJob(jobId) != null
                     ? CompletableFuture.completedFuture(true)
-                    : jobEnds.computeIfAbsent(jobId, _ -> calls.createFuture()));
+                    : jobEnds.computeIfAbsent(jobId, _ -> term.createFuture()));
     return Futures.awaitCompletion(end, timeout);
   }
 
@@ -295,7 +240,7 @@ public final class Leader implements AutoCloseable {
 
   /** Throws NOT_LEADER if another coordinator has taken over, even if this one was paused. */
   public void checkLeadership() {
-    CompletableFuture<Boolean> result = calls.createFuture();
+    CompletableFuture<Boolean> result = term.createFuture();
     logWriter.checkLeadership(result);
     Futures.awaitResult(result);
   }
@@ -328,7 +273,7 @@ public final class Leader implements AutoCloseable {
   @Override
   public void close() {
     stopTerm();
-    executors.forEach(ExecutorService::close);
+    term.joinThreads();
   }
 
   /**
@@ -336,93 +281,11 @@ public final class Leader implements AutoCloseable {
    * of a paused leader.
    */
   public void stopTerm() {
-    endTerm(new IllegalStateException("The coordinator was closed"));
-    Threads.awaitShutdown(executors);
+    term.stopThreads();
   }
 
-  private ThreadPoolExecutor createExecutor(String name, int threadCount) {
-    ThreadPoolExecutor executor = Threads.createBoundedExecutor(name, threadCount);
-    executors.add(executor);
-    return executor;
-  }
-
-  /** Has threads only for its running tasks, as large or numerous executors must. */
-  private ThreadPoolExecutor createTransientExecutor(String name, int threadCount) {
-    ThreadPoolExecutor executor = createExecutor(name, threadCount);
-    executor.setKeepAliveTime(1, TimeUnit.MILLISECONDS);
-    return executor;
-  }
-
-  /** Called on the event thread. {@code tableUris} are URLs, directories or metadata files. */
-  private void executeCommitTask(
-      String name, JobSubmission job, Stream<String> tableUris, Supplier<Event> task) {
-    // Finding the mount of a local table could hang, so its parent directory stands for it.
-    Stream<String> servers =
-        tableUris
-            .map(
-                uri -> uri.startsWith(Uris.FILE_PREFIX) ? Uris.FILE_PREFIX : Uris.getServerUri(uri))
-            .distinct()
-            .flatMap(
-                server ->
-                    server.equals(Uris.FILE_PREFIX)
-                        ? listDirectoryUris(job.listTargets()).stream()
-                            .map(uri -> uri.substring(0, uri.lastIndexOf('/') + 1))
-                            .distinct()
-                        : Stream.of(server));
-    commitExecutors
-        .values()
-        .removeIf(
-            idle -> idle.getPoolSize() == 0 && idle.getQueue().isEmpty() && executors.remove(idle));
-    ExecutorService executor =
-        commitExecutors.computeIfAbsent(
-            Stream.concat(Stream.of(name), servers).toList(),
-            _ -> createTransientExecutor(name, 16));
-    // The end of the term may have missed a new executor.
-    if (!endCause.isDone()) {
-      executeTask(executor, () -> events.postEvent(task.get()));
-    }
-  }
-
-  private void startLoop(Loop loop) {
-    executeBlockingTask(loopExecutor, loop);
-  }
-
-  private void executeBlockingTask(ExecutorService executor, Loop loop) {
-    executeTask(
-        executor,
-        () -> {
-          try {
-            loop.runLoop();
-          } catch (InterruptedException e) {
-            endTerm(e);
-          }
-        });
-  }
-
-  private void executeTask(ExecutorService executor, Runnable task) {
-    try {
-      executor.execute(
-          () -> {
-            try {
-              task.run();
-            } catch (RuntimeException | Error e) {
-              endTerm(e);
-            }
-          });
-    } catch (RejectedExecutionException e) {
-      endTerm(e);
-    }
-  }
-
-  private void endTerm(Throwable cause) {
-    if (endCause.complete(cause)) {
-      calls.failAll(
-          new LinealException(
-              ErrorCode.NOT_LEADER,
-              "The term of epoch %d has ended: %s".formatted(epoch, cause),
-              cause));
-      executors.forEach(ExecutorService::shutdownNow);
-    }
+  private void startLoop(LeaderTerm.Loop loop) {
+    term.executeBlockingTask(loopExecutor, loop);
   }
 
   private void executeCommand(Command command) {
@@ -431,97 +294,14 @@ public final class Leader implements AutoCloseable {
       case Command.CloseConnection close -> connections.closeConnection(close.connectionId());
       case Command.Reply reply ->
           Objects.requireNonNull(replies.remove(reply.requestId())).complete(reply);
-      case Command.CheckVolumes check ->
-          executeCommitTask(
-              "probe",
-              check.job(),
-              Stream.of(Uris.FILE_PREFIX),
-              () -> runWriteStep(check.job(), true, () -> volumeTasks.checkVolumes(check)));
-      case Command.RunTransaction run -> {
-        Supplier<Event> task = transactionTasks.createTask(run);
-        executeCommitTask(
-            run.goal().name().toLowerCase(Locale.ROOT),
-            run.job(),
-            run.job().listTargets().stream().map(TableTarget::getAddress),
-            () -> runWriteStep(run.job(), false, task));
-      }
-      case Command.PublishIntent publish ->
-          executeCommitTask(
-              "commit",
-              publish.job(),
-              Stream.of(publish.intent().key()),
-              () -> transactionTasks.publishIntent(publish));
-      case Command.UpdateCatalog update ->
-          executeCommitTask(
-              "catalog",
-              update.job(),
-              Stream.of(CatalogTasks.getUpdate(update).warehouse()),
-              () -> catalogTasks.updateCatalog(update));
-      case Command.CleanJob clean -> startPass(clean);
+      case Command.CheckVolumes check -> commitExecutor.checkVolumes(check);
+      case Command.RunTransaction run -> commitExecutor.runTransaction(run);
+      case Command.PublishIntent publish -> commitExecutor.publishIntent(publish);
+      case Command.UpdateCatalog update -> commitExecutor.updateCatalog(update);
+      case Command.CleanJob clean -> cleanupExecutor.startPass(clean);
       case Command.AnnounceJobEnd announcement -> announceJobEnd(announcement.job());
       case Command.WriteHistory write ->
-          executeTask(historyExecutor, () -> events.postEvent(writeHistory(write.job())));
-    }
-  }
-
-  /** Runs a step that writes to the job's tables, and records whether it hangs or fails. */
-  private Event runWriteStep(JobSubmission job, boolean isFirstStep, Supplier<Event> step) {
-    List<TableTarget> targets = job.listTargets();
-    List<String> tableUris = listDirectoryUris(targets);
-    runningSteps.put(Thread.currentThread(), new WriteFailure(tableUris, false, System.nanoTime()));
-    Event event;
-    try {
-      event = step.get();
-    } finally {
-      runningSteps.remove(Thread.currentThread());
-    }
-    if (event instanceof Event.TransactionInterrupted
-        || (event instanceof Event.PrepareFailed failure
-            && (failure.code() == ErrorCode.STORE_UNAVAILABLE
-                || failure.code() == ErrorCode.ACCESS_DENIED))) {
-      boolean isFirstWrite =
-          isFirstStep && targets.stream().noneMatch(TableTarget::existedAtSubmit);
-      lastWriteFailure.set(new WriteFailure(tableUris, isFirstWrite, System.nanoTime()));
-    } else if (event instanceof Event.VolumesChecked
-        || event instanceof Event.TransactionCommitted) {
-      lastWriteFailure.updateAndGet(
-          last ->
-              last != null
-                      && (last.isFirstWrite() || !isFirstStep)
-                      && last.tableUris().equals(tableUris)
-                  ? null
-                  : last);
-    }
-    return event;
-  }
-
-  private static List<String> listDirectoryUris(List<TableTarget> targets) {
-    return Stream.concat(
-            targets.stream().map(TableTarget::location),
-            targets.stream().filter(JobLayout::hasExternalData).map(TableTarget::dataLocation))
-        .toList();
-  }
-
-  private void startPass(Command.CleanJob command) {
-    Runnable pass = () -> events.postEvent(cleanupTasks.finishJob(command));
-    if (command.urgent()) {
-      executeBlockingTask(cleanupExecutor, () -> firstPassLimiter.runPass(pass));
-    } else {
-      executeBlockingTask(repeatedCleanupExecutor, () -> passLimiter.runPass(pass));
-    }
-  }
-
-  /** Starts a pass that the scheduler has not asked for, unless the previous one still runs. */
-  private void cleanStoppedJob(EndedJob job) {
-    String jobId = job.status().jobId();
-    if (cleaningJobIds.add(jobId)) {
-      executeBlockingTask(
-          cleanupExecutor,
-          () -> {
-            firstPassLimiter.runPass(
-                () -> cleanupTasks.finishJob(new Command.CleanJob(job, true, true)));
-            cleaningJobIds.remove(jobId);
-          });
+          term.executeTask(historyExecutor, () -> events.postEvent(writeHistory(write.job())));
     }
   }
 
@@ -581,14 +361,14 @@ public final class Leader implements AutoCloseable {
 
   private Command.Reply sendRequest(LongFunction<Event> eventFactory) {
     long requestId = lastRequestId.incrementAndGet();
-    CompletableFuture<Command.Reply> reply = calls.createFuture();
+    CompletableFuture<Command.Reply> reply = term.createFuture();
     replies.put(requestId, reply);
     events.postEvent(eventFactory.apply(requestId));
     return Futures.awaitResult(reply);
   }
 
   private <T> T runQuery(EventLoop.Query<T> query) {
-    CompletableFuture<T> result = calls.createFuture();
+    CompletableFuture<T> result = term.createFuture();
     events.postQuery(query, result);
     return Futures.awaitResult(result);
   }

@@ -2,7 +2,7 @@ package io.lineal.coordinator.election;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lineal.coordinator.leader.Leader;
+import io.lineal.coordinator.leader.WriteFailure;
 import io.lineal.storage.KnownMounts;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
@@ -23,8 +23,8 @@ class WriteProbeTest {
     Path mountTable = Files.writeString(directory.resolve("mountinfo"), "2 1 0:2 / " + warehouse);
     try (Stores store = Stores.create()) {
       WriteProbe leader = new WriteProbe(store, "leader", new KnownMounts(mountTable));
-      Leader.WriteFailure failure =
-          new Leader.WriteFailure(List.of(Uris.convertToUri(warehouse.resolve("t"))), true, 0);
+      WriteFailure failure =
+          new WriteFailure(List.of(Uris.convertToUri(warehouse.resolve("t"))), true, 0);
       leader.probeAsLeader(failure);
       assertThat(leader.findUnwritableDirectory()).isNull();
 
@@ -46,7 +46,7 @@ class WriteProbeTest {
       WriteProbe standby = new WriteProbe(store, "standby");
 
       leader.probeAsLeader(
-          new Leader.WriteFailure(List.of(Uris.convertToUri(warehouse.resolve("t"))), false, 0));
+          new WriteFailure(List.of(Uris.convertToUri(warehouse.resolve("t"))), false, 0));
       if (standbyHasMount) {
         Files.createDirectory(warehouse.resolve("t"));
       }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,7 @@ final class StagingStore implements Store {
 
   private final Store store;
   private final Map<String, Supplier<byte @Nullable []>> contentsByUri = new ConcurrentHashMap<>();
-  private final Map<String, BackgroundRequest<List<ObjectInfo>>> listingsByUri =
+  private final Map<String, BackgroundRequest<ObjectPage>> firstPagesByUri =
       new ConcurrentHashMap<>();
   private final Map<String, BackgroundRequest<String>> writesByUri = new ConcurrentHashMap<>();
 
@@ -44,9 +45,9 @@ final class StagingStore implements Store {
 
   void prefetchListing(String directoryUri) {
     if (isBuffered(directoryUri, 0)) {
-      listingsByUri.put(
+      firstPagesByUri.put(
           directoryUri,
-          BackgroundRequest.start(directoryUri, () -> store.listObjects(directoryUri)));
+          BackgroundRequest.start(directoryUri, () -> store.listPage(directoryUri, null)));
     }
   }
 
@@ -92,8 +93,14 @@ final class StagingStore implements Store {
 
   @Override
   public List<ObjectInfo> listObjects(String directoryUri) {
-    BackgroundRequest<List<ObjectInfo>> listing = listingsByUri.remove(directoryUri);
-    return listing != null ? listing.awaitResult() : getCurrentStore().listObjects(directoryUri);
+    return getCurrentStore().listObjects(directoryUri);
+  }
+
+  @Override
+  public ObjectPage listPage(String directoryUri, @Nullable String token) {
+    BackgroundRequest<ObjectPage> page =
+        token == null ? firstPagesByUri.remove(directoryUri) : null;
+    return page != null ? page.awaitResult() : getCurrentStore().listPage(directoryUri, token);
   }
 
   @Override
@@ -103,7 +110,11 @@ final class StagingStore implements Store {
 
   @Override
   public @Nullable ObjectInfo findObject(String uri) {
-    return getCurrentStore().findObject(uri);
+    return Stream.ofNullable(firstPagesByUri.remove(uri.substring(0, uri.lastIndexOf('/'))))
+        .flatMap(page -> page.awaitResult().objects().stream())
+        .filter(object -> object.uri().equals(uri))
+        .findFirst()
+        .orElseGet(() -> getCurrentStore().findObject(uri));
   }
 
   @Override

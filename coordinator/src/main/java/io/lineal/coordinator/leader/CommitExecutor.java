@@ -1,0 +1,171 @@
+package io.lineal.coordinator.leader;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.TableTarget;
+import io.lineal.scheduler.api.Command;
+import io.lineal.scheduler.api.Event;
+import io.lineal.scheduler.api.JobSubmission;
+import io.lineal.storage.Uris;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the commands that write to tables and catalogs, and tracks those that hang or fail. */
+final class CommitExecutor {
+  /** Longer than a store retries one request. */
+  private static final Duration WRITE_FAILURE_RETENTION = Duration.ofMinutes(2);
+
+  /** A call to a hung mount never fails, so the tables of a longer commit step are probed. */
+  private static final Duration SLOW_STEP_DURATION = Duration.ofSeconds(10);
+
+  private final LeaderTerm term;
+  private final EventLoop events;
+  private final TransactionTasks transactionTasks;
+  private final CatalogTasks catalogTasks;
+  private final VolumeTasks volumeTasks;
+  private final Map<Thread, WriteFailure> runningSteps = new ConcurrentHashMap<>();
+  private final AtomicReference<@Nullable WriteFailure> lastWriteFailure = new AtomicReference<>();
+
+  /**
+   * Each catalog, bucket and local warehouse has its own threads, so one that hangs delays no
+   * other.
+   */
+  private final Map<List<String>, ThreadPoolExecutor> commitExecutors = new HashMap<>();
+
+  CommitExecutor(
+      LeaderTerm term,
+      EventLoop events,
+      LeaderContext context,
+      TransactionTasks transactionTasks,
+      CommitTimeouts timeouts) {
+    this.term = term;
+    this.events = events;
+    this.transactionTasks = transactionTasks;
+    this.catalogTasks = new CatalogTasks(context.store());
+    this.volumeTasks = new VolumeTasks(context.store(), context.layout().rootUri(), timeouts);
+  }
+
+  void checkVolumes(Command.CheckVolumes check) {
+    executeCommitTask(
+        "probe",
+        check.job(),
+        Stream.of(Uris.FILE_PREFIX),
+        () -> runWriteStep(check.job(), true, () -> volumeTasks.checkVolumes(check)));
+  }
+
+  void runTransaction(Command.RunTransaction run) {
+    Supplier<Event> task = transactionTasks.createTask(run);
+    executeCommitTask(
+        run.goal().name().toLowerCase(Locale.ROOT),
+        run.job(),
+        run.job().listTargets().stream().map(TableTarget::getAddress),
+        () -> runWriteStep(run.job(), false, task));
+  }
+
+  void publishIntent(Command.PublishIntent publish) {
+    executeCommitTask(
+        "commit",
+        publish.job(),
+        Stream.of(publish.intent().key()),
+        () -> transactionTasks.publishIntent(publish));
+  }
+
+  void updateCatalog(Command.UpdateCatalog update) {
+    executeCommitTask(
+        "catalog",
+        update.job(),
+        Stream.of(CatalogTasks.getUpdate(update).warehouse()),
+        () -> catalogTasks.updateCatalog(update));
+  }
+
+  @Nullable WriteFailure findRecentWriteFailure() {
+    WriteFailure failure = lastWriteFailure.get();
+    return failure != null
+            && System.nanoTime() - failure.timeNanos() < WRITE_FAILURE_RETENTION.toNanos()
+        ? failure
+        : runningSteps.values().stream()
+            .filter(step -> System.nanoTime() - step.timeNanos() > SLOW_STEP_DURATION.toNanos())
+            .findAny()
+            .orElse(null);
+  }
+
+  /** Lets a standby that can write the warehouse take over. */
+  void recordMissingMount(String warehouseUri) {
+    lastWriteFailure.set(new WriteFailure(List.of(warehouseUri), false, System.nanoTime()));
+  }
+
+  /** Called on the event thread. {@code tableUris} are URLs, directories or metadata files. */
+  private void executeCommitTask(
+      String name, JobSubmission job, Stream<String> tableUris, Supplier<Event> task) {
+    // Finding the mount of a local table could hang, so its parent directory stands for it.
+    Stream<String> servers =
+        tableUris
+            .map(
+                uri -> uri.startsWith(Uris.FILE_PREFIX) ? Uris.FILE_PREFIX : Uris.getServerUri(uri))
+            .distinct()
+            .flatMap(
+                server ->
+                    server.equals(Uris.FILE_PREFIX)
+                        ? listDirectoryUris(job.listTargets()).stream()
+                            .map(uri -> uri.substring(0, uri.lastIndexOf('/') + 1))
+                            .distinct()
+                        : Stream.of(server));
+    commitExecutors.values().removeIf(term::removeIfIdle);
+    ExecutorService executor =
+        commitExecutors.computeIfAbsent(
+            Stream.concat(Stream.of(name), servers).toList(),
+            _ -> term.createTransientExecutor(name, 16));
+    // The end of the term may have missed a new executor.
+    if (!term.hasEnded()) {
+      term.executeTask(executor, () -> events.postEvent(task.get()));
+    }
+  }
+
+  /** Runs a step that writes to the job's tables, and records whether it hangs or fails. */
+  private Event runWriteStep(JobSubmission job, boolean isFirstStep, Supplier<Event> step) {
+    List<TableTarget> targets = job.listTargets();
+    List<String> tableUris = listDirectoryUris(targets);
+    runningSteps.put(Thread.currentThread(), new WriteFailure(tableUris, false, System.nanoTime()));
+    Event event;
+    try {
+      event = step.get();
+    } finally {
+      runningSteps.remove(Thread.currentThread());
+    }
+    if (event instanceof Event.TransactionInterrupted
+        || (event instanceof Event.PrepareFailed failure
+            && (failure.code() == ErrorCode.STORE_UNAVAILABLE
+                || failure.code() == ErrorCode.ACCESS_DENIED))) {
+      boolean isFirstWrite =
+          isFirstStep && targets.stream().noneMatch(TableTarget::existedAtSubmit);
+      lastWriteFailure.set(new WriteFailure(tableUris, isFirstWrite, System.nanoTime()));
+    } else if (event instanceof Event.VolumesChecked
+        || event instanceof Event.TransactionCommitted) {
+      lastWriteFailure.updateAndGet(
+          last ->
+              last != null
+                      && (last.isFirstWrite() || !isFirstStep)
+                      && last.tableUris().equals(tableUris)
+                  ? null
+                  : last);
+    }
+    return event;
+  }
+
+  private static List<String> listDirectoryUris(List<TableTarget> targets) {
+    return Stream.concat(
+            targets.stream().map(TableTarget::location),
+            targets.stream().filter(JobLayout::hasExternalData).map(TableTarget::dataLocation))
+        .toList();
+  }
+}
