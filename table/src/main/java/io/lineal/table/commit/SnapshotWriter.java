@@ -216,12 +216,12 @@ public final class SnapshotWriter {
         || (replacesPartitions && metadata.spec().isUnpartitioned())) {
       update.overwriteByRowFilter(Expressions.alwaysTrue());
     } else if (replacesPartitions) {
-      checkSinglePartitioning(metadata);
+      Set<StructLike> written = StagedFiles.readManifests(target, () -> readPartitions(metadata, manifests));
+ReplacedPartitions.checkEarlierSpecs(store, metadata, request.branch(), target, written);
       if (!target.clearedPartitions().isEmpty()) {
         update.overwriteByRowFilter(ReplacedPartitions.createFilter(target));
       }
-      update.replacePartitions(
-          StagedFiles.readManifests(target, () -> readPartitions(metadata, manifests)));
+      update.replacePartitions(written);
     }
     return update;
   }
@@ -258,15 +258,5 @@ public final class SnapshotWriter {
         .toList();
   }
 
-  /** Iceberg would keep the rows of a replaced partition that an older partitioning holds. */
-  private void checkSinglePartitioning(TableMetadata metadata) {
-    for (ManifestFile manifest :
-        new Manifests(store, metadata).listLiveManifests(metadata.currentSnapshot())) {
-      if (manifest.partitionSpecId() != metadata.defaultSpecId()) {
-        throw IcebergErrors.createUnsupportedException(
-            target.name(),
-            "has files of an earlier partitioning, so partitions cannot be overwritten; rewrite the table first");
-      }
-    }
-  }
+  
 }
