@@ -1,5 +1,7 @@
 package io.lineal.testing.sql;
 
+import io.lineal.table.commit.MarkerProperties;
+import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -51,7 +53,13 @@ class TableDefinitionWriteTest {
     assertThatThrownBy(() -> warehouse.runJob(sql)).hasMessageContaining(messagePart);
   }
 
-  private static TableMetadata.Builder addBranch(TableMetadata table) {
+  private static Map<String, String> omitMarkers(Map<String, String> properties) {
+Map<String, String> others = new TreeMap<>(properties);
+others.keySet().removeIf(key -> key.startsWith(MarkerProperties.PREFIX));
+return others;
+}
+
+private static TableMetadata.Builder addBranch(TableMetadata table) {
     return TableMetadata.buildFrom(table)
         .setRef("audit", SnapshotRef.branchBuilder(table.currentSnapshot().snapshotId()).build());
   }
@@ -131,7 +139,7 @@ class TableDefinitionWriteTest {
     assertThat(after.currentSchemaId()).isEqualTo(before.currentSchemaId());
     assertThat(after.schema().findField(2).doc()).isEqualTo("EUR");
     assertThat(after.sortOrder()).isEqualTo(before.sortOrder());
-    assertThat(after.properties()).isEqualTo(before.properties());
+    assertThat(omitMarkers(after.properties())).isEqualTo(omitMarkers(before.properties()));
     assertThat(after.ref("audit")).isEqualTo(before.ref("audit"));
     assertThat(after.currentSnapshot().parentId()).isEqualTo(before.currentSnapshot().snapshotId());
   }
