@@ -101,6 +101,11 @@ void AddStatement(List<Statement> statements) :
     |
         <CREATE> statement = Create()
     |
+        LOOKAHEAD({ isNext("REPLACE TABLE") }) <IDENTIFIER> <TABLE> statement = CreateTable(true) {
+            // Unlike CREATE OR REPLACE, this fails for a missing table.
+            statements.add(new Statement.Uncache(((Statement.Write) statement).table(), false));
+        }
+    |
         LOOKAHEAD({ ScriptParser.isRowChange(getToken(1)) })
         ( withList = WithList() | { withList = null; } ) statement = ChangeRows(withList)
     |

@@ -23,7 +23,7 @@ final class UnsupportedSyntax {
       List.of(
           new Construct(
               "This kind of statement",
-              "^(ADD|ANALYZE|BEGIN|CALL|CLEAR|DECLARE|EXECUTE|EXPLAIN|LIST|LOAD|MSCK|REFRESH (?!TABLE)\\S+|REPAIR|REPLACE|RESET)"
+              "^(ADD|ANALYZE|BEGIN|CALL|CLEAR|DECLARE|EXECUTE|EXPLAIN|LIST|LOAD|MSCK|REFRESH (?!TABLE)\\S+|REPAIR|RESET)"
                   + "|^(CREATE (OR REPLACE )?(TEMP |TEMPORARY )?|DROP (TEMPORARY )?)(EXTERNAL|FUNCTION|GLOBAL|INDEX|MATERIALIZED|VARIABLE)"
                   + "|^SHOW (PARTITIONS|PROCEDURES|(\\w+ )?FUNCTIONS)|^(DESC|DESCRIBE) (FUNCTION|PROCEDURE)"),
           new Construct(

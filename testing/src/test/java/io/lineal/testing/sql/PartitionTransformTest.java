@@ -191,6 +191,14 @@ class PartitionTransformTest {
     assertThat(warehouse.listFiles("evolved")).extracting(DataFile::specId).containsOnly(1);
   }
 
+@Test void replaceChangesThePartitioningOfAnExistingTable() {
+String replace = "REPLACE TABLE replaced PARTITIONED BY (bucket(2, id), days(ts)) AS " + EVENTS + "(2)";
+assertFailure(replace, "replaced");
+createEvents("replaced", "days(ts)");
+assertIds(replace, "replaced", "[0, 1]");
+assertThat(warehouse.loadMetadata("replaced").spec().fields()).extracting(PartitionField::fieldId).containsExactly(1001, 1000);
+}
+
 @Test void writesOneFilePerSmallPartition() {
     warehouse.runJob(
         "CREATE TABLE clustered PARTITIONED BY (days(ts), bucket(4, id)) AS SELECT id, timestamp_seconds(id % 5 * 86400) ts FROM range(500000)");
