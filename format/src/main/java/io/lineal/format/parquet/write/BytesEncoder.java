@@ -26,11 +26,11 @@ final class BytesEncoder implements ValueEncoder {
 
   private final DictionaryReservation reservation;
   private final int maxDictionaryBytes;
-  private final BytesBounds bounds;
+  private final ColumnHistory history; private final BytesBounds bounds;
 
   private final BytesPage directPage;
   private BytesDictionary dictionary = new BytesDictionary();
-  private boolean usesDictionary = true;
+  private boolean usesDictionary;
 
   /** The number of entries that written pages use. */
   private int acceptedCount;
@@ -46,7 +46,7 @@ final class BytesEncoder implements ValueEncoder {
   /** The id plus one of each entry of {@code translatedEntries}, or zero until a row uses it. */
   private int[] translatedIds = new int[0];
 
-  BytesEncoder(BytesBounds bounds, ChunkLimits limits, boolean usesDeltaEncoding) {
+  BytesEncoder(BytesBounds bounds, ChunkLimits limits, ColumnHistory history, boolean usesDeltaEncoding) { this.history = history; usesDictionary = history.shouldTryDictionary();
     maxDictionaryBytes = limits.dictionaryBytes();
     reservation = new DictionaryReservation(limits.dictionaryBudget());
     this.bounds = bounds;
@@ -65,7 +65,7 @@ final class BytesEncoder implements ValueEncoder {
       abandonDictionary();
     }
     if (!usesDictionary) {
-      directPage.addValues(column);
+      history.recordDirectValues(count); directPage.addValues(column);
       return;
     }
     ids = Buffers.ensureCapacity(ids, idCount + count + HybridEncoder.PADDING);
@@ -105,7 +105,8 @@ final class BytesEncoder implements ValueEncoder {
       acceptedCount = size;
       return ValueEncoder.writeIds(ids, count, size, output);
     }
-    directPage.addValues(new DictionaryColumn(count, ids, dictionary.getEntries(size)));
+    if (acceptedCount == 0 && size > MAX_NEW_ENTRY_SHARE * count) { history.recordRejectedDictionary(count); }
+directPage.addValues(new DictionaryColumn(count, ids, dictionary.getEntries(size)));
     Encoding encoding = directPage.writePage(output);
     abandonDictionary();
     return encoding;

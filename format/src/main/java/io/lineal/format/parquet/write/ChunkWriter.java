@@ -33,7 +33,7 @@ final class ChunkWriter {
   private final LeafColumn column;
   private final PageCompressor compressor;
   private final PageArena arena;
-  private final CompressionPolicy compression;
+  private final ColumnHistory history;
   private final int maxPageEntryCount;
   private final ValueEncoder encoder;
   private final ValidityBuffer validity = new ValidityBuffer();
@@ -60,12 +60,12 @@ final class ChunkWriter {
     maxPageEntryCount = limits.pageEntryCount();
     this.column = column;
     this.compressor = compressor;
-    compression = new CompressionPolicy(compressor, column.type().getLayout() == Layout.BYTES);
+    history = compressor.getHistory(column);
     encoder =
         switch (column.type().getLayout()) {
           case BYTES ->
               new BytesEncoder(
-                  new BytesBounds(column.type(), boundLength), limits, usesDeltaEncodings);
+                  new BytesBounds(column.type(), boundLength), limits, history, usesDeltaEncodings);
           case INT128 -> new Int128Encoder(column);
           default -> new LongEncoder(column, limits, usesDeltaEncodings);
         };
@@ -168,7 +168,7 @@ final class ChunkWriter {
     Encoding encoding = encoder.writePage(content);
 
     pageCounts.merge(encoding, 1, Integer::sum);
-    compression.compressPage(encoding);
+    history.getPolicy(encoding).compressPage();
     StoredPage page = storePage(PageType.DATA_PAGE, encoding, pageEntryCount);
     pages.add(new DataPage(page, pageFirstRow));
     pageFirstRow = rowCount;

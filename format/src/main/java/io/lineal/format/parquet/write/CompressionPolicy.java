@@ -4,7 +4,10 @@ import io.lineal.format.parquet.write.PageCompressor.Effort;
 import org.apache.parquet.format.Encoding;
 import org.jspecify.annotations.Nullable;
 
-/** Compresses the data pages of one chunk with the least effort that earlier pages justify. */
+/**
+ * Compresses one column's data pages of one encoding with the least effort that earlier pages
+ * justify. It spans the files of a writer, because sampling would dominate a small file.
+ */
 final class CompressionPolicy {
   /** After a page that compresses to more than this share, the next pages are only copied. */
   private static final double INCOMPRESSIBLE_RATIO = 0.9;
@@ -17,7 +20,10 @@ final class CompressionPolicy {
   /** A smaller page is too small a sample for the choice of the search. */
   private static final int MIN_SEARCH_SAMPLE_BYTES = 4 << 10;
 
-  private static final int SHORT_SAMPLE_BYTES = 128 << 10;
+  /** A choice of the search applies to this many times the bytes of its sample page. */
+private static final int SEARCH_REUSE_FACTOR = 128;
+
+private static final int SHORT_SAMPLE_BYTES = 128 << 10;
 
   /** A shorter sample would not show the distant repetitions that the large table finds. */
   private static final int LONG_SAMPLE_BYTES = 512 << 10;
@@ -27,40 +33,30 @@ final class CompressionPolicy {
   private static final double MAX_MEDIUM_TABLE_GROWTH = 1.07;
 
   private final PageCompressor compressor;
-  private final boolean hasStrings;
-  private @Nullable Encoding lastEncoding;
-  private int remainingCopiedPages;
+  private final Effort fullEffort; private long remainingCopiedBytes; private long remainingSearchBytes; private int samplePageBytes;
 
-  /** Null until a page of {@code lastEncoding} has been a sample. */
+  /** Null until a page has been a sample. */
   private @Nullable Effort searchEffort;
 
-  CompressionPolicy(PageCompressor compressor, boolean hasStrings) {
-    this.hasStrings = hasStrings;
+  CompressionPolicy(PageCompressor compressor, boolean hasStrings) { fullEffort = hasStrings ? Effort.LARGE_TABLE : Effort.DEFAULT;
     this.compressor = compressor;
   }
 
   /** Compresses the compressor's content, and returns the size of the result. */
-  int compressPage(Encoding encoding) {
+  int compressPage() {
     if (!compressor.isAdaptive()) {
       return compressor.compressPage(Effort.DEFAULT);
     }
-    if (encoding != lastEncoding) {
-      lastEncoding = encoding;
-      remainingCopiedPages = 0;
-      searchEffort = null;
-    }
-    if (remainingCopiedPages > 0) {
-      remainingCopiedPages--;
-      return compressor.compressPage(Effort.COPY);
-    }
     int contentBytes = compressor.getContentBytes();
-    Effort fullEffort =
-        hasStrings && encoding != Encoding.RLE_DICTIONARY ? Effort.LARGE_TABLE : Effort.DEFAULT;
+remainingCopiedBytes -= contentBytes;
+if (remainingCopiedBytes >= 0) { return compressor.compressPage(Effort.COPY); }
+remainingSearchBytes -= contentBytes;
+if (remainingSearchBytes < 0 || contentBytes > 2L * samplePageBytes) { searchEffort = null; }
     int size = compressor.compressPage(searchEffort == null ? fullEffort : searchEffort);
     if (size > INCOMPRESSIBLE_RATIO * contentBytes) {
-      remainingCopiedPages = contentBytes > MIN_SAMPLE_BYTES ? COPIED_PAGE_COUNT : 0;
+      remainingCopiedBytes = contentBytes > MIN_SAMPLE_BYTES ? (long) COPIED_PAGE_COUNT * contentBytes : 0;
     } else if (searchEffort == null && contentBytes >= MIN_SEARCH_SAMPLE_BYTES) {
-      searchEffort = selectEffort(fullEffort, size);
+      searchEffort = selectEffort(fullEffort, size); remainingSearchBytes = (long) SEARCH_REUSE_FACTOR * contentBytes; samplePageBytes = contentBytes;
     }
     return size;
   }

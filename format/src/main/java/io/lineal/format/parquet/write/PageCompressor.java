@@ -1,5 +1,7 @@
 package io.lineal.format.parquet.write;
 
+import java.util.Map;
+import java.util.HashMap;
 import com.github.luben.zstd.Zstd;
 import io.airlift.compress.v3.Compressor;
 import io.airlift.compress.v3.lz4.Lz4JavaCompressor;
@@ -66,7 +68,7 @@ public final class PageCompressor implements AutoCloseable {
 
   private static final int MAX_HEADER_BYTES = 64;
 
-  private final FileOptions options;
+  private final FileOptions options; private final Map<List<String>, ColumnHistory> histories = new HashMap<>();
   private final ZstdContext zstd = new ZstdContext();
   private final CRC32 crc = new CRC32();
   private final ByteWriter content = ByteWriter.createPooled();
@@ -79,7 +81,9 @@ public final class PageCompressor implements AutoCloseable {
     this.options = options;
   }
 
-  FileOptions getOptions() {
+  ColumnHistory getHistory(LeafColumn column) { return histories.computeIfAbsent(column.path(), _ -> new ColumnHistory(this, column)); }
+
+FileOptions getOptions() {
     return options;
   }
 

@@ -68,6 +68,6 @@ class CompressionPolicyTest {
 
   private double compressPage(byte[] content) {
     compressor.startPage().writeBytes(content, 0, content.length);
-    return (double) policy.compressPage(Encoding.PLAIN) / content.length;
+    return (double) policy.compressPage() / content.length;
   }
 }
