@@ -1,5 +1,6 @@
 package io.lineal.execution;
 
+import io.lineal.execution.output.PrefixBuckets;
 import io.lineal.core.column.FloatNormalizer;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.PlanNode;
@@ -41,16 +42,15 @@ final class BatchRunner {
 
   /** Fingerprints the rows that reach the sink. */
   TaskResults runTasks(PlanNode root, FingerprintHasher hasher) {
-    Operator operator = clusterRows(normalizeNans(factory.createOperator(root), root), root);
+    Operator operator = normalizeNans(factory.createOperator(root), root); PrefixBuckets buckets = createBuckets(root);
     TaskFingerprints fingerprints = new TaskFingerprints(hasher, tasks, 0);
     for (int taskIndex = tasks.start(); taskIndex < tasks.end(); taskIndex++) {
       PageSource pages = openTask(operator, taskIndex);
       for (Page page = pages.nextPage(); page != null; page = pages.nextPage()) {
         int[] pagePartitions = assignPartitions(taskIndex, page);
         fingerprints.addPage(taskIndex, page, pagePartitions);
-        sink.addPage(page, pagePartitions);
-      }
-    }
+        if (buckets == null) { sink.addPage(page, pagePartitions); } else { buckets.addPage(page); } } }
+if (buckets != null) { buckets.flushBuckets(); }
     resources.finishInputs();
     return fingerprints.getResults();
   }
@@ -100,12 +100,8 @@ final class BatchRunner {
   }
 
   /** A stage without a partitioner writes files. */
-  private Operator clusterRows(Operator operator, PlanNode root) {
-    if (partitioner != null || !PrefixClustering.appliesTo(root)) {
-      return operator;
-    }
-    PrefixClustering clustering = new PrefixClustering();
-    return taskIndex -> operator.openTask(taskIndex).transformPages(clustering::clusterRows);
+  private @Nullable PrefixBuckets createBuckets(PlanNode root) {
+return partitioner == null && !sink.retainsPages() && PrefixClustering.appliesTo(root) ? new PrefixBuckets(root.outputTypes(), resources.createReservation(), resources.getMemoryLimitBytes(), page -> sink.addPage(page, null)) : null;
   }
 
   private PageSource openTask(Operator operator, int taskIndex) {

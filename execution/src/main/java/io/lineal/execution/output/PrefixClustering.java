@@ -45,7 +45,7 @@ public final class PrefixClustering {
     return ColumnViews.selectRows(page, rows, rowCount);
   }
 
-  private static @Nullable Column findWidestColumn(Page page) {
+  static @Nullable Column findWidestColumn(Page page) {
     Column widest = null;
     long widestBytes = 0;
     for (Column column : page.columns()) {
@@ -62,7 +62,7 @@ public final class PrefixClustering {
   }
 
   /** All values that are shorter than a prefix have the hash 0. */
-  private static int[] hashPrefixes(Column column) {
+  static int[] hashPrefixes(Column column) {
     BytesColumn strings = (BytesColumn) Column.getBase(column);
     byte[] bytes = strings.bytes();
     int[] hashes = new int[column.rowCount()];
@@ -79,7 +79,7 @@ public final class PrefixClustering {
   }
 
   /** Returns the first row with each row's hash, or the row itself if another hash has its slot. */
-  private int[] findGroups(int[] hashes) {
+  int[] findGroups(int[] hashes) {
     for (int row = hashes.length - 1; row >= 0; row--) {
       firstRows[hashes[row] >>> -SLOT_BITS] = row;
     }
