@@ -44,7 +44,7 @@ record OutputPlanner(StageContext context) {
    */
   private static final double MAX_BYTES_PER_BATCH = 1 << 30;
 
-  private static final int BATCHES_PER_SLOT = 4;
+  private static final int BATCHES_PER_SLOT = 12;
 
   private static final int MAX_OPEN_FILE_COUNT = 16;
 
