@@ -1,6 +1,5 @@
 package io.lineal.execution;
 
-import io.lineal.execution.output.PrefixBuckets;
 import io.lineal.core.column.FloatNormalizer;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.PlanNode;
@@ -10,6 +9,7 @@ import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
 import io.lineal.execution.key.FingerprintHasher;
 import io.lineal.execution.output.Partitioner;
+import io.lineal.execution.output.PrefixBuckets;
 import io.lineal.execution.output.PrefixClustering;
 import io.lineal.execution.output.TaskFingerprints;
 import io.lineal.execution.runtime.BatchResources;
@@ -42,15 +42,24 @@ final class BatchRunner {
 
   /** Fingerprints the rows that reach the sink. */
   TaskResults runTasks(PlanNode root, FingerprintHasher hasher) {
-    Operator operator = normalizeNans(factory.createOperator(root), root); PrefixBuckets buckets = createBuckets(root);
+    Operator operator = normalizeNans(factory.createOperator(root), root);
+    PrefixBuckets buckets = createBuckets(root);
     TaskFingerprints fingerprints = new TaskFingerprints(hasher, tasks, 0);
     for (int taskIndex = tasks.start(); taskIndex < tasks.end(); taskIndex++) {
       PageSource pages = openTask(operator, taskIndex);
       for (Page page = pages.nextPage(); page != null; page = pages.nextPage()) {
         int[] pagePartitions = assignPartitions(taskIndex, page);
         fingerprints.addPage(taskIndex, page, pagePartitions);
-        if (buckets == null) { sink.addPage(page, pagePartitions); } else { buckets.addPage(page); } } }
-if (buckets != null) { buckets.flushBuckets(); }
+        if (buckets == null) {
+          sink.addPage(page, pagePartitions);
+        } else {
+          buckets.addPage(page);
+        }
+      }
+    }
+    if (buckets != null) {
+      buckets.flushBuckets();
+    }
     resources.finishInputs();
     return fingerprints.getResults();
   }
@@ -101,7 +110,13 @@ if (buckets != null) { buckets.flushBuckets(); }
 
   /** A stage without a partitioner writes files. */
   private @Nullable PrefixBuckets createBuckets(PlanNode root) {
-return partitioner == null && !sink.retainsPages() && PrefixClustering.appliesTo(root) ? new PrefixBuckets(root.outputTypes(), resources.createReservation(), resources.getMemoryLimitBytes(), page -> sink.addPage(page, null)) : null;
+    return partitioner == null && !sink.retainsPages() && PrefixClustering.appliesTo(root)
+        ? new PrefixBuckets(
+            root.outputTypes(),
+            resources.createReservation(),
+            resources.getMemoryLimitBytes(),
+            page -> sink.addPage(page, null))
+        : null;
   }
 
   private PageSource openTask(Operator operator, int taskIndex) {

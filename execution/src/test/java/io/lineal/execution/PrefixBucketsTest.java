@@ -1,18 +1,19 @@
 package io.lineal.execution;
 
-import io.lineal.core.column.JavaValues;
-import org.junit.jupiter.api.Test;
-import io.lineal.execution.output.PrefixBuckets;
-import java.util.List;
-import io.lineal.core.task.MemoryBudget;
-import io.lineal.core.column.Column;
-import io.lineal.execution.runtime.MemoryReservation;
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
-import io.lineal.core.type.DataType;
-import java.util.ArrayList;
-import io.lineal.core.column.Page;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.column.Column;
+import io.lineal.core.column.JavaValues;
+import io.lineal.core.column.Page;
+import io.lineal.core.task.MemoryBudget;
+import io.lineal.core.type.DataType;
+import io.lineal.execution.output.PrefixBuckets;
+import io.lineal.execution.runtime.MemoryReservation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 class PrefixBucketsTest {
   private static final int PAGE_ROW_COUNT = 4000;
@@ -30,27 +31,48 @@ class PrefixBucketsTest {
     assertThat(countRuns(new MemoryBudget(2 << 20))).isBetween(30_000, 50_000);
   }
 
-  /** Also checks that each row is emitted once with its string, and that no memory stays reserved. */
+  /**
+   * Also checks that each row is emitted once with its string, and that no memory stays reserved.
+   */
   private static int countRuns(MemoryBudget budget) {
     List<Long> ids = new ArrayList<>();
-    PrefixBuckets buckets = new PrefixBuckets(TYPES, new MemoryReservation(budget, () -> 0), 1 << 30, page -> {
-      for (int row = 0; row < page.rowCount(); row++) {
-        ids.add((Long) JavaValues.getValue(DataType.BIGINT, page.getColumn(0), row));
-        assertThat(JavaValues.getValue(DataType.STRING, page.getColumn(1), row)).isEqualTo(createUrl(ids.getLast()));
-      }
-    });
+    PrefixBuckets buckets =
+        new PrefixBuckets(
+            TYPES,
+            new MemoryReservation(budget, () -> 0),
+            1 << 30,
+            page -> {
+              for (int row = 0; row < page.rowCount(); row++) {
+                ids.add((Long) JavaValues.getValue(DataType.BIGINT, page.getColumn(0), row));
+                assertThat(JavaValues.getValue(DataType.STRING, page.getColumn(1), row))
+                    .isEqualTo(createUrl(ids.getLast()));
+              }
+            });
     for (long start = 0; start < ROW_COUNT; start += PAGE_ROW_COUNT) {
       List<Long> pageIds = LongStream.range(start, start + PAGE_ROW_COUNT).boxed().toList();
-      buckets.addPage(new Page(PAGE_ROW_COUNT, new Column[] {JavaValues.createColumn(DataType.BIGINT, pageIds), JavaValues.createColumn(DataType.STRING, pageIds.stream().map(PrefixBucketsTest::createUrl).toList())}));
+      buckets.addPage(
+          new Page(
+              PAGE_ROW_COUNT,
+              new Column[] {
+                JavaValues.createColumn(DataType.BIGINT, pageIds),
+                JavaValues.createColumn(
+                    DataType.STRING, pageIds.stream().map(PrefixBucketsTest::createUrl).toList())
+              }));
     }
     buckets.flushBuckets();
 
     assertThat(budget.getReservedBytes()).isZero();
-    assertThat(ids.stream().sorted().toList()).isEqualTo(LongStream.range(0, ROW_COUNT).boxed().toList());
-    return (int) IntStream.range(1, ROW_COUNT).filter(i -> ids.get(i) % 1000 != ids.get(i - 1) % 1000).count();
+    assertThat(ids.stream().sorted().toList())
+        .isEqualTo(LongStream.range(0, ROW_COUNT).boxed().toList());
+    return (int)
+        IntStream.range(1, ROW_COUNT)
+            .filter(i -> ids.get(i) % 1000 != ids.get(i - 1) % 1000)
+            .count();
   }
 
   private static String createUrl(long id) {
-    return id % 1000 == 7 ? null : "https://host%05d.example/%s/%d".formatted(id % 1000, "x".repeat(100), id);
+    return id % 1000 == 7
+        ? null
+        : "https://host%05d.example/%s/%d".formatted(id % 1000, "x".repeat(100), id);
   }
 }

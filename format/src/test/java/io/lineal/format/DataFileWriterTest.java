@@ -75,7 +75,8 @@ class DataFileWriterTest {
     checksum.update(Files.readAllBytes(path));
     assertThat(file.checksum()).isEqualTo((int) checksum.getValue());
     assertThat(path).hasSize(file.size());
-    assertThat(path.getFileName().toString()).matches("1-2-\\p{XDigit}{16}-0\\.parquet");
+    assertThat(path.getFileName().toString())
+        .matches("1-2-\\p{XDigit}{16}-0-t\\p{XDigit}+-c\\p{XDigit}{8}\\.parquet");
     assertThat(file.metrics())
         .map(
             metrics ->

@@ -163,6 +163,12 @@ class PlanShapeTest {
 
     assertThat(plan.stages())
         .extracting(StagePlan::description)
+        .containsExactly("scan t", "write x");
+    assertThat(
+            catalog
+                .planJob("CREATE TABLE x PARTITIONED BY (day, a, b) AS SELECT a, b, day FROM t")
+                .stages())
+        .extracting(StagePlan::description)
         .containsExactly("scan t", "sort, write x");
   }
 

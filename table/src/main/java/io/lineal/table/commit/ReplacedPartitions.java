@@ -1,30 +1,29 @@
 package io.lineal.table.commit;
 
-import org.apache.iceberg.util.SnapshotUtil;
-import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
-import org.apache.iceberg.expressions.ResidualEvaluator;
-import io.lineal.storage.Store;
-import java.util.function.IntFunction;
-import org.apache.iceberg.ManifestFile;
-import java.util.Set;
-import org.apache.iceberg.TableMetadata;
-import io.lineal.table.iceberg.IcebergErrors;
-import org.apache.iceberg.StructLike;
-import java.util.function.IntPredicate;
-import java.util.Objects;
-import io.lineal.table.iceberg.Manifests;
-import org.apache.iceberg.ManifestContent;
-import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.table.PartitionField;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.Transform;
+import io.lineal.storage.Store;
+import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.IcebergValues;
+import io.lineal.table.iceberg.Manifests;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
+import org.apache.iceberg.expressions.ResidualEvaluator;
 import org.apache.iceberg.expressions.UnboundTerm;
 import org.apache.iceberg.transforms.Transforms;
 import org.apache.iceberg.util.NaNUtil;
+import org.apache.iceberg.util.SnapshotUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Describes the partitions that an overwrite replaces as a filter on rows. */
@@ -36,33 +35,74 @@ final class ReplacedPartitions {
     return combineDisjuncts(
         target.clearedPartitions().stream()
             .distinct()
-            .map(values -> matchPartition(target, i -> values.get(i) != null, i -> IcebergValues.convertLiteral(Objects.requireNonNull(values.get(i)))))
+            .map(
+                values ->
+                    matchPartition(
+                        target,
+                        i -> values.get(i) != null,
+                        i -> IcebergValues.convertLiteral(Objects.requireNonNull(values.get(i)))))
             .toList());
   }
 
   /**
- * Refuses a file of an earlier partition spec that may have rows of a replaced partition, which
- * Iceberg would keep. A file that lies entirely in a cleared partition is removed with it.
- */
-static void checkEarlierSpecs(Store store, TableMetadata table, String branch, TableTarget target, Set<StructLike> written) {
-Manifests manifests = new Manifests(store, table);
-List<ManifestFile> earlier = manifests.listLiveManifests(SnapshotUtil.latestSnapshot(table, branch), ManifestContent.DATA).stream().filter(manifest -> manifest.partitionSpecId() != table.defaultSpecId()).toList();
-if (earlier.isEmpty()) { return; }
-Expression cleared = createFilter(target);
-InclusiveMetricsEvaluator clearedBounds = new InclusiveMetricsEvaluator(table.schema(), cleared);
-InclusiveMetricsEvaluator writtenBounds = new InclusiveMetricsEvaluator(table.schema(), combineDisjuncts(written.stream().map(partition -> matchPartition(target, _ -> true, i -> partition.get(i, Object.class))).toList()));
-List<String> overlappingUris = manifests.mapDataFiles(earlier, file -> {
-  Expression.Operation residual = ResidualEvaluator.of(table.spec(file.specId()), cleared, true).residualFor(file.partition()).op();
-  boolean mayOverlap = writtenBounds.eval(file) || (residual != Expression.Operation.FALSE && clearedBounds.eval(file));
-  return mayOverlap && residual != Expression.Operation.TRUE ? file.location() : null;
-});
-if (!overlappingUris.isEmpty()) {
-throw IcebergErrors.createUnsupportedException(target.name(), "has files of an earlier partitioning that may overlap the overwritten partitions, such as %s; rewrite the table first".formatted(overlappingUris.getFirst()));
-} }
+   * Refuses a file of an earlier partition spec that may have rows of a replaced partition, which
+   * Iceberg would keep. A file that lies entirely in a cleared partition is removed with it.
+   */
+  static void checkEarlierSpecs(
+      Store store,
+      TableMetadata table,
+      String branch,
+      TableTarget target,
+      Set<StructLike> written) {
+    Manifests manifests = new Manifests(store, table);
+    List<ManifestFile> earlier =
+        manifests
+            .listLiveManifests(SnapshotUtil.latestSnapshot(table, branch), ManifestContent.DATA)
+            .stream()
+            .filter(manifest -> manifest.partitionSpecId() != table.defaultSpecId())
+            .toList();
+    if (earlier.isEmpty()) {
+      return;
+    }
+    Expression cleared = createFilter(target);
+    InclusiveMetricsEvaluator clearedBounds =
+        new InclusiveMetricsEvaluator(table.schema(), cleared);
+    InclusiveMetricsEvaluator writtenBounds =
+        new InclusiveMetricsEvaluator(
+            table.schema(),
+            combineDisjuncts(
+                written.stream()
+                    .map(
+                        partition ->
+                            matchPartition(target, _ -> true, i -> partition.get(i, Object.class)))
+                    .toList()));
+    List<String> overlappingUris =
+        manifests.mapDataFiles(
+            earlier,
+            file -> {
+              Expression.Operation residual =
+                  ResidualEvaluator.of(table.spec(file.specId()), cleared, true)
+                      .residualFor(file.partition())
+                      .op();
+              boolean mayOverlap =
+                  writtenBounds.eval(file)
+                      || (residual != Expression.Operation.FALSE && clearedBounds.eval(file));
+              return mayOverlap && residual != Expression.Operation.TRUE ? file.location() : null;
+            });
+    if (!overlappingUris.isEmpty()) {
+      throw IcebergErrors.createUnsupportedException(
+          target.name(),
+          "has files of an earlier partitioning that may overlap the overwritten partitions, such as %s; rewrite the table first"
+              .formatted(overlappingUris.getFirst()));
+    }
+  }
 
-/** The disjunction is balanced, because Iceberg evaluates it recursively. */
+  /** The disjunction is balanced, because Iceberg evaluates it recursively. */
   private static Expression combineDisjuncts(List<Expression> filters) {
-    if (filters.isEmpty()) { return Expressions.alwaysFalse(); } int middle = filters.size() / 2;
+    if (filters.isEmpty()) {
+      return Expressions.alwaysFalse();
+    }
+    int middle = filters.size() / 2;
     return middle == 0
         ? filters.getFirst()
         : Expressions.or(
@@ -71,12 +111,13 @@ throw IcebergErrors.createUnsupportedException(target.name(), "has files of an e
   }
 
   /** {@code hasValue} and {@code values} take the index of a partition field. */
-private static Expression matchPartition(TableTarget target, IntPredicate hasValue, IntFunction<@Nullable Object> values) {
-List<PartitionField> fields = target.layout().partitionFields();
-Expression filter = Expressions.alwaysTrue();
-for (int i = 0; i < fields.size(); i++) {
-if (hasValue.test(i) && fields.get(i).transform().kind() != Transform.Kind.VOID) {
-filter = Expressions.and(filter, matchValue(fields.get(i), values.apply(i)));
+  private static Expression matchPartition(
+      TableTarget target, IntPredicate hasValue, IntFunction<@Nullable Object> values) {
+    List<PartitionField> fields = target.layout().partitionFields();
+    Expression filter = Expressions.alwaysTrue();
+    for (int i = 0; i < fields.size(); i++) {
+      if (hasValue.test(i) && fields.get(i).transform().kind() != Transform.Kind.VOID) {
+        filter = Expressions.and(filter, matchValue(fields.get(i), values.apply(i)));
       }
     }
     return filter;

@@ -13,7 +13,6 @@ import io.lineal.storage.Uris;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.TableResolver;
 import io.lineal.table.iceberg.DirectoryCatalog;
-import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.manifest.OutputManifests;
@@ -216,8 +215,9 @@ public final class SnapshotWriter {
         || (replacesPartitions && metadata.spec().isUnpartitioned())) {
       update.overwriteByRowFilter(Expressions.alwaysTrue());
     } else if (replacesPartitions) {
-      Set<StructLike> written = StagedFiles.readManifests(target, () -> readPartitions(metadata, manifests));
-ReplacedPartitions.checkEarlierSpecs(store, metadata, request.branch(), target, written);
+      Set<StructLike> written =
+          StagedFiles.readManifests(target, () -> readPartitions(metadata, manifests));
+      ReplacedPartitions.checkEarlierSpecs(store, metadata, request.branch(), target, written);
       if (!target.clearedPartitions().isEmpty()) {
         update.overwriteByRowFilter(ReplacedPartitions.createFilter(target));
       }
@@ -257,6 +257,4 @@ ReplacedPartitions.checkEarlierSpecs(store, metadata, request.branch(), target, 
                 .filter(uri -> uri.startsWith(metadataDirectory + "/")))
         .toList();
   }
-
-  
 }

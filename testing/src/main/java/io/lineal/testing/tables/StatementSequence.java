@@ -436,7 +436,8 @@ final class StatementSequence implements Sequence {
       TableMetadata table, boolean includesAncestry, boolean isCreatedBySpark) {
     Map<String, String> properties = new TreeMap<>(table.properties());
     // Spark sets the owner in each CREATE and REPLACE.
-    properties.remove("owner"); properties.keySet().removeIf(key -> key.startsWith("lineal.transaction."));
+    properties.remove("owner");
+    properties.keySet().removeIf(key -> key.startsWith("lineal.transaction."));
     // The reference REST server sets this only for a staged creation, whose metadata Lineal
     // discards.
     if (isCreatedBySpark) {

@@ -1,6 +1,5 @@
 package io.lineal.testing.sql;
 
-import org.apache.iceberg.PartitionSpecParser;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +15,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.transforms.Transform;
 import org.apache.iceberg.types.Type;
@@ -182,24 +182,44 @@ class PartitionTransformTest {
   @Test
   void overwritesPartitionsThatNoFileOfAnEarlierSpecOverlaps() {
     createEvents("evolved", "region, months(ts)");
-    warehouse.changeMetadata("evolved", table -> TableMetadata.buildFrom(table).setDefaultPartitionSpec(PartitionSpecParser.fromJson(table.schema(), PartitionSpecParser.toJson(table.spec()).replace("month", "day").replace("1001", "1002"))));
+    warehouse.changeMetadata(
+        "evolved",
+        table ->
+            TableMetadata.buildFrom(table)
+                .setDefaultPartitionSpec(
+                    PartitionSpecParser.fromJson(
+                        table.schema(),
+                        PartitionSpecParser.toJson(table.spec())
+                            .replace("month", "day")
+                            .replace("1001", "1002"))));
     warehouse.runJob("INSERT INTO evolved " + EVENTS + "(200, 204)");
-    assertIds(DYNAMIC + "INSERT OVERWRITE evolved " + EVENTS + "(200, 201)", "evolved", "[0, 1, 2, 3, 4, 5, 6, 7, 200, 201, 203]");
+    assertIds(
+        DYNAMIC + "INSERT OVERWRITE evolved " + EVENTS + "(200, 201)",
+        "evolved",
+        "[0, 1, 2, 3, 4, 5, 6, 7, 200, 201, 203]");
     assertFailure(DYNAMIC + "INSERT OVERWRITE evolved " + EVENTS + "(1)", "earlier partitioning");
-    assertIds("INSERT OVERWRITE evolved PARTITION (region = 'a') SELECT 10, timestamp_seconds(0)", "evolved", "[1, 3, 5, 7, 10, 201, 203]");
+    assertIds(
+        "INSERT OVERWRITE evolved PARTITION (region = 'a') SELECT 10, timestamp_seconds(0)",
+        "evolved",
+        "[1, 3, 5, 7, 10, 201, 203]");
     assertIds("DELETE FROM evolved WHERE id = 3", "evolved", "[1, 5, 7, 10, 201, 203]");
     assertThat(warehouse.listFiles("evolved")).extracting(DataFile::specId).containsOnly(1);
   }
 
-@Test void replaceChangesThePartitioningOfAnExistingTable() {
-String replace = "REPLACE TABLE replaced PARTITIONED BY (bucket(2, id), days(ts)) AS " + EVENTS + "(2)";
-assertFailure(replace, "replaced");
-createEvents("replaced", "days(ts)");
-assertIds(replace, "replaced", "[0, 1]");
-assertThat(warehouse.loadMetadata("replaced").spec().fields()).extracting(PartitionField::fieldId).containsExactly(1001, 1000);
-}
+  @Test
+  void replaceChangesThePartitioningOfAnExistingTable() {
+    String replace =
+        "REPLACE TABLE replaced PARTITIONED BY (bucket(2, id), days(ts)) AS " + EVENTS + "(2)";
+    assertFailure(replace, "replaced");
+    createEvents("replaced", "days(ts)");
+    assertIds(replace, "replaced", "[0, 1]");
+    assertThat(warehouse.loadMetadata("replaced").spec().fields())
+        .extracting(PartitionField::fieldId)
+        .containsExactly(1001, 1000);
+  }
 
-@Test void writesOneFilePerSmallPartition() {
+  @Test
+  void writesOneFilePerSmallPartition() {
     warehouse.runJob(
         "CREATE TABLE clustered PARTITIONED BY (days(ts), bucket(4, id)) AS SELECT id, timestamp_seconds(id % 5 * 86400) ts FROM range(500000)");
     assertThat(warehouse.listFiles("clustered")).hasSize(20);

@@ -1,11 +1,10 @@
 package io.lineal.testing.sql;
 
-import io.lineal.table.commit.MarkerProperties;
-import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.client.JobStatus;
+import io.lineal.table.commit.MarkerProperties;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.testing.tables.LinealWarehouse;
 import io.lineal.testsupport.KnownIssue;
@@ -14,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Partitioning;
@@ -54,12 +54,12 @@ class TableDefinitionWriteTest {
   }
 
   private static Map<String, String> omitMarkers(Map<String, String> properties) {
-Map<String, String> others = new TreeMap<>(properties);
-others.keySet().removeIf(key -> key.startsWith(MarkerProperties.PREFIX));
-return others;
-}
+    Map<String, String> others = new TreeMap<>(properties);
+    others.keySet().removeIf(key -> key.startsWith(MarkerProperties.PREFIX));
+    return others;
+  }
 
-private static TableMetadata.Builder addBranch(TableMetadata table) {
+  private static TableMetadata.Builder addBranch(TableMetadata table) {
     return TableMetadata.buildFrom(table)
         .setRef("audit", SnapshotRef.branchBuilder(table.currentSnapshot().snapshotId()).build());
   }

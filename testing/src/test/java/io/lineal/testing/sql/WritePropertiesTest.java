@@ -1,7 +1,5 @@
 package io.lineal.testing.sql;
 
-import java.util.Comparator;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +13,8 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -147,13 +147,22 @@ class WritePropertiesTest {
         .isEqualTo("4");
   }
 
-  @Test void resumesTheDictionaryAfterFilesOfDistinctStrings() throws SQLException {
-warehouse.runJob("CREATE TABLE mixed PARTITIONED BY (truncate(10000, id)) AS SELECT id, md5(string(if(id < 10000, id, id % 3))) s FROM range(200000) ORDER BY id");
-DataFile last = Collections.max(warehouse.listFiles("mixed"), Comparator.comparing(file -> file.partition().get(0, Long.class)));
-assertThat(inspectFile(last, "SELECT encodings FROM parquet_metadata($F) WHERE path_in_schema = 's'")).contains("RLE_DICTIONARY");
-}
+  @Test
+  void resumesTheDictionaryAfterFilesOfDistinctStrings() throws SQLException {
+    warehouse.runJob(
+        "CREATE TABLE mixed PARTITIONED BY (truncate(10000, id)) AS SELECT id, md5(string(if(id < 10000, id, id % 3))) s FROM range(200000) ORDER BY id");
+    DataFile last =
+        Collections.max(
+            warehouse.listFiles("mixed"),
+            Comparator.comparing(file -> file.partition().get(0, Long.class)));
+    assertThat(
+            inspectFile(
+                last, "SELECT encodings FROM parquet_metadata($F) WHERE path_in_schema = 's'"))
+        .contains("RLE_DICTIONARY");
+  }
 
-@Test void writesDeltaEncodingsOnRequest() throws SQLException {
+  @Test
+  void writesDeltaEncodingsOnRequest() throws SQLException {
     DataFile file =
         createTable("delta", "'lineal.parquet.delta-encodings' = TRUE", ROWS).getFirst();
     assertThat(inspectFile(file, "SELECT string_agg(encodings) FROM parquet_metadata($F)"))

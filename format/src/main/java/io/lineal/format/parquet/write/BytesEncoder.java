@@ -26,7 +26,8 @@ final class BytesEncoder implements ValueEncoder {
 
   private final DictionaryReservation reservation;
   private final int maxDictionaryBytes;
-  private final ColumnHistory history; private final BytesBounds bounds;
+  private final ColumnHistory history;
+  private final BytesBounds bounds;
 
   private final BytesPage directPage;
   private BytesDictionary dictionary = new BytesDictionary();
@@ -46,7 +47,10 @@ final class BytesEncoder implements ValueEncoder {
   /** The id plus one of each entry of {@code translatedEntries}, or zero until a row uses it. */
   private int[] translatedIds = new int[0];
 
-  BytesEncoder(BytesBounds bounds, ChunkLimits limits, ColumnHistory history, boolean usesDeltaEncoding) { this.history = history; usesDictionary = history.shouldTryDictionary();
+  BytesEncoder(
+      BytesBounds bounds, ChunkLimits limits, ColumnHistory history, boolean usesDeltaEncoding) {
+    this.history = history;
+    usesDictionary = history.shouldTryDictionary();
     maxDictionaryBytes = limits.dictionaryBytes();
     reservation = new DictionaryReservation(limits.dictionaryBudget());
     this.bounds = bounds;
@@ -65,7 +69,8 @@ final class BytesEncoder implements ValueEncoder {
       abandonDictionary();
     }
     if (!usesDictionary) {
-      history.recordDirectValues(count); directPage.addValues(column);
+      history.recordDirectValues(count);
+      directPage.addValues(column);
       return;
     }
     ids = Buffers.ensureCapacity(ids, idCount + count + HybridEncoder.PADDING);
@@ -105,8 +110,10 @@ final class BytesEncoder implements ValueEncoder {
       acceptedCount = size;
       return ValueEncoder.writeIds(ids, count, size, output);
     }
-    if (acceptedCount == 0 && size > MAX_NEW_ENTRY_SHARE * count) { history.recordRejectedDictionary(count); }
-directPage.addValues(new DictionaryColumn(count, ids, dictionary.getEntries(size)));
+    if (acceptedCount == 0 && size > MAX_NEW_ENTRY_SHARE * count) {
+      history.recordRejectedDictionary(count);
+    }
+    directPage.addValues(new DictionaryColumn(count, ids, dictionary.getEntries(size)));
     Encoding encoding = directPage.writePage(output);
     abandonDictionary();
     return encoding;

@@ -2,7 +2,6 @@ package io.lineal.format.parquet.write;
 
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.column.Column;
-import io.lineal.core.type.Layout;
 import io.lineal.format.parquet.write.PageCompressor.StoredPage;
 import java.util.ArrayList;
 import java.util.EnumMap;

@@ -1,8 +1,8 @@
 package io.lineal.format.parquet.write;
 
-import java.util.Map;
-import java.util.EnumMap;
 import io.lineal.core.type.Layout;
+import java.util.EnumMap;
+import java.util.Map;
 import org.apache.parquet.format.Encoding;
 
 /** What the earlier chunks of a column have shown, also those in the writer's other files. */
@@ -23,15 +23,23 @@ final class ColumnHistory {
   }
 
   CompressionPolicy getPolicy(Encoding encoding) {
-    return policies.computeIfAbsent(encoding, _ -> new CompressionPolicy(compressor, hasStrings && encoding != Encoding.RLE_DICTIONARY));
+    return policies.computeIfAbsent(
+        encoding,
+        _ -> new CompressionPolicy(compressor, hasStrings && encoding != Encoding.RLE_DICTIONARY));
   }
 
-  boolean shouldTryDictionary() { return remainingDirectValueCount <= 0; }
+  boolean shouldTryDictionary() {
+    return remainingDirectValueCount <= 0;
+  }
 
   /** Records that a chunk's first {@code valueCount} values were too distinct for a dictionary. */
   void recordRejectedDictionary(int valueCount) {
-    if (valueCount >= MIN_SAMPLE_VALUE_COUNT) { remainingDirectValueCount = (long) DICTIONARY_SKIP_FACTOR * valueCount; }
+    if (valueCount >= MIN_SAMPLE_VALUE_COUNT) {
+      remainingDirectValueCount = (long) DICTIONARY_SKIP_FACTOR * valueCount;
+    }
   }
 
-  void recordDirectValues(int valueCount) { remainingDirectValueCount -= valueCount; }
+  void recordDirectValues(int valueCount) {
+    remainingDirectValueCount -= valueCount;
+  }
 }

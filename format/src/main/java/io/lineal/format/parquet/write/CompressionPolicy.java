@@ -1,7 +1,6 @@
 package io.lineal.format.parquet.write;
 
 import io.lineal.format.parquet.write.PageCompressor.Effort;
-import org.apache.parquet.format.Encoding;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +20,9 @@ final class CompressionPolicy {
   private static final int MIN_SEARCH_SAMPLE_BYTES = 4 << 10;
 
   /** A choice of the search applies to this many times the bytes of its sample page. */
-private static final int SEARCH_REUSE_FACTOR = 128;
+  private static final int SEARCH_REUSE_FACTOR = 128;
 
-private static final int SHORT_SAMPLE_BYTES = 128 << 10;
+  private static final int SHORT_SAMPLE_BYTES = 128 << 10;
 
   /** A shorter sample would not show the distant repetitions that the large table finds. */
   private static final int LONG_SAMPLE_BYTES = 512 << 10;
@@ -33,12 +32,16 @@ private static final int SHORT_SAMPLE_BYTES = 128 << 10;
   private static final double MAX_MEDIUM_TABLE_GROWTH = 1.07;
 
   private final PageCompressor compressor;
-  private final Effort fullEffort; private long remainingCopiedBytes; private long remainingSearchBytes; private int samplePageBytes;
+  private final Effort fullEffort;
+  private long remainingCopiedBytes;
+  private long remainingSearchBytes;
+  private int samplePageBytes;
 
   /** Null until a page has been a sample. */
   private @Nullable Effort searchEffort;
 
-  CompressionPolicy(PageCompressor compressor, boolean hasStrings) { fullEffort = hasStrings ? Effort.LARGE_TABLE : Effort.DEFAULT;
+  CompressionPolicy(PageCompressor compressor, boolean hasStrings) {
+    fullEffort = hasStrings ? Effort.LARGE_TABLE : Effort.DEFAULT;
     this.compressor = compressor;
   }
 
@@ -48,15 +51,22 @@ private static final int SHORT_SAMPLE_BYTES = 128 << 10;
       return compressor.compressPage(Effort.DEFAULT);
     }
     int contentBytes = compressor.getContentBytes();
-remainingCopiedBytes -= contentBytes;
-if (remainingCopiedBytes >= 0) { return compressor.compressPage(Effort.COPY); }
-remainingSearchBytes -= contentBytes;
-if (remainingSearchBytes < 0 || contentBytes > 2L * samplePageBytes) { searchEffort = null; }
+    remainingCopiedBytes -= contentBytes;
+    if (remainingCopiedBytes >= 0) {
+      return compressor.compressPage(Effort.COPY);
+    }
+    remainingSearchBytes -= contentBytes;
+    if (remainingSearchBytes < 0 || contentBytes > 2L * samplePageBytes) {
+      searchEffort = null;
+    }
     int size = compressor.compressPage(searchEffort == null ? fullEffort : searchEffort);
     if (size > INCOMPRESSIBLE_RATIO * contentBytes) {
-      remainingCopiedBytes = contentBytes > MIN_SAMPLE_BYTES ? (long) COPIED_PAGE_COUNT * contentBytes : 0;
+      remainingCopiedBytes =
+          contentBytes > MIN_SAMPLE_BYTES ? (long) COPIED_PAGE_COUNT * contentBytes : 0;
     } else if (searchEffort == null && contentBytes >= MIN_SEARCH_SAMPLE_BYTES) {
-      searchEffort = selectEffort(fullEffort, size); remainingSearchBytes = (long) SEARCH_REUSE_FACTOR * contentBytes; samplePageBytes = contentBytes;
+      searchEffort = selectEffort(fullEffort, size);
+      remainingSearchBytes = (long) SEARCH_REUSE_FACTOR * contentBytes;
+      samplePageBytes = contentBytes;
     }
     return size;
   }

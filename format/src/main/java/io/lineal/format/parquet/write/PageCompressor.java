@@ -1,7 +1,5 @@
 package io.lineal.format.parquet.write;
 
-import java.util.Map;
-import java.util.HashMap;
 import com.github.luben.zstd.Zstd;
 import io.airlift.compress.v3.Compressor;
 import io.airlift.compress.v3.lz4.Lz4JavaCompressor;
@@ -15,7 +13,9 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.zip.CRC32;
 import java.util.zip.Deflater;
@@ -68,7 +68,8 @@ public final class PageCompressor implements AutoCloseable {
 
   private static final int MAX_HEADER_BYTES = 64;
 
-  private final FileOptions options; private final Map<List<String>, ColumnHistory> histories = new HashMap<>();
+  private final FileOptions options;
+  private final Map<List<String>, ColumnHistory> histories = new HashMap<>();
   private final ZstdContext zstd = new ZstdContext();
   private final CRC32 crc = new CRC32();
   private final ByteWriter content = ByteWriter.createPooled();
@@ -81,9 +82,11 @@ public final class PageCompressor implements AutoCloseable {
     this.options = options;
   }
 
-  ColumnHistory getHistory(LeafColumn column) { return histories.computeIfAbsent(column.path(), _ -> new ColumnHistory(this, column)); }
+  ColumnHistory getHistory(LeafColumn column) {
+    return histories.computeIfAbsent(column.path(), _ -> new ColumnHistory(this, column));
+  }
 
-FileOptions getOptions() {
+  FileOptions getOptions() {
     return options;
   }
 

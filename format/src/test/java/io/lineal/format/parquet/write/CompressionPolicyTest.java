@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.lineal.core.table.FileOptions;
 import java.util.Random;
-import org.apache.parquet.format.Encoding;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
