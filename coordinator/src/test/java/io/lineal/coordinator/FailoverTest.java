@@ -125,7 +125,8 @@ class FailoverTest {
     String columns =
         IntStream.range(0, 400).mapToObj(i -> "1 c" + i).collect(Collectors.joining(", "));
     String jobId = client.submitJob(createRequest("CREATE TABLE t AS SELECT " + columns)).jobId();
-    leaderStore.setMaxEntryBytes(20_000);
+    // Only a batch's report names a file in the job's directory.
+    leaderStore.rejectEntriesContaining("lineal-" + jobId + "/");
 
     cluster.startWorker(cluster.createStore(), leader);
 

@@ -5,6 +5,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -27,7 +28,7 @@ final class FaultyStore {
   private volatile Predicate<String> crashUris = _ -> false;
   private volatile Predicate<String> failingUris = _ -> false;
   private volatile ErrorCode failureCode = ErrorCode.STORE_UNAVAILABLE;
-  private volatile int maxEntryBytes = Integer.MAX_VALUE;
+  private volatile Predicate<byte[]> isEntryRejected = _ -> false;
   private volatile boolean crashed;
   private volatile boolean unavailable;
 
@@ -55,7 +56,7 @@ final class FaultyStore {
               }
               if (method.getName().equals("putIfAbsent")
                   && arguments[0].toString().contains("/log/entries/")
-                  && ((byte[]) arguments[1]).length > maxEntryBytes) {
+                  && isEntryRejected.test((byte[]) arguments[1])) {
                 rejectedEntryCount.incrementAndGet();
                 throw new LinealException(ErrorCode.INVALID_ARGUMENT, "Simulated size limit");
               }
@@ -102,7 +103,11 @@ final class FaultyStore {
   }
 
   void setMaxEntryBytes(int byteCount) {
-    maxEntryBytes = byteCount;
+    isEntryRejected = entry -> entry.length > byteCount;
+  }
+
+  void rejectEntriesContaining(String text) {
+    isEntryRejected = entry -> new String(entry, StandardCharsets.ISO_8859_1).contains(text);
   }
 
   int getRejectedEntryCount() {

@@ -75,9 +75,21 @@ final class ClusterClient implements JobClient {
   private String submitJob(long marker, JobRequest request, long deadlineMillis)
       throws InterruptedException, TimeoutException {
     try (var _ = gate.startRequest()) {
-      String jobId = callUntilAnswered(() -> service.submitJob(request), deadlineMillis).jobId();
+      String jobId = callUntilAnswered(() -> submitAfterRecovery(request), deadlineMillis).jobId();
       history.recordEvent(new Acknowledgement(history.getTimeMillis(), marker, jobId));
       return jobId;
+    }
+  }
+
+  /** A request that has finished another job's transaction has run nothing, so it is sent again. */
+  private JobStatus submitAfterRecovery(JobRequest request) {
+    try {
+      return service.submitJob(request);
+    } catch (LinealException e) {
+      if (e.getCode() != ErrorCode.TRANSACTION_RECOVERED) {
+        throw e;
+      }
+      return service.submitJob(request);
     }
   }
 
