@@ -1,0 +1,32 @@
+# Output manifests
+
+**Problem.** The leader kept each output file, with the metrics of all its columns, in its heap and its log. In 0.3.0, 236,730 files
+took 424 MB of log, 3,994 MiB of heap and a commit of 35 s. 60,000 files of 300 columns left the cluster without a leader.
+
+**Decision.** A batch writes an Iceberg manifest whose entries inherit their snapshot id and sequence number, and reports a reference.
+
+| Question | Chosen | Rejected, by reasoning only |
+| --- | --- | --- |
+| A manifest per batch is tiny | Concatenate their Avro blocks into 8 MiB manifests once per commit, without decoding. A retry writes only the manifest list | Listing them all costs every later reader one request per batch. Iceberg's merge decodes each entry. Reporting small batches inline needs two paths |
+| Another writer takes the ids of a new spec | The same copy with another header | Failing the commit |
+| Where a file's CRC32C is | In its name, which survives rewrites and expiry of manifests | A second object per batch; the manifest's header, which merging loses |
+| Overwrites | A subclass of Iceberg's `BaseOverwriteFiles` adds whole manifests | `appendManifest` exists only for appends |
+
+**Figures.** `benchmarks/scale/output_files.py`, one run each, all processes on 4 cores of a machine with a load of 45 to 75 on 32, and no start-up cache.
+
+| Files, columns | Heap limit | Log | Commit | Slowest `SELECT 1` |
+| --- | --- | --- | --- | --- |
+| 179,632, 14 | 300 MiB | 1 MB | 4.7 s | 0.64 s |
+| 60,000, 300 | 1 GiB | 1 MB | 3.9 s | 0.82 s |
+
+A standby held 22 MiB. The first run's leader reached 299 MiB after a young collection, while the check of the staged files still held their whole listing.
+It now holds only names and sizes. Cleanup still holds a listing, and an overwrite the removed files without their metrics.
+
+**Wrong guesses.** Workers need the table's location as its metadata spells it, or an `s3a` table gets `s3` paths. A table with an external data directory
+takes its manifests along when it is moved, so its record keeps a hash of each file name, by which cleanup still finds failed attempts.
+
+## Old metadata files
+
+Expiry empties all but the last six `vN.metadata.json` with conditional writes. Deleting them would let a paused writer create one again.
+For 2,000 snapshots (`snapshots.py`), 3,025 MB became 15.0 MB. Loading still lists the directory: probing forward from a cached version
+would miss a gap that another engine has deleted, and another catalog's files.
