@@ -13,9 +13,12 @@ which the leader would send 400 times. Each batch summed the sizes of all files,
 | --- | --- | --- | --- | --- |
 | 0.3.0, 500,000 | 116; 103 | 290; 373 | 944 to 1,361; 996 to 1,164 | 504; 466 |
 | Now, 500,000 | 0.024 | 26; 47 | 186 to 256; 97 | 29 |
-| Now, 2 million, with `-Xmx1g` | 0.024 | 25; 57 | 885; 722 | 29 |
+| Now, 2 million, with `-Xmx1g` | 0.024 | 27; 57 | 550; 722 | 30 |
 
 The largest heap includes garbage that a young collection leaves. It still grows with the files, because planning holds their encoded blocks.
+
+The main job on 4 million realistic clicks, which needs no manifest, took 20.6, 24.3 and 24.6 CPU seconds warm before this work (`b96a5420`), and 22.6, 20.4 and 21.3 after it
+(`3442009e`). The machine was too loaded to compare wall times.
 
 ## Decisions
 

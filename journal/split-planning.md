@@ -41,7 +41,7 @@ after three times the recent median, for at most 5% of requests.
 ## What failed
 
 - The first concurrent listing took 39 s, of which the proxy needed 26 CPU seconds: its threads contended for Python's lock at a `stat` per key. It now formats its entries in advance, for both builds.
-- At 2 million files a day has two pages, and the lister divided each day again by hour. The main job took 76 s to submit.
+- At 2 million files a day has two pages, and the lister divided each day again by hour. The main job took 76 s to submit, and 40 s without that.
 
 ## Open
 

@@ -50,20 +50,27 @@ final class S3Retrier {
 
   private final StoreMetrics metrics;
   private final Duration retryTimeout;
+  private final RateLimiters limiters;
 
-  S3Retrier(StoreMetrics metrics, Duration retryTimeout) {
+  S3Retrier(S3Endpoints endpoints, StoreMetrics metrics, Duration retryTimeout) {
+    this.limiters = new RateLimiters(endpoints);
     this.metrics = metrics;
     this.retryTimeout = retryTimeout;
   }
 
   <T> T runRequest(Operation operation, S3Location location, Request<T> request) {
+    RateLimiter limiter = limiters.getLimiter(operation, location);
     long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
     for (long delayMillis = FIRST_DELAY_MILLIS;
         ;
         delayMillis = Math.min(2 * delayMillis, MAX_DELAY_MILLIS)) {
+      awaitPermit(limiter, deadlineNanos, location);
+      boolean isPaced = limiter.isLimited();
       metrics.recordRequest(operation);
       try {
-        return request.sendRequest();
+        T result = request.sendRequest();
+        limiter.recordAcceptance();
+        return result;
       } catch (LagException e) {
         deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
       } catch (IllegalStateException | RejectedExecutionException e) {
@@ -76,6 +83,9 @@ final class S3Retrier {
         if (e instanceof S3Exception response
             && getErrorCode(response).equals("InvalidObjectState")) {
           throw new ObjectArchivedException(location.toString(), e);
+        }
+        if (e instanceof S3Exception response && response.isThrottlingException()) {
+          limiter.recordRefusal(isPaced);
         }
         ErrorCode code = classifyFailure(e);
         if (code != ErrorCode.STORE_UNAVAILABLE
@@ -137,6 +147,16 @@ final class S3Retrier {
       case STORE_UNSUPPORTED -> "use a store that implements conditional PUT and CRC32C checksums";
       default -> "check the bucket, AWS_REGION, AWS_ENDPOINT_URL and LINEAL_S3_ENDPOINTS";
     };
+  }
+
+  private static void awaitPermit(RateLimiter limiter, long deadlineNanos, S3Location location) {
+    try {
+      limiter.awaitPermit(deadlineNanos);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new LinealException(
+          ErrorCode.STORE_UNAVAILABLE, "Interrupted while the store throttles " + location, e);
+    }
   }
 
   /** Returns false if the thread is interrupted. */

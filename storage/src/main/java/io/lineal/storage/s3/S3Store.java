@@ -61,7 +61,7 @@ public final class S3Store implements Store, AutoCloseable {
   public S3Store(Map<String, String> environment, StoreMetrics metrics, Timeouts timeouts) {
     this.endpoints = new S3Endpoints(environment);
     this.clients = new S3Clients(environment, timeouts.socketTimeout());
-    this.retrier = new S3Retrier(metrics, timeouts.retryTimeout());
+    this.retrier = new S3Retrier(endpoints, metrics, timeouts.retryTimeout());
     this.transfers = new S3Transfers(endpoints, clients, retrier, metrics);
     this.markers = new ShardMarkers(endpoints, clients, retrier);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.storage.StoreMetrics;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,7 +18,7 @@ class S3RetrierTest {
     AtomicInteger requestCount = new AtomicInteger();
 
     String result =
-        new S3Retrier(new StoreMetrics(), Duration.ofMinutes(1))
+        new S3Retrier(new S3Endpoints(Map.of()), new StoreMetrics(), Duration.ofMinutes(1))
             .runRequest(
                 StoreMetrics.Operation.READ,
                 new S3Location("bucket", "key"),
