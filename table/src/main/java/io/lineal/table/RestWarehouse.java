@@ -34,7 +34,7 @@ final class RestWarehouse implements Warehouse {
   @Override
   public CatalogClient getClient() {
     if (client == null) {
-      client = new RestCatalogClient(store, catalog.path(), catalog.options().get("warehouse"));
+      client = new RestCatalogClient(catalog.path(), catalog.options().get("warehouse"));
     }
     return client;
   }

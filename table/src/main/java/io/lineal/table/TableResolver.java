@@ -201,7 +201,7 @@ public final class TableResolver {
     Map<String, String> options = definition.options();
     CatalogClient client =
         isDeclared(name)
-            ? new RestCatalogClient(store, definition.path(), options.get("warehouse"))
+            ? new RestCatalogClient(definition.path(), options.get("warehouse"))
             : getWarehouse().getClient();
     return RestWarehouse.openTable(
         client,

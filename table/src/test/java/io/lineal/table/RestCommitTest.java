@@ -296,7 +296,7 @@ class RestCommitTest extends TransactionContract {
   }
 
   private void setCurrentSnapshot(String tableUrl, long snapshotId) {
-    RestCatalog catalog = new RestCatalog(warehouse.store, tableUrl);
+    RestCatalog catalog = new RestCatalog(tableUrl);
     TableMetadata table = catalog.loadMetadata();
     TableMetadata updated =
         TableMetadata.buildFrom(table).setBranchSnapshot(snapshotId, "main").build();

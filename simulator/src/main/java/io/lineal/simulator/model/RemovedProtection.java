@@ -3,10 +3,7 @@ package io.lineal.simulator.model;
 import io.lineal.scheduler.api.Protection;
 import java.util.Set;
 
-/**
- * A mechanism that a simulation can lack, to show that the checks then fail. {@link
- * Protection#STALE_COMMIT_CHECK} has a scripted test instead, because its ordering is too rare.
- */
+/** A mechanism that a simulation can lack, to show that the checks then fail. */
 public enum RemovedProtection {
   NONE,
   ROLLBACK(Protection.ROLLBACK),

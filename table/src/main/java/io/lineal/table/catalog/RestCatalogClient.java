@@ -6,7 +6,6 @@ import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.PropertyChange;
-import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.DroppedTables;
 import io.lineal.table.iceberg.IcebergErrors;
@@ -43,18 +42,17 @@ public final class RestCatalogClient implements CatalogClient {
   /** The statuses of a missing object, and of an endpoint that the catalog lacks. */
   private static final Set<Integer> ABSENT_STATUSES = Set.of(400, 404, 405, 406, 501);
 
-  private final Store store;
   private final String prefixUrl;
   private final String levelSeparator;
 
   /** Asks the catalog for its configuration. */
-  public RestCatalogClient(Store store, String catalogUrl, @Nullable String warehouse) {
+  public RestCatalogClient(String catalogUrl, @Nullable String warehouse) {
     if (!CATALOG_URL.matcher(catalogUrl).matches()) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT,
           "A REST catalog needs a URL like https://HOST/PATH, without credentials in the URL");
     }
-    this.store = store;
+
     String apiUrl = Uris.resolveUri(catalogUrl, "v1/");
     String configUrl =
         apiUrl + "config" + (warehouse == null ? "" : "?warehouse=" + encodeText(warehouse));
@@ -129,12 +127,12 @@ public final class RestCatalogClient implements CatalogClient {
 
   @Override
   public RestCatalog openTable(TableIdentifier identifier) {
-    return new RestCatalog(store, formatUrl(identifier, "tables"));
+    return new RestCatalog(formatUrl(identifier, "tables"));
   }
 
   @Override
   public void removeTable(String address, boolean purges) {
-    if (DroppedTables.isDropped(new RestCatalog(store, address).loadMetadata())) {
+    if (DroppedTables.isDropped(new RestCatalog(address).loadMetadata())) {
       deleteResource(address + "?purgeRequested=" + purges);
     }
   }

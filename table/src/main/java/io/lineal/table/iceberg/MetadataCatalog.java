@@ -12,7 +12,7 @@ public interface MetadataCatalog {
   static MetadataCatalog openForTarget(Store store, TableTarget target) {
     return target.catalogUrl() == null
         ? new DirectoryCatalog(store, target.location())
-        : new RestCatalog(store, target.catalogUrl());
+        : new RestCatalog(target.catalogUrl());
   }
 
   /** Returns the directory or URL that identifies the table. */

@@ -5,7 +5,6 @@ import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CommitIntent;
-import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.TableDefinition;
 import io.lineal.table.iceberg.RestClient.Response;
@@ -33,12 +32,10 @@ import org.jspecify.annotations.Nullable;
 /** One table of an Iceberg REST catalog. */
 public final class RestCatalog implements MetadataCatalog {
 
-  private final Store store;
   private final String tableUrl;
   private volatile long maxLoadTimeMillis = Long.MAX_VALUE;
 
-  public RestCatalog(Store store, String tableUrl) {
-    this.store = store;
+  public RestCatalog(String tableUrl) {
     this.tableUrl = tableUrl;
   }
 

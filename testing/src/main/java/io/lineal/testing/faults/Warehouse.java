@@ -33,7 +33,7 @@ record Warehouse(String directoryUri, @Nullable String catalogUrl) {
   MetadataCatalog openCatalog(Store store, String name) {
     return catalogUrl == null
         ? new DirectoryCatalog(store, Uris.resolveUri(directoryUri, name))
-        : new RestCatalogClient(store, catalogUrl, null)
+        : new RestCatalogClient(catalogUrl, null)
             .openTable(TableIdentifier.parse(RestCatalogServer.NAMESPACE + "." + name));
   }
 

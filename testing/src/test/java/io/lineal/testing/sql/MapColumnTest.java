@@ -76,7 +76,7 @@ class MapColumnTest {
   void dividesALargePartitionAmongTasks(String statement) {
     JobPlan plan =
         PlanRunner.planQuery(
-            "CREATE TEMP VIEW large AS SELECT map('a', id) m, id % 6 k, id FROM range(10000000000); "
+            "CREATE TEMP VIEW large AS SELECT map('a', id) m, id % 600 k, id FROM range(10000000000); "
                 + statement,
             PlanRunner.createCatalog(directory.resolve("warehouse")),
             Map.of());

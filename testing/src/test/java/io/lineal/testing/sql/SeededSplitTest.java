@@ -426,8 +426,8 @@ class SeededSplitTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT rand(7) r FROM csv_rows",
-        "SELECT rand(7) r FROM (TABLE json_rows UNION ALL TABLE csv_rows)",
+        "SELECT rand(7) r FROM (SELECT id FROM csv_rows)",
+        "SELECT rand(7) r FROM (SELECT id FROM json_rows UNION ALL SELECT id FROM csv_rows)",
         "SELECT rand(7) r FROM (TABLE stored UNION ALL TABLE stored UNION ALL (TABLE stored UNION ALL TABLE stored))",
         "SELECT rand(7) r FROM stored a JOIN stored b ON a.id div 3 = b.id div 3",
         "SELECT rand(7) r FROM stored a JOIN stored b USING (id) JOIN stored c USING (id)",
