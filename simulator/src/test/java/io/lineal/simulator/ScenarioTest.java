@@ -55,6 +55,27 @@ class ScenarioTest {
         .isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = 106_112_987)
+  void progressJustBeforeAFailoverEndsAStall(long seed) {
+    assertThat(ScheduleSummary.runSchedules(seed, 1, 1, RemovedProtection.NONE, true).getFailures())
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = 108_364_373)
+  void everyCompetingJobGetsASlot(long seed) {
+    assertThat(ScheduleSummary.runSchedules(seed, 1, 1, RemovedProtection.NONE, true).getFailures())
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {106_407_410, 106_587_053, 106_709_501, 106_958_120})
+  void theProgressTimeoutIsNotAFractionOfASecondEarly(long seed) {
+    assertThat(ScheduleSummary.runSchedules(seed, 1, 1, RemovedProtection.NONE, true).getFailures())
+        .isEmpty();
+  }
+
   @Test
   void aQueuedReaderDoesNotStarveTheRepairOfItsInput() {
     assertThat(

@@ -39,8 +39,6 @@ class RandomGatewayTest {
           Fault.REPLY_CATALOG_400,
           Fault.REPLY_CATALOG_404,
           Fault.REPLY_PAGE,
-          Fault.DELAY_REQUEST,
-          Fault.DELAY_REQUEST,
           Fault.LOSE_REPLY,
           Fault.LOSE_REPLY,
           Fault.REPLACE_REPLY_WITH_503);
@@ -56,6 +54,7 @@ class RandomGatewayTest {
     try (RestCatalogServer server = new RestCatalogServer(Uris.convertToUri(directory));
         FaultyProxy gateway = new FaultyProxy(server.getUrl())) {
       proxy = gateway;
+      proxy.delayRejectedRequests();
       warehouse = new TestWarehouse(Stores.create(), proxy.getUrl() + "?namespace=analytics");
       warehouse.commitRow(CREATE, "first", 0);
       for (long id = 1; id <= JOB_COUNT; id++) {
