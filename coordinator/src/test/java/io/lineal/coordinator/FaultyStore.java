@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -29,6 +30,7 @@ final class FaultyStore {
   private volatile Predicate<String> failingUris = _ -> false;
   private volatile ErrorCode failureCode = ErrorCode.STORE_UNAVAILABLE;
   private volatile Predicate<byte[]> isEntryRejected = _ -> false;
+  private volatile Consumer<String> requestListener = _ -> {};
   private volatile boolean crashed;
   private volatile boolean unavailable;
 
@@ -42,6 +44,9 @@ final class FaultyStore {
             Store.class.getClassLoader(),
             new Class<?>[] {Store.class},
             (_, method, arguments) -> {
+              if (arguments != null) {
+ requestListener.accept(String.valueOf(arguments[0]));
+}
               boolean write = WRITE_METHODS.contains(method.getName());
               boolean interrupted = false;
               if (write && blockedUris.test(arguments[0].toString())) {
@@ -100,6 +105,11 @@ final class FaultyStore {
   void denyWritesTo(String uriPart) {
     failureCode = ErrorCode.ACCESS_DENIED;
     failWritesTo(uriPart);
+  }
+
+  /** {@code listener} gets the URI of each request before the store does. */
+  void setRequestListener(Consumer<String> listener) {
+    requestListener = listener;
   }
 
   void setMaxEntryBytes(int byteCount) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -103,11 +104,15 @@ final class TransactionFixture implements AutoCloseable {
 
   /** Returns each row as its table's name and its id, such as "a1 a2 b3". */
   String readRows() {
-    currentStore = cluster.createStore();
+    return readRows(cluster.createStore(), "a", "b");
+  }
+
+  String readRows(FaultyStore store, String... tables) {
+    currentStore = store;
     try (Coordinator coordinator = cluster.startStandalone(currentStore);
         Worker _ = cluster.startWorker(cluster.createStore(), coordinator)) {
       JobService service = coordinator.getJobService();
-      String sql = "SELECT concat('a', id) FROM a UNION ALL SELECT concat('b', id) FROM b";
+      String sql = Stream.of(tables).map("SELECT concat('%1$s', id) FROM %1$s"::formatted).collect(Collectors.joining(" UNION ALL "));
       String jobId = service.submitJob(createRequest(sql, null)).jobId();
       service.waitForJob(jobId, TestCluster.TIMEOUT);
       List<String> rows = new ArrayList<>();

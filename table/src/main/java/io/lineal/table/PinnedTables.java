@@ -133,9 +133,14 @@ final class PinnedTables {
   }
 
   /** Omits copies of tables, whose markers lead to the transactions of the originals. */
-  List<Marker> listMarkers() {
-    return firstUses.stream()
-        .flatMap(use -> MarkerProperties.listMarkers(use.metadata()).stream())
-        .toList();
+  PinnedVersions describeVersions() {
+    List<Marker> markers = new ArrayList<>();
+    Map<String, Long> sequenceNumbersByUuid = new HashMap<>();
+    for (FirstUse use : firstUses) {
+      markers.addAll(MarkerProperties.listMarkers(use.metadata()));
+      sequenceNumbersByUuid.put(use.metadata().uuid(), use.metadata().lastSequenceNumber());
+    }
+    List<String> missingLocations = tablesByAddress.entrySet().stream().filter(entry -> entry.getValue().metadata == null).map(Map.Entry::getKey).filter(address -> !TableDefinition.isCatalogUrl(address)).toList();
+    return new PinnedVersions(markers, sequenceNumbersByUuid, missingLocations);
   }
 }

@@ -25,7 +25,6 @@ import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.MetadataTable;
 import io.lineal.table.iceberg.PinnedSnapshot;
 import io.lineal.table.iceberg.RestCatalog;
-import io.lineal.transaction.Marker;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
@@ -172,9 +171,8 @@ public final class WarehouseCatalog implements Catalog {
         key -> openTable(name, definition, catalog, key.metadata(), version));
   }
 
-  /** Returns the markers of transactions that the tables had when they were pinned. */
-  public List<Marker> listMarkers() {
-    return pinnedTables.listMarkers();
+  public PinnedVersions describePinnedVersions() {
+    return pinnedTables.describeVersions();
   }
 
   @Override

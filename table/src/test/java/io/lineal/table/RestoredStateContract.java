@@ -157,6 +157,24 @@ abstract class RestoredStateContract extends CommitContract {
   }
 
   @Test
+  void ownerDoesNotPublishAFileThatIsDeletedDuringItsDecision() {
+    warehouse.commitRow(CREATE, "a", 1);
+    TableTarget target = warehouse.planWrite(APPEND);
+    DataFile file = warehouse.stageFile(target, "b", 2);
+    TestWarehouse faultyWarehouse =
+        warehouse.interceptRequests(
+            uri -> {
+              if (uri.endsWith("/decision.json")) {
+                warehouse.store.deleteObjects(List.of(file.uri()));
+              }
+            });
+
+    assertThat(faultyWarehouse.runOwnerStep(target, "b", file))
+        .isInstanceOf(StepResult.Aborted.class);
+    assertThat(warehouse.readIds()).containsExactly(1L);
+  }
+
+  @Test
   void requestIsNotPublishedWithoutItsFiles() {
     warehouse.commitRow(CREATE, "a", 1);
     TableTarget target = warehouse.planWrite(APPEND);

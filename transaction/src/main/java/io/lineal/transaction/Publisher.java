@@ -42,6 +42,7 @@ final class Publisher {
 
   /** Publishes the only table, first with an update that was staged before the decision. */
   Outcome publishStaged(StagedUpdate staged) {
+    staged.checkFiles();
     publishTable(record.updates().getFirst(), staged);
     return finishPublication();
   }

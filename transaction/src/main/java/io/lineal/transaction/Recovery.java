@@ -8,8 +8,10 @@ public enum Recovery {
   OWNER_ACTIVE,
   /** It is undecided, and its owner is alive. The table can be read, but not yet written. */
   OWNER_SLOW,
-  /** This job has aborted it, or has published it for an owner that will report the success. */
+  /** This job has aborted it, or its owner has ended it meanwhile. */
   ENDED,
+  /** This job has published it for an owner that seems alive. */
+  PUBLISHED_FOR_OWNER,
   /** This job has published it for a dead owner, whose user does not know that it succeeded. */
   RECOVERED;
 

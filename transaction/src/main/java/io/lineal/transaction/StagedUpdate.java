@@ -9,6 +9,9 @@ public interface StagedUpdate {
   /** Throws if a file of the version cannot be written. {@link #tryCommit} also waits for them. */
   default void awaitFiles() {}
 
+  /** Throws COMMIT_CONFLICT if a data file has been deleted since the version was staged. */
+  default void checkFiles() {}
+
   /**
    * Returns true if the version is published. Returns false if the table lacks its marker and the
    * request can no longer apply. After any exception but {@link CommitRejectedException}, the

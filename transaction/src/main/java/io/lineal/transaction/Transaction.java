@@ -120,6 +120,12 @@ public final class Transaction {
     return !isDeciding;
   }
 
+  /** A creation has no table for a REVOKED marker, until another job has created that table. */
+  boolean isRevocable(TransactionRecord record) {
+    TableTarget target = record.updates().getFirst().target();
+    return !record.isNewTable(target) || context.catalog().loadTable(target).exists();
+  }
+
   boolean hasStoredRecord() {
     return storedRecord != null;
   }
@@ -218,8 +224,11 @@ public final class Transaction {
       }
     }
     // The owner may have finished, and exited, since the first read of the outcome.
-    boolean isOrphan = !isOwnerAlive && directory.findStoredOutcome() == null;
-    return finish().isCommitted() && isOrphan ? Recovery.RECOVERED : Recovery.ENDED;
+    boolean isUnfinished = directory.findStoredOutcome() == null;
+    if (!finish().isCommitted() || !isUnfinished) {
+      return Recovery.ENDED;
+    }
+    return isOwnerAlive ? Recovery.PUBLISHED_FOR_OWNER : Recovery.RECOVERED;
   }
 
   /** Like {@link #resolve}, but revokes the transaction after a conflict. */

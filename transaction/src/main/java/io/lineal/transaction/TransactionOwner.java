@@ -78,7 +78,7 @@ public final class TransactionOwner {
     if (record == null || record.hasSeveralTables()) {
       return transaction.resolve();
     }
-    if (revokesSingleTable && !record.isNewTable(record.updates().getFirst().target())) {
+    if (revokesSingleTable && transaction.isRevocable(record)) {
       return transaction.revoke();
     }
     try {

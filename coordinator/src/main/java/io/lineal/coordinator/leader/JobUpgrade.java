@@ -120,7 +120,7 @@ final class JobUpgrade {
             job.jarUris(),
             SLOT_COUNT,
             Instant.EPOCH.plus(job.submitTimeMicros(), ChronoUnit.MICROS),
-            JobUpgrade::checkNoTransaction);
+            versions -> checkNoTransaction(versions.markers()));
     if (!listDirectories(plan, jobId).containsAll(listDirectories(outline.plan(), jobId))) {
       throw new IllegalStateException(
           "The job's tables have other locations now, so cleanup would miss its earlier files");

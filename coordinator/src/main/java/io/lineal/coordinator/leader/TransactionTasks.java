@@ -152,12 +152,19 @@ final class TransactionTasks {
                 .toList()));
   }
 
+  /** Returns whether the job is one commit to an existing table, which cleanup never publishes. */
+  private static boolean isSingleUpdate(Command.RunTransaction command, List<TableCommit> commits) {
+    return command.job().listTransactionUris().size() == 1
+        && commits.size() == 1
+        && !commits.getFirst().createsTable();
+  }
+
   private Event describeResult(Command.RunTransaction command, StepResult result) {
     String jobId = command.job().jobId();
     long requestId = command.requestId();
     return switch (result) {
       case StepResult.Committed(List<TableCommit> commits) -> {
-        if (context.isAbandonedRun() && commits.size() > 1) {
+        if (context.isAbandonedRun() && !isSingleUpdate(command, commits)) {
           context.recoveredTransactionUris().add(command.getUri());
         }
         yield new Event.TransactionCommitted(jobId, requestId, commits);

@@ -27,7 +27,7 @@ import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import io.lineal.table.OutputVolumes;
 import io.lineal.table.WarehouseCatalog;
-import io.lineal.transaction.Marker;
+import io.lineal.table.PinnedVersions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,15 +78,15 @@ public final class JobPlanner {
   /**
    * Plans a job that will run, with the archives at {@code jarUris} in place of the request's.
    *
-   * @param markerListener gets the markers of the pinned tables, also if the planning fails
+   * @param versionListener gets the versions of the pinned tables, also if the planning fails
    */
   public JobPlan planJob(
       JobRequest request,
       List<String> jarUris,
       int slotCount,
       Instant submitTime,
-      Consumer<List<Marker>> markerListener) {
-    return planRequest(request, jarUris, slotCount, submitTime, true, markerListener);
+      Consumer<PinnedVersions> versionListener) {
+    return planRequest(request, jarUris, slotCount, submitTime, true, versionListener);
   }
 
   private JobPlan planRequest(
@@ -95,7 +95,7 @@ public final class JobPlanner {
       int slotCount,
       Instant submitTime,
       boolean isSubmitted,
-      Consumer<List<Marker>> markerListener) {
+      Consumer<PinnedVersions> versionListener) {
     PlanningContext context =
         new PlanningContext(
             request.parameters(),
@@ -105,7 +105,7 @@ public final class JobPlanner {
             hasRemoteWorkers);
     PlanningRun run = new PlanningRun(PlanningRun.MAX_CPU_TIME);
     return run.runPlanning(
-        () -> planOnThisThread(request, context, run, isSubmitted, markerListener));
+        () -> planOnThisThread(request, context, run, isSubmitted, versionListener));
   }
 
   private JobPlan planOnThisThread(
@@ -113,7 +113,7 @@ public final class JobPlanner {
       PlanningContext context,
       PlanningRun run,
       boolean isSubmitted,
-      Consumer<List<Marker>> markerListener)
+      Consumer<PinnedVersions> versionListener)
       throws IOException {
     Settings settings =
         ScriptSettings.applyTimeZone(
@@ -149,7 +149,7 @@ public final class JobPlanner {
       for (Path jar : jars) {
         Files.delete(jar);
       }
-      markerListener.accept(catalog.listMarkers());
+      versionListener.accept(catalog.describePinnedVersions());
     }
   }
 

@@ -27,7 +27,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import io.lineal.table.PinnedVersions;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -57,6 +59,7 @@ final class EarlierTransactions {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   private final TransactionContext context;
+  private final String stateUri;
   private final Set<String> recoveredUris;
   private final JobRequest request;
   private final String requestDigest;
@@ -68,38 +71,48 @@ final class EarlierTransactions {
   /** {@code recoveredUris} are the transactions that this process has finished for killed runs. */
   EarlierTransactions(
       TransactionContext context,
+      String stateUri,
       Set<String> recoveredUris,
       JobRequest request,
       String requestDigest) {
     this.context = context;
+    this.stateUri = stateUri;
     this.recoveredUris = recoveredUris;
     this.request = request;
     this.requestDigest = requestDigest;
     this.keyDigest = JobIdentities.digestKey(request.submissionKey());
   }
 
-  /** {@code planner} passes the markers of the tables that it has pinned to its argument. */
-  Verdict planRequest(Function<Consumer<List<Marker>>, JobPlan> planner) {
+  /** {@code planner} passes the versions of the tables that it has pinned to its argument. */
+  Verdict planRequest(Function<Consumer<PinnedVersions>, JobPlan> planner) {
     Marker recovered = null;
     for (int planningCount = 1; ; planningCount++) {
-      List<Marker> markers = new CopyOnWriteArrayList<>();
+      AtomicReference<PinnedVersions> pinned = new AtomicReference<>();
+      List<Marker> markers = new ArrayList<>();
       JobPlan plan = null;
       LinealException failure = null;
       try {
-        plan = planner.apply(markers::addAll);
+        plan = planner.apply(pinned::set);
         markers.addAll(listCreationMarkers(plan));
       } catch (LinealException e) {
         // For example, the earlier run of the script has created one of its tables.
         failure = e;
       }
+      PinnedVersions versions = Objects.requireNonNullElse(pinned.get(), PinnedVersions.NONE);
+      markers.addAll(0, versions.markers());
+      if (failure != null && failure.getCode() == ErrorCode.TABLE_NOT_FOUND) {
+        for (String location : versions.missingLocations()) {
+          markers.addAll(PendingCreations.listMarkers(context.store(), location));
+        }
+      }
       boolean isStale = false;
       for (Marker marker : markers) {
         boolean hasSameKey = keyDigest != null && keyDigest.equals(marker.keyDigest());
-        if (marker.wholeJob() && !hasSameKey) {
+        if (marker.wholeJob() && !hasSameKey && !recoveredUris.contains(marker.uri())) {
           continue;
         }
         Recovery recovery = endedUris.contains(marker.uri()) ? null : awaitEnd(marker);
-        if (recoveredUris.remove(marker.uri()) || recovery == Recovery.RECOVERED) {
+        if (recoveredUris.remove(marker.uri()) || recovery == Recovery.RECOVERED || (recovery == Recovery.PUBLISHED_FOR_OWNER && !isOwnJob(marker))) {
           recovered = marker;
         }
         JobRecord earlierJob = hasSameKey ? findJob(marker) : null;
@@ -107,11 +120,11 @@ final class EarlierTransactions {
           return new Attach(earlierJob);
         }
         isStale |=
-            recovery == Recovery.RECOVERED
+            recovery == Recovery.RECOVERED || recovery == Recovery.PUBLISHED_FOR_OWNER
                 || (planningCount < MAX_PLANNING_COUNT
                     && (recovery == Recovery.ENDED
                         || (recovery == Recovery.ALREADY_ENDED
-                            && marker.state() == Marker.State.PREPARED)));
+                            && isPinnedBeforeCommit(marker, versions))));
       }
       if (isStale) {
         markers.forEach(marker -> endedUris.add(marker.uri()));
@@ -125,6 +138,20 @@ final class EarlierTransactions {
       }
       return new Run(Objects.requireNonNull(plan));
     }
+  }
+
+  /** A whole transaction can run between the loads of two tables, so that the first has no marker. */
+  private boolean isPinnedBeforeCommit(Marker marker, PinnedVersions versions) {
+    if (marker.state() == Marker.State.PREPARED) {
+      return true;
+    }
+    Outcome outcome = versions.sequenceNumbersByUuid().size() < 2 ? null : new TransactionDirectory(context.store(), marker.uri()).findOutcome();
+    return outcome != null && outcome.commits().stream().anyMatch(versions::precedesCommit);
+  }
+
+  /** Only this leader's jobs are known to be alive. A heartbeat outlasts its killed process. */
+  private boolean isOwnJob(Marker marker) {
+    return new TransactionDirectory(context.store(), marker.uri()).getRecord().job().stateUri().equals(stateUri);
   }
 
   private List<Marker> listCreationMarkers(JobPlan plan) {

@@ -134,6 +134,7 @@ final class JobSubmitter {
     EarlierTransactions.Verdict verdict =
         new EarlierTransactions(
                 transactions,
+                context.layout().rootUri(),
                 context.recoveredTransactionUris(),
                 request,
                 JobAttachment.digestRequest(request))

@@ -149,8 +149,8 @@ final class IcebergVersion implements LoadedTable {
   public StagedUpdate stageUpdate(
       TransactionRecord record, TableUpdate update, List<Marker> otherMarkers, boolean isForced) {
     checkExists(record);
-    SnapshotWriter writer =
-        new SnapshotWriter(stagingStore, createRequest(record, update, isForced));
+    CommitRequest request = createRequest(record, update, isForced);
+    SnapshotWriter writer = new SnapshotWriter(stagingStore, request);
     SnapshotWriter.Change change =
         readSnapshots(
             () ->
@@ -173,7 +173,8 @@ final class IcebergVersion implements LoadedTable {
         base,
         MarkerProperties.replaceMarkers(change.table(), markers),
         marker,
-        stagingStore);
+        stagingStore,
+        request);
   }
 
   @Override

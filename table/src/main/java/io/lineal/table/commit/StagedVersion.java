@@ -2,6 +2,7 @@ package io.lineal.table.commit;
 
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableCommit;
+import io.lineal.table.CommitRequest;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.transaction.CommitRejectedException;
 import io.lineal.transaction.Marker;
@@ -18,7 +19,8 @@ record StagedVersion(
     @Nullable TableMetadata base,
     TableMetadata updated,
     Marker marker,
-    StagingStore files)
+    StagingStore files,
+    CommitRequest request)
     implements StagedUpdate {
   @Override
   public TableCommit getCommit() {
@@ -28,6 +30,11 @@ record StagedVersion(
   @Override
   public void awaitFiles() {
     files.awaitWrites();
+  }
+
+  @Override
+  public void checkFiles() {
+    StagedFiles.checkFilesExist(files, request);
   }
 
   @Override

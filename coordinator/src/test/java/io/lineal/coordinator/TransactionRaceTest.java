@@ -1,0 +1,149 @@
+package io.lineal.coordinator;
+
+import static io.lineal.coordinator.TransactionFixture.SWAP_SQL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Suppliers;
+import io.lineal.coordinator.TransactionFixture.CatalogKind;
+import io.lineal.storage.Uris;
+import io.lineal.storage.JsonEnvelope;
+import java.io.IOException;
+import io.lineal.testsupport.KnownIssue;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Requests whose tables, or whose estimate of an owner's liveness, hide a transaction. */
+@Timeout(120)
+class TransactionRaceTest {
+  private static final String CREATION_SQL = "INSERT INTO n SELECT 1 id";
+
+  @TempDir private Path directory;
+  private TransactionFixture fixture;
+
+  @BeforeEach
+  void createTables() throws Exception {
+    fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY);
+  }
+
+  @AfterEach
+  void closeFixture() throws Exception {
+    fixture.close();
+  }
+
+  @Test
+  void rerunIsRefusedOnceAfterItHasCreatedTheKilledRunsTable() {
+    killCreationAfterDecision();
+
+    assertThat(fixture.runScript(CREATION_SQL, null)).isEqualTo("TRANSACTION_RECOVERED");
+    assertThat(fixture.readRows(fixture.cluster.createStore(), "n")).isEqualTo("n1");
+    assertThat(fixture.runScript(CREATION_SQL, null)).isEqualTo("SUCCEEDED");
+  }
+
+  /** Another machine ignores the killed run until its heartbeat has expired. */
+  @Test
+  void lateCleanupOfAKilledRunDoesNotAppendToTheTableOfItsRerun() throws IOException {
+    killCreationAfterDecision();
+    Path runs = directory.resolve("warehouse/_lineal");
+    Path hiddenRuns = Files.move(runs, directory.resolve("hidden"));
+    assertThat(fixture.runScript(CREATION_SQL, null)).isEqualTo("SUCCEEDED");
+    Files.move(hiddenRuns, runs);
+
+    assertThat(fixture.readRows(fixture.cluster.createStore(), "n")).isEqualTo("n1");
+    assertThat(fixture.cluster.listFiles("warehouse/n/data")).hasSize(1);
+  }
+
+  /** The blocked owner stands for a killed one whose heartbeat has not expired. */
+  @Test
+  void rerunIsRefusedAfterItHasPublishedForAnOwnerThatSeemsAlive() throws Exception {
+    FaultyStore store = fixture.cluster.createStore();
+    store.blockWritesTo("/b/metadata/v3.metadata.json");
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      Future<String> owner =
+          executor.submit(() -> fixture.runRequest(store, fixture.createRequest(SWAP_SQL, null)));
+      store.awaitBlockedWrite();
+      try {
+        backdateRecord("s");
+        assertThat(fixture.runScript(SWAP_SQL, null)).isEqualTo("TRANSACTION_RECOVERED");
+      } finally {
+        store.releaseWrites();
+      }
+      assertThat(owner.get()).isEqualTo("SUCCEEDED");
+    }
+    assertThat(fixture.readRows()).isEqualTo("a3 b1 b2");
+  }
+
+  @Test
+  void queryReadsAllTablesOfATransactionThatRunsBetweenTheirLoads() {
+    Supplier<String> swap = Suppliers.memoize(() -> fixture.runScript(SWAP_SQL, null));
+    FaultyStore store = fixture.cluster.createStore();
+    store.setRequestListener(
+        uri -> {
+          if (uri.contains("/warehouse/b/metadata")) {
+            assertThat(swap.get()).isEqualTo("SUCCEEDED");
+          }
+        });
+
+    assertThat(fixture.readRows(store, "a", "b")).isEqualTo("a3 b1 b2");
+  }
+
+  @Test
+  void rerunIsRefusedAfterAKillInTheLastCommitGroup() {
+    String sql = "INSERT INTO a SELECT 4; COMMIT; INSERT INTO b SELECT 5";
+    FaultyStore store = fixture.cluster.createStore();
+    store.crashAfterWriteTo("/b/metadata/v2.metadata.json");
+    fixture.runRequest(store, fixture.createRequest(sql, null));
+
+    assertThat(fixture.runScript(sql, null)).isEqualTo("TRANSACTION_RECOVERED");
+    assertThat(fixture.readRows()).isEqualTo("a1 a2 a4 b3 b5");
+  }
+
+  @Test
+  void queryOfATableThatIsNotYetCreatedFinishesItsTransaction() {
+    fixture.killRun("INSERT INTO m SELECT 2 id; " + CREATION_SQL, null, "/m/metadata/v1.metadata.json");
+
+    assertThat(fixture.readRows(fixture.cluster.createStore(), "n")).isEqualTo("n1");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger = "A script with `COMMIT` has succeeded, another program deletes the directory of a later group's first table, and the script runs again without a key",
+      effect = "`TRANSACTION_RECOVERED`, although no job was interrupted. Give a submission key, or set `restart=true`")
+  @ExpectedToFail(value = "A deleted transaction looks like one that has not started", withExceptions = AssertionError.class)
+  void scriptRunsAgainAfterTheDirectoryOfItsLastTableIsDeleted() {
+    String sql = "INSERT INTO a SELECT 4; COMMIT; " + CREATION_SQL;
+    fixture.runScript(sql, null);
+    fixture.deleteDirectory("warehouse/n");
+
+    assertThat(fixture.runScript(sql, null)).isEqualTo("SUCCEEDED");
+  }
+
+  private void killCreationAfterDecision() {
+    FaultyStore store = fixture.cluster.createStore();
+    store.crashAfterWriteTo("/decision.json");
+    fixture.runRequest(store, fixture.createRequest(CREATION_SQL, null));
+    assertThat(store.hasCrashed()).isTrue();
+  }
+
+  /** Ends the time that other jobs wait for the transaction whose record is in {@code table}. */
+  private void backdateRecord(String table) throws IOException {
+    for (String uri : fixture.cluster.listFiles("warehouse/" + table)) {
+      if (uri.endsWith("/record.json")) {
+        Path path = Uris.convertToPath(uri);
+        String json = new String(JsonEnvelope.unwrapValue(1, Files.readAllBytes(path)), UTF_8).replaceFirst("(\"start_time_millis\": ?)\\d+", "$1 0");
+ Files.write(path, JsonEnvelope.wrapValue(1, json.getBytes(UTF_8)));
+      }
+    }
+  }
+}
