@@ -45,8 +45,8 @@ final class FaultyStore {
             new Class<?>[] {Store.class},
             (_, method, arguments) -> {
               if (arguments != null) {
- requestListener.accept(String.valueOf(arguments[0]));
-}
+                requestListener.accept(String.valueOf(arguments[0]));
+              }
               boolean write = WRITE_METHODS.contains(method.getName());
               boolean interrupted = false;
               if (write && blockedUris.test(arguments[0].toString())) {

@@ -112,7 +112,10 @@ final class TransactionFixture implements AutoCloseable {
     try (Coordinator coordinator = cluster.startStandalone(currentStore);
         Worker _ = cluster.startWorker(cluster.createStore(), coordinator)) {
       JobService service = coordinator.getJobService();
-      String sql = Stream.of(tables).map("SELECT concat('%1$s', id) FROM %1$s"::formatted).collect(Collectors.joining(" UNION ALL "));
+      String sql =
+          Stream.of(tables)
+              .map("SELECT concat('%1$s', id) FROM %1$s"::formatted)
+              .collect(Collectors.joining(" UNION ALL "));
       String jobId = service.submitJob(createRequest(sql, null)).jobId();
       service.waitForJob(jobId, TestCluster.TIMEOUT);
       List<String> rows = new ArrayList<>();

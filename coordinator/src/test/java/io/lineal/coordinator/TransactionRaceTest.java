@@ -1,16 +1,15 @@
 package io.lineal.coordinator;
 
 import static io.lineal.coordinator.TransactionFixture.SWAP_SQL;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Suppliers;
 import io.lineal.coordinator.TransactionFixture.CatalogKind;
-import io.lineal.storage.Uris;
 import io.lineal.storage.JsonEnvelope;
-import java.io.IOException;
+import io.lineal.storage.Uris;
 import io.lineal.testsupport.KnownIssue;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ExecutorService;
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests whose tables, or whose estimate of an owner's liveness, hide a transaction. */
 @Timeout(120)
@@ -110,7 +110,8 @@ class TransactionRaceTest {
 
   @Test
   void queryOfATableThatIsNotYetCreatedFinishesItsTransaction() {
-    fixture.killRun("INSERT INTO m SELECT 2 id; " + CREATION_SQL, null, "/m/metadata/v1.metadata.json");
+    fixture.killRun(
+        "INSERT INTO m SELECT 2 id; " + CREATION_SQL, null, "/m/metadata/v1.metadata.json");
 
     assertThat(fixture.readRows(fixture.cluster.createStore(), "n")).isEqualTo("n1");
   }
@@ -118,9 +119,13 @@ class TransactionRaceTest {
   @Test
   @KnownIssue(
       category = KnownIssue.Category.FAILURE,
-      trigger = "A script with `COMMIT` has succeeded, another program deletes the directory of a later group's first table, and the script runs again without a key",
-      effect = "`TRANSACTION_RECOVERED`, although no job was interrupted. Give a submission key, or set `restart=true`")
-  @ExpectedToFail(value = "A deleted transaction looks like one that has not started", withExceptions = AssertionError.class)
+      trigger =
+          "A script with `COMMIT` has succeeded, another program deletes the directory of a later group's first table, and the script runs again without a key",
+      effect =
+          "`TRANSACTION_RECOVERED`, although no job was interrupted. Give a submission key, or set `restart=true`")
+  @ExpectedToFail(
+      value = "A deleted transaction looks like one that has not started",
+      withExceptions = AssertionError.class)
   void scriptRunsAgainAfterTheDirectoryOfItsLastTableIsDeleted() {
     String sql = "INSERT INTO a SELECT 4; COMMIT; " + CREATION_SQL;
     fixture.runScript(sql, null);
@@ -141,8 +146,10 @@ class TransactionRaceTest {
     for (String uri : fixture.cluster.listFiles("warehouse/" + table)) {
       if (uri.endsWith("/record.json")) {
         Path path = Uris.convertToPath(uri);
-        String json = new String(JsonEnvelope.unwrapValue(1, Files.readAllBytes(path)), UTF_8).replaceFirst("(\"start_time_millis\": ?)\\d+", "$1 0");
- Files.write(path, JsonEnvelope.wrapValue(1, json.getBytes(UTF_8)));
+        String json =
+            new String(JsonEnvelope.unwrapValue(1, Files.readAllBytes(path)), UTF_8)
+                .replaceFirst("(\"start_time_millis\": ?)\\d+", "$1 0");
+        Files.write(path, JsonEnvelope.wrapValue(1, json.getBytes(UTF_8)));
       }
     }
   }

@@ -140,7 +140,12 @@ final class PinnedTables {
       markers.addAll(MarkerProperties.listMarkers(use.metadata()));
       sequenceNumbersByUuid.put(use.metadata().uuid(), use.metadata().lastSequenceNumber());
     }
-    List<String> missingLocations = tablesByAddress.entrySet().stream().filter(entry -> entry.getValue().metadata == null).map(Map.Entry::getKey).filter(address -> !TableDefinition.isCatalogUrl(address)).toList();
+    List<String> missingLocations =
+        tablesByAddress.entrySet().stream()
+            .filter(entry -> entry.getValue().metadata == null)
+            .map(Map.Entry::getKey)
+            .filter(address -> !TableDefinition.isCatalogUrl(address))
+            .toList();
     return new PinnedVersions(markers, sequenceNumbersByUuid, missingLocations);
   }
 }

@@ -10,7 +10,8 @@ import java.util.Map;
  *
  * @param missingLocations the directories that had no table
  */
-public record PinnedVersions(List<Marker> markers, Map<String, Long> sequenceNumbersByUuid, List<String> missingLocations) {
+public record PinnedVersions(
+    List<Marker> markers, Map<String, Long> sequenceNumbersByUuid, List<String> missingLocations) {
   public static final PinnedVersions NONE = new PinnedVersions(List.of(), Map.of(), List.of());
 
   /** Returns whether the table of {@code commit} was pinned before it got that commit. */

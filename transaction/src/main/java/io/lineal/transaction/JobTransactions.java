@@ -67,7 +67,8 @@ public final class JobTransactions {
       }
     } catch (LinealException e) {
       // One unreachable table must not keep the files of the others.
-      if (Thread.currentThread().isInterrupted() || (!isLogComplete && !StoreErrors.isMissingBucket(e))) {
+      if (Thread.currentThread().isInterrupted()
+          || (!isLogComplete && !StoreErrors.isMissingBucket(e))) {
         throw e;
       }
       LOGGER.log(System.Logger.Level.WARNING, "Cleaning by the job log alone: " + e.getMessage());

@@ -13,6 +13,7 @@ import io.lineal.core.plan.StageOutput;
 import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.task.Cancellation;
+import io.lineal.table.PinnedVersions;
 import io.lineal.table.commit.PendingCreations;
 import io.lineal.transaction.JobIdentity;
 import io.lineal.transaction.Marker;
@@ -23,13 +24,12 @@ import io.lineal.transaction.TransactionContext;
 import io.lineal.transaction.TransactionDirectory;
 import io.lineal.transaction.TransactionRecord;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.ArrayList;
 import java.util.concurrent.atomic.AtomicReference;
-import io.lineal.table.PinnedVersions;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -112,7 +112,9 @@ final class EarlierTransactions {
           continue;
         }
         Recovery recovery = endedUris.contains(marker.uri()) ? null : awaitEnd(marker);
-        if (recoveredUris.remove(marker.uri()) || recovery == Recovery.RECOVERED || (recovery == Recovery.PUBLISHED_FOR_OWNER && !isOwnJob(marker))) {
+        if (recoveredUris.remove(marker.uri())
+            || recovery == Recovery.RECOVERED
+            || (recovery == Recovery.PUBLISHED_FOR_OWNER && !isOwnJob(marker))) {
           recovered = marker;
         }
         JobRecord earlierJob = hasSameKey ? findJob(marker) : null;
@@ -120,7 +122,8 @@ final class EarlierTransactions {
           return new Attach(earlierJob);
         }
         isStale |=
-            recovery == Recovery.RECOVERED || recovery == Recovery.PUBLISHED_FOR_OWNER
+            recovery == Recovery.RECOVERED
+                || recovery == Recovery.PUBLISHED_FOR_OWNER
                 || (planningCount < MAX_PLANNING_COUNT
                     && (recovery == Recovery.ENDED
                         || (recovery == Recovery.ALREADY_ENDED
@@ -140,18 +143,27 @@ final class EarlierTransactions {
     }
   }
 
-  /** A whole transaction can run between the loads of two tables, so that the first has no marker. */
+  /**
+   * A whole transaction can run between the loads of two tables, so that the first has no marker.
+   */
   private boolean isPinnedBeforeCommit(Marker marker, PinnedVersions versions) {
     if (marker.state() == Marker.State.PREPARED) {
       return true;
     }
-    Outcome outcome = versions.sequenceNumbersByUuid().size() < 2 ? null : new TransactionDirectory(context.store(), marker.uri()).findOutcome();
+    Outcome outcome =
+        versions.sequenceNumbersByUuid().size() < 2
+            ? null
+            : new TransactionDirectory(context.store(), marker.uri()).findOutcome();
     return outcome != null && outcome.commits().stream().anyMatch(versions::precedesCommit);
   }
 
   /** Only this leader's jobs are known to be alive. A heartbeat outlasts its killed process. */
   private boolean isOwnJob(Marker marker) {
-    return new TransactionDirectory(context.store(), marker.uri()).getRecord().job().stateUri().equals(stateUri);
+    return new TransactionDirectory(context.store(), marker.uri())
+        .getRecord()
+        .job()
+        .stateUri()
+        .equals(stateUri);
   }
 
   private List<Marker> listCreationMarkers(JobPlan plan) {
