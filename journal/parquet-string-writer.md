@@ -51,7 +51,7 @@ Each chunk chooses its search from the last 128 KiB of its first page. Before, t
 [The earlier decision](parquet-codec.md#second-pass-over-the-writer) kept `PLAIN` for Iceberg 1.10's vectorized reader. With `PLAIN` the table's best choices give
 either 840 ns and 125.9 bytes, or 993 ns and 123.0 bytes, against 806 ns and 118.2 bytes, so we took the break. A table with nulls, empty strings,
 nested strings and chunks of mixed encodings was read correctly by Spark 4.1 alone and with Iceberg 1.11 and 1.12, DuckDB, pyarrow, Polars and PyIceberg.
-fastparquet refuses it.
+fastparquet refuses it. [`PLAIN` is the default again](portable-parquet-encodings.md).
 
 ## Result
 

@@ -44,3 +44,22 @@ but its own decompression evicts it. CPU s of a scan and write in simultaneous r
 In [the whole job](buffer-reuse.md#measurements) the last stage is 4% faster relative to the other stages in the same run, about 2 CPU s; the unscaled medians do not differ.
 Files shrink by 0.5 to 0.9% on four variants, one with `BIGINT` identifiers: URLs and campaigns by 1.5 bytes per row, while timestamps and visitors grow by up to 0.9.
 Larger pages would gain more in zstd, but miss the cache more, and were not tried in the job.
+
+## Across pages
+
+`PLAIN` strings took the output to 107% of Spark's. `PrefixBuckets` appends each page's rows to one of up to 32 buffers by the hash of their prefix, and clusters a buffer when it has 768 KiB of the wide column.
+It follows the fingerprint, because a buffer spans the tasks of a batch. The buffers take at most an eighth of the operators' memory, and a refused reservation ends their use.
+
+8 million realistic clicks (seed 4417) on 3 cores at a load of 50 to 85. CPU is the last stage's over that of the other stages in the same run, from one run each, so differences of 5% mean little. Sizes are exact.
+
+| Buckets | Output bytes | Of Spark's | Relative CPU |
+| --- | --- | --- | --- |
+| None | 1,019.8 million | 108% | 0.92 |
+| 8 | 927.9 million | 98% | 0.98 |
+| **32** | **873.5 million** | **92%** | 1.00 |
+
+In profiled runs zstd fell from 7.9 to 5.4 CPU s, of which about 1 s is the difference in load, and the buckets added about 2 s. We accept about 4% of the job's task CPU for 14% fewer bytes to upload, store and read.
+
+- **Spending the slack on a faster search** (table of 2^12, step 8) made the files 4% larger, and saved no measurable time.
+- **A sequential prefetch before the distribution** was part of that same run, and was removed.
+- **Removing copies between the reader and the writer** was not built. Of the stage's 19.6 sampled CPU s, compression takes 4.8 and decompression about 4.7. The reader's copy of the strings takes 0.4 and the writer's 0.55, and only the first could go.
