@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HexFormat;
@@ -24,6 +25,7 @@ public final class LockedDirectory implements Closeable {
 
   public static final String LOCK_FILE = "lock";
 
+  private static final String NEW_LOCK_FILE = LOCK_FILE + ".new";
   private static final String PROCESS_TOKEN =
       HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits());
 
@@ -86,6 +88,9 @@ public final class LockedDirectory implements Closeable {
         // A new directory is empty, or has the lock file under its temporary name.
         if (!names.isEmpty() && names.stream().noneMatch(child -> child.startsWith(LOCK_FILE))) {
           cleaner.cleanDirectory(sibling);
+        } else if (names.equals(List.of(NEW_LOCK_FILE))) {
+          // An owner that is alive creates it again.
+          Files.deleteIfExists(sibling.resolve(NEW_LOCK_FILE));
         }
       }
     }
@@ -109,13 +114,17 @@ public final class LockedDirectory implements Closeable {
 
   /** The file gets its name only once it is locked, so the directory never looks abandoned. */
   private static FileChannel createLock(Path directory) throws IOException {
-    Path newFile = directory.resolve(LOCK_FILE + ".new");
+    Path newFile = directory.resolve(NEW_LOCK_FILE);
     FileChannel channel =
         FileChannel.open(newFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {
       channel.lock();
       Files.move(newFile, directory.resolve(LOCK_FILE));
       return channel;
+    } catch (NoSuchFileException _) {
+      // A sibling has taken the file for that of a killed process.
+      channel.close();
+      return createLock(directory);
     } catch (IOException e) {
       channel.close();
       throw e;
