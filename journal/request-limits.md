@@ -15,10 +15,10 @@ The 4 cores were shared with other work.
 | Build | Seconds | Requests | Refused |
 | --- | --- | --- | --- |
 | 0.3.0 | 62.8 | 2,687 | 62% |
-| `3442009e`, which has transactions but no limiter | 86.6 | 4,124 | 64% |
-| With the limiter | 78.5, 81.0, 75.6 | 1,439 to 1,498 | 12 to 13% |
+| `3442009e`, which has transactions but no limiter | 86.6, 78.6 | 4,124; 3,893 | 64%, 64% |
+| With the limiter | 78.5, 81.0, 75.6, 85.0 | 1,439 to 1,677 | 12 to 14% |
 
 ## Open
 
-The limiter removes load, and little time: a saturated store accepts as many requests either way. The job is slower than in 0.3.0, with 425 to 552 accepted reads of its input
-instead of 388, and with throttled requests in its commit. Runs with more speculation had more reads, so the leader should not speculate while workers are throttled.
+The limiter removes load, and little time: a saturated store accepts as many requests either way. The job is slower than in 0.3.0, with 425 to 536 accepted reads of its input
+in the first three runs instead of 388, and with throttled requests in its commit. Runs with more speculation had more reads, so the leader should not speculate while workers are throttled.
