@@ -50,6 +50,18 @@ class TransactionRaceTest {
     assertThat(fixture.runScript(CREATION_SQL, null)).isEqualTo("SUCCEEDED");
   }
 
+  @Test
+  void rerunAfterAKillBeforeTheCommitOfAnExistingTableAppendsOnce() {
+    String sql = "INSERT INTO a SELECT 4";
+    FaultyStore store = fixture.cluster.createStore();
+    store.crashAfterWriteTo("/decision.json");
+    fixture.runRequest(store, fixture.createRequest(sql, null));
+    assertThat(store.hasCrashed()).isTrue();
+
+    assertThat(fixture.runScript(sql, null)).isEqualTo("SUCCEEDED");
+    assertThat(fixture.readRows()).isEqualTo("a1 a2 a4 b3");
+  }
+
   /** Another machine ignores the killed run until its heartbeat has expired. */
   @Test
   void lateCleanupOfAKilledRunDoesNotAppendToTheTableOfItsRerun() throws IOException {
