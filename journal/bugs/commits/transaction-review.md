@@ -16,4 +16,5 @@ The tests are in `TransactionRaceTest`, unless another is named.
 **Open.** Deleting a table's directory deletes its transactions. A finished script with `COMMIT` then looks interrupted, and its next run without a key is refused.
 Lineal's `DROP TABLE` keeps them.
 
-**Restored tests.** `RandomGatewayTest` had stopped delivering the requests that its gateway rejects, and `ScenarioTest` had lost six seeds. Both pass.
+**Restored tests.** `RandomGatewayTest` had stopped delivering the requests that its gateway rejects, `ScenarioTest` had lost six seeds, and `CommitGroupTest` a failover. They pass.
+`CommitGroupTest.waiterForAStalledTableTimesOut` passed in 0.3.0 and is now a known issue: the progress timeout no longer counts a wait for a stalled table.

@@ -118,12 +118,18 @@ class CommitGroupTest {
     assertThat(cluster.getStatus().state()).isEqualTo(JobState.SUCCEEDED);
   }
 
-  @Test
-  void noJobCommitsToATableOfARunningTransaction() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noJobCommitsToATableOfARunningTransaction(boolean replacesLeader) {
     runStages(JOB_ID, createWrites("a", "b", "c"));
     runStages("other", createWrites("c"));
+    if (replacesLeader) {
+      cluster.replaceLeader();
+    }
     cluster.advanceTime(1000);
-    assertThat(cluster.getCommands(Command.RunTransaction.class)).hasSize(1);
+    assertThat(cluster.getCommands(Command.RunTransaction.class))
+        .extracting(run -> run.job().jobId())
+        .containsOnly(JOB_ID);
 
     cluster.abortTransaction(ErrorCode.COMMIT_CONFLICT);
 
@@ -182,6 +188,23 @@ class CommitGroupTest {
         .noneMatch(stop -> stop.jobId().equals(JOB_ID));
     cluster.advanceTime(500);
     cluster.abortTransaction(ErrorCode.COMMIT_CONFLICT);
+    assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.NO_PROGRESS);
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.SLOW_RECOVERY,
+      trigger = "Several jobs wait to commit to one unavailable table",
+      effect = "Each one's `progress.timeout_seconds` starts only when the job before it has ended")
+  @ExpectedToFail(
+      value = "A wait for a table lock is not counted",
+      withExceptions = AssertionError.class)
+  void waiterForAStalledTableTimesOut() {
+    runStages("group", createWrites("b", "a"));
+    runStages(JOB_ID, createWrites("b").setSetting(RecoverySettings.PROGRESS_TIMEOUT.name(), "5"));
+
+    cluster.advanceTime(60_000);
+
     assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.NO_PROGRESS);
   }
 
