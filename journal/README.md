@@ -29,6 +29,12 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [table-directories](table-directories.md) | Table directories that other engines change |
 | [volume-identity](volume-identity.md) | Recognizing a warehouse whose mount may be missing |
 | [closed-defaults](closed-defaults.md) | Tokens by default, private files and renewable credentials |
+| [transactions](transactions.md) | Recording the decision, so that any process can finish a group of commits |
+| [output-manifests](output-manifests.md) | Keeping output files out of the leader |
+| [read-validation](read-validation.md) | Conflicts by what a job has read |
+| [log-upgrade](log-upgrade.md) | Pending jobs in an earlier release's log |
+| [progress-timeout](progress-timeout.md) | A timeout that each leader counts from zero |
+| [ddl](ddl.md) | DDL in a job that commits at its end |
 
 ## Planning and execution
 
@@ -52,6 +58,10 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [query-limits](query-limits.md) | Limits on planning and memory |
 | [regular-expressions](regular-expressions.md) | An interruptible matcher on UTF-8 |
 | [interval-fields](interval-fields.md) | Spark's interval types |
+| [exception-rows](exception-rows.md) | One shuffle of keys, after which only exceptions move |
+| [as-of-join](as-of-join.md) | A range join below a rank bound, without enumerating pairs |
+| [split-manifests](split-manifests.md) | Keeping input files out of the plan |
+| [split-planning](split-planning.md) | Listing and sampling by partition |
 
 ## Shuffle and I/O
 
@@ -78,6 +88,11 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [json-parsers](json-parsers.md) | Our JSON parsers against Jackson |
 | [s3-store](s3-store.md) | The S3 client's CPU cost, its timeouts, and sharded buckets |
 | [store-traffic](store-traffic.md) | The input cache, read-ahead and the placement of uploads |
+| [no-guessed-types](no-guessed-types.md) | Refusing results that depend on a guessed type or layout |
+| [partitioned-writes](partitioned-writes.md) | Partition transforms and file sizes |
+| [portable-parquet-encodings](portable-parquet-encodings.md) | Encodings that older readers accept |
+| [request-limits](request-limits.md) | Pacing requests to a throttling store |
+| [segment-directory](segment-directory.md) | Versioned segment lists |
 
 ## Start-up
 

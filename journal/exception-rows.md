@@ -40,3 +40,33 @@ three times. The last stage was expected to gain from sorting a fifth of the row
 **The cost model chose the plan for simple data too, where it loses.** On 30 million simple clicks its estimate was 0.63 of the early plan's, but it took 56 task CPU s
 against 48, and wrote 993 MB against 828, since the early plan's rows are clustered by visitor. Such rows shrink to 30 bytes in a shuffle, which the model ignores.
 So where no other lookup beats the early plan, exceptions must halve the estimate. Their random stage was 211 MB against 907 there, so a cluster with frequent losses may still prefer them.
+
+### With the as-of join
+
+Counting only each order's best clicks as matches took the random stage from 5.4 to 3.6 million rows, and from 224 to 151 MB. The CPU time did not change measurably.
+
+Then `benchmarks/run main_job --seed 907`, an unused variant, ran on 16 cores of an otherwise idle VM: three alternating rounds, all verified, commit `131e51de`.
+The host was noisy; in the second round of the new commit its CPUs waited 346 s, against 10 to 66 s in the others.
+
+| Engine | Wall s | CPU s | Random stage, GB |
+| --- | --- | --- | --- |
+| Polars | 12.8, 10.1, 11.5 | 176, 137, 159 | |
+| 0.3.0, fresh processes | 12.0, 11.5, 11.3 | 154, 160, 157 | 0.87 |
+| Exceptions, fresh processes | 13.5, 20.6, 10.8 | 176, 194, 151 | 0.14 |
+| 0.3.0, running cluster | 9.0, 9.6, 7.6 | 123, 122, 109 | 0.87 |
+| Two lookups in the new commit, running cluster | 9.4, 10.0, 9.0 | 125, 137, 127 | 0.87 |
+| Exceptions, running cluster | 8.7, 10.1, 10.7 | 123, 132, 138 | 0.14 |
+
+**The main wrong guess: the plan was to save 16 to 25 CPU s, and by itself saves none.** The middle stages lose about 10 s, but the first scan gains about as much, because
+it now parses and shuffles both identifiers. The hand-written plan never converts them back to text. The plan is the default for its random stage, which is 0.16 of the former one,
+and because it reads the input twice instead of three times.
+
+## What remains
+
+| Idea | Evidence |
+| --- | --- |
+| Keep identifiers packed from the scan to the exceptions | String decoding is half of that stage's shuffle reading. Hashing strings is half of each probe |
+| Deduplicate without the wide columns, and verify in the last stage | A prototype without verification saved 13 CPU s |
+| Fewer tasks after the exceptions | The joins inherit 1,072 partitions from the shuffle of all keys, for a seventh of the rows |
+| `ROW_NUMBER` as a deduplication; jobs that end in an aggregation; several outputs of one view | The rule does not apply to them |
+| Delete the masking form of the [shared filter](shared-plan-reduction.md) | It still serves the plans without exceptions |
