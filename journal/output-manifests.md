@@ -17,10 +17,13 @@ took 424 MB of log, 3,994 MiB of heap and a commit of 35 s. 60,000 files of 300 
 | Files, columns | Heap limit | Log | Commit | Slowest `SELECT 1` |
 | --- | --- | --- | --- | --- |
 | 179,632, 14 | 300 MiB | 1 MB | 4.7 s | 0.64 s |
+| 237,000, 14, beside two other tests at a load over 100 | 300 MiB | 2 MB | 9.7 s | 1.3 s |
+| 237,000, 14 | 300 MiB | 2 MB | 7.7 s | 0.93 s |
 | 60,000, 300 | 1 GiB | 1 MB | 3.9 s | 0.82 s |
 
 A standby held 22 MiB. The first run's leader reached 299 MiB after a young collection, while the check of the staged files still held their whole listing.
-It now holds only names and sizes. Cleanup still holds a listing, and an overwrite the removed files without their metrics.
+It now holds only names and sizes. Cleanup still holds a listing, and a partition overwrite or row-level statement its removed files without their metrics.
+Overwriting all 237,000 files that way exhausted 300 MiB on both coordinators, so a full overwrite now streams its removals, and takes 2.4 s.
 
 **Wrong guesses.** Workers need the table's location as its metadata spells it, or an `s3a` table gets `s3` paths. A table with an external data directory
 takes its manifests along when it is moved, so its record keeps a hash of each file name, by which cleanup still finds failed attempts.

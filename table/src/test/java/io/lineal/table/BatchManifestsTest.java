@@ -67,6 +67,27 @@ class BatchManifestsTest {
   }
 
   @Test
+  void overwriteRecordsEachRemovedFile() {
+    TableTarget target = warehouse.planWrite(CREATE, "region");
+    commitBatches(target, stageBatches(target, "a", "b", "c"));
+    TableTarget overwrite = warehouse.planWrite(TableTarget.WriteMode.OVERWRITE);
+
+    warehouse.commitFiles(overwrite, "b", warehouse.stageFile(overwrite, "b", 10, "d"));
+
+    assertThat(loadTable().currentSnapshot().summary())
+        .containsEntry("deleted-data-files", "3")
+        .containsEntry("total-data-files", "1")
+        .containsEntry("total-records", "1")
+        .containsEntry("total-files-size", "2");
+    assertThat(
+            new Manifests(warehouse.store, loadTable())
+                .listManifests(loadTable().currentSnapshot()))
+        .extracting(ManifestFile::deletedFilesCount)
+        .containsExactly(0, 3);
+    assertThat(warehouse.readIds()).containsExactly(10L);
+  }
+
+  @Test
   void replacedManifestFailsTheCommit() {
     TableTarget target = warehouse.planWrite(CREATE, "region");
     List<OutputManifest> manifests = stageBatches(target, "a", "b");

@@ -3,20 +3,28 @@ package io.lineal.table.commit;
 import io.lineal.core.table.OutputManifest;
 import io.lineal.table.iceberg.TableLocations;
 import io.lineal.table.manifest.StagedManifest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseOverwriteFiles;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestReader;
+import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.util.PropertyUtil;
 
 /**
@@ -25,11 +33,20 @@ import org.apache.iceberg.util.PropertyUtil;
  * manifests of earlier commits and writes the manifest list.
  */
 final class ManifestUpdate extends BaseOverwriteFiles {
+  private static final int CONCURRENT_MANIFEST_COUNT = 4;
+
   private final List<OutputManifest> manifests;
+  private final Map<String, Long> removalCounts = new ConcurrentHashMap<>();
+  private boolean removesAllFiles;
 
   ManifestUpdate(TableOperations operations, List<OutputManifest> manifests) {
     super(operations.current().location(), operations);
     this.manifests = manifests;
+  }
+
+  void removeAllFiles() {
+    removesAllFiles = true;
+    overwriteByRowFilter(Expressions.alwaysTrue());
   }
 
   void replacePartitions(Collection<StructLike> partitions) {
@@ -48,7 +65,44 @@ final class ManifestUpdate extends BaseOverwriteFiles {
                         TableLocations.applyScheme(manifest.uri(), base.location()),
                         base.defaultSpecId(),
                         snapshotId()));
-    return Stream.concat(added, super.apply(base, parent).stream()).toList();
+    // Iceberg would hold every removed file, which it needs only to find obsolete delete files.
+    Stream<ManifestFile> earlier =
+        removesAllFiles && parent != null && parent.deleteManifests(ops().io()).isEmpty()
+            ? parent.dataManifests(ops().io()).stream()
+                .filter(manifest -> manifest.hasAddedFiles() || manifest.hasExistingFiles())
+                .gather(
+                    Gatherers.mapConcurrent(
+                        countConcurrentManifests(parent),
+                        manifest -> writeRemovals(base, manifest)))
+            : super.apply(base, parent).stream();
+    return Stream.concat(added, earlier).toList();
+  }
+
+  /** Small manifests are bound by the store's latency, and large ones by the heap. */
+  private int countConcurrentManifests(Snapshot parent) {
+    return parent.dataManifests(ops().io()).stream()
+            .allMatch(manifest -> manifest.length() < 1 << 20)
+        ? 8 * CONCURRENT_MANIFEST_COUNT
+        : CONCURRENT_MANIFEST_COUNT;
+  }
+
+  private ManifestFile writeRemovals(TableMetadata base, ManifestFile manifest) {
+    ManifestWriter<DataFile> writer = newManifestWriter(base.spec(manifest.partitionSpecId()));
+    try (writer;
+        ManifestReader<DataFile> reader = newManifestReader(manifest)) {
+      for (DataFile file : reader) {
+        writer.delete(
+            file.copyWithoutStats(), file.dataSequenceNumber(), file.fileSequenceNumber());
+        removalCounts.merge(SnapshotSummary.DELETED_FILES_PROP, 1L, Long::sum);
+        removalCounts.merge(SnapshotSummary.DELETED_RECORDS_PROP, file.recordCount(), Long::sum);
+        removalCounts.merge(
+            SnapshotSummary.REMOVED_FILE_SIZE_PROP, file.fileSizeInBytes(), Long::sum);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    removalCounts.merge(SnapshotSummary.CREATED_MANIFESTS_COUNT, 1L, Long::sum);
+    return writer.toManifestFile();
   }
 
   @Override
@@ -63,6 +117,7 @@ final class ManifestUpdate extends BaseOverwriteFiles {
   @Override
   protected Map<String, String> summary() {
     Map<String, String> summary = new LinkedHashMap<>(super.summary());
+    removalCounts.forEach((key, count) -> summary.put(key, count.toString()));
     if (!manifests.isEmpty()) {
       addCount(summary, SnapshotSummary.ADDED_FILES_PROP, OutputManifest::fileCount);
       addCount(summary, SnapshotSummary.ADDED_RECORDS_PROP, OutputManifest::rowCount);

@@ -33,7 +33,6 @@ import org.apache.iceberg.StructLike;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.exceptions.ValidationException;
-import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.util.StructLikeSet;
 import org.apache.iceberg.util.StructLikeUtil;
 import org.jspecify.annotations.Nullable;
@@ -213,7 +212,7 @@ public final class SnapshotWriter {
     } else if (target.mode() == WriteMode.OVERWRITE
         || target.mode() == WriteMode.REPLACE
         || (replacesPartitions && metadata.spec().isUnpartitioned())) {
-      update.overwriteByRowFilter(Expressions.alwaysTrue());
+      update.removeAllFiles();
     } else if (replacesPartitions) {
       Set<StructLike> written =
           StagedFiles.readManifests(target, () -> readPartitions(metadata, manifests));
