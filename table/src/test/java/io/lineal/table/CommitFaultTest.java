@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
 import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -42,19 +43,21 @@ class CommitFaultTest {
   @ParameterizedTest
   @EnumSource
   void appendIsCommittedExactlyOnceAndLeavesNoOtherFile(Fault fault) {
-    int faultIndex = 0;
+    int faultIndex = 0; boolean wasInjected;
     do {
       TestWarehouse reliable = new TestWarehouse(new MemoryStore(), "s3://bucket");
       reliable.commitRow(CREATE, "first", 1);
       TableTarget target = reliable.planWrite(APPEND);
       reliable.stageFile(target, "job", 9);
       DataFile file = reliable.stageFile(target, "job", 2);
-      remainingRequestCount = faultIndex++;
+      AtomicInteger remainingCount = new AtomicInteger(faultIndex++);
 
       runJob(
-          new TestWarehouse(createFaultyStore(reliable, fault), reliable.location), target, file);
+          new TestWarehouse(createFaultyStore(reliable, fault, remainingCount), reliable.location), target, file);
 
-      boolean hasConcurrentAppend = fault == Fault.CONCURRENT_APPEND && remainingRequestCount < 0;
+      // An unused prefetch can outlive the job.
+synchronized (this) { wasInjected = remainingCount.getAndSet(-1) < 0; }
+boolean hasConcurrentAppend = fault == Fault.CONCURRENT_APPEND && wasInjected;
       assertThat(reliable.readIds())
           .isEqualTo(hasConcurrentAppend ? List.of(1L, 2L, 3L) : List.of(1L, 2L));
       assertThat(reliable.store.listObjects(JobLayout.getDataDirectory(target, "job"))).hasSize(1);
@@ -63,8 +66,7 @@ class CommitFaultTest {
           .asString()
           .isEqualTo(hasConcurrentAppend ? "3" : "2");
       assertThat(reliable.openMaintenance().verifySnapshot(null).problems()).isEmpty();
-    } while (remainingRequestCount < 0);
-    assertThat(faultIndex).isGreaterThan(20);
+    } while (wasInjected); assertThat(faultIndex).isGreaterThan(20);
   }
 
   @Test
@@ -216,10 +218,10 @@ class CommitFaultTest {
     }
   }
 
-  private Store createFaultyStore(TestWarehouse reliable, Fault fault) {
+  private Store createFaultyStore(TestWarehouse reliable, Fault fault, AtomicInteger remainingCount) {
     return createProxy(
         (_, method, arguments) -> {
-          if (countRequest()) {
+          synchronized (this) { if (remainingCount.getAndDecrement() == 0) {
             if (fault == Fault.CONCURRENT_APPEND) {
               reliable.commitRow(APPEND, "other", 3);
             } else {
@@ -227,9 +229,7 @@ class CommitFaultTest {
                 method.invoke(reliable.store, arguments);
               }
               throw new LinealException(
-                  ErrorCode.STORE_UNAVAILABLE, "Injected failure of " + method.getName());
-            }
-          }
+                  ErrorCode.STORE_UNAVAILABLE, "Injected failure of " + method.getName()); } } }
           return method.invoke(reliable.store, arguments);
         });
   }

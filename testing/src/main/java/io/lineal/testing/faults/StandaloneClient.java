@@ -1,5 +1,6 @@
 package io.lineal.testing.faults;
 
+import io.lineal.core.error.ErrorCode;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobStatus;
 import io.lineal.core.Serialization;
@@ -53,7 +54,10 @@ final class StandaloneClient implements JobClient {
       startMillis += history.getTimeMillis() - faultMillis;
     }
     LinealCommand.Result result = run.waitForExit();
-    long endMillis = history.getTimeMillis();
+    if (result.errorOutput().contains(ErrorCode.TRANSACTION_RECOVERED.name())) {
+// The run has finished a killed run's transaction, and has run nothing itself.
+runJob(job, request, random); return; }
+long endMillis = history.getTimeMillis();
     if (result.exitCode() == 0) {
       runMillis = endMillis - startMillis;
     }
