@@ -43,6 +43,12 @@ eight tables, and running it again, lost 100 of their 800 rows. Two groups of fi
 
 Each of six removed safeguards violates a named invariant. The cluster simulation now runs the same classes in place of its own model of commits.
 
+## Latency
+
+A one-row `INSERT` behind `s3_proxy.py` takes 1.57 s, against 3.39 s in 0.3.0 (medians of 12 jobs, one pair of runs on a loaded machine).
+The target of a third is missed. Independent requests now overlap, and 20 sequential round trips remain: 6 for the submit, 2 for the worker, 2 for the log and 10 for the transaction.
+The next candidates are the key lookup beside planning, one check of put-if-absent per server instead of per commit, and the version hint beside the outcome.
+
 ## Wrong guesses
 
 - The scheduler first issued the transaction together with its start record. A job whose output filled the log's quota could then never end,

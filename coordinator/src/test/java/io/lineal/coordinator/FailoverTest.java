@@ -125,12 +125,13 @@ class FailoverTest {
     String columns =
         IntStream.range(0, 400).mapToObj(i -> "1 c" + i).collect(Collectors.joining(", "));
     String jobId = client.submitJob(createRequest("CREATE TABLE t AS SELECT " + columns)).jobId();
-    // Only a batch's report names a file in the job's directory.
-    leaderStore.rejectEntriesContaining("lineal-" + jobId + "/");
+    // Only a batch's report names a manifest.
+    leaderStore.rejectEntriesContaining("-m0.avro");
 
     cluster.startWorker(cluster.createStore(), leader);
 
     assertThat(client.waitForJob(jobId, TIMEOUT).errorMessage()).contains("Simulated size limit");
+    leaderStore.setMaxEntryBytes(20_000);
     String nextJobId = client.submitJob(createRequest(WRITE_SQL)).jobId();
     assertThat(client.waitForJob(nextJobId, TIMEOUT).state()).isEqualTo(JobState.SUCCEEDED);
     assertTableComplete(client);

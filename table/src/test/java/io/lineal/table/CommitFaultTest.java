@@ -1,6 +1,5 @@
 package io.lineal.table;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
 import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,7 +43,8 @@ class CommitFaultTest {
   @ParameterizedTest
   @EnumSource
   void appendIsCommittedExactlyOnceAndLeavesNoOtherFile(Fault fault) {
-    int faultIndex = 0; boolean wasInjected;
+    int faultIndex = 0;
+    boolean wasInjected;
     do {
       TestWarehouse reliable = new TestWarehouse(new MemoryStore(), "s3://bucket");
       reliable.commitRow(CREATE, "first", 1);
@@ -53,11 +54,15 @@ class CommitFaultTest {
       AtomicInteger remainingCount = new AtomicInteger(faultIndex++);
 
       runJob(
-          new TestWarehouse(createFaultyStore(reliable, fault, remainingCount), reliable.location), target, file);
+          new TestWarehouse(createFaultyStore(reliable, fault, remainingCount), reliable.location),
+          target,
+          file);
 
       // An unused prefetch can outlive the job.
-synchronized (this) { wasInjected = remainingCount.getAndSet(-1) < 0; }
-boolean hasConcurrentAppend = fault == Fault.CONCURRENT_APPEND && wasInjected;
+      synchronized (this) {
+        wasInjected = remainingCount.getAndSet(-1) < 0;
+      }
+      boolean hasConcurrentAppend = fault == Fault.CONCURRENT_APPEND && wasInjected;
       assertThat(reliable.readIds())
           .isEqualTo(hasConcurrentAppend ? List.of(1L, 2L, 3L) : List.of(1L, 2L));
       assertThat(reliable.store.listObjects(JobLayout.getDataDirectory(target, "job"))).hasSize(1);
@@ -66,7 +71,8 @@ boolean hasConcurrentAppend = fault == Fault.CONCURRENT_APPEND && wasInjected;
           .asString()
           .isEqualTo(hasConcurrentAppend ? "3" : "2");
       assertThat(reliable.openMaintenance().verifySnapshot(null).problems()).isEmpty();
-    } while (wasInjected); assertThat(faultIndex).isGreaterThan(20);
+    } while (wasInjected);
+    assertThat(faultIndex).isGreaterThan(20);
   }
 
   @Test
@@ -218,18 +224,23 @@ boolean hasConcurrentAppend = fault == Fault.CONCURRENT_APPEND && wasInjected;
     }
   }
 
-  private Store createFaultyStore(TestWarehouse reliable, Fault fault, AtomicInteger remainingCount) {
+  private Store createFaultyStore(
+      TestWarehouse reliable, Fault fault, AtomicInteger remainingCount) {
     return createProxy(
         (_, method, arguments) -> {
-          synchronized (this) { if (remainingCount.getAndDecrement() == 0) {
-            if (fault == Fault.CONCURRENT_APPEND) {
-              reliable.commitRow(APPEND, "other", 3);
-            } else {
-              if (fault == Fault.FAIL_AFTER_REQUEST) {
-                method.invoke(reliable.store, arguments);
+          synchronized (this) {
+            if (remainingCount.getAndDecrement() == 0) {
+              if (fault == Fault.CONCURRENT_APPEND) {
+                reliable.commitRow(APPEND, "other", 3);
+              } else {
+                if (fault == Fault.FAIL_AFTER_REQUEST) {
+                  method.invoke(reliable.store, arguments);
+                }
+                throw new LinealException(
+                    ErrorCode.STORE_UNAVAILABLE, "Injected failure of " + method.getName());
               }
-              throw new LinealException(
-                  ErrorCode.STORE_UNAVAILABLE, "Injected failure of " + method.getName()); } } }
+            }
+          }
           return method.invoke(reliable.store, arguments);
         });
   }

@@ -18,6 +18,7 @@ final class SentCommits {
   private boolean isWithdrawing;
   private volatile boolean isShared;
   private volatile boolean hasEnded;
+  private volatile boolean hasUnansweredRequest;
 
   /** The requests that have applied, or still can. */
   private int possibleCommitCount;
@@ -56,7 +57,16 @@ final class SentCommits {
     } catch (CommitRejectedException e) {
       endRejectedRequest();
       throw e;
+    } catch (RuntimeException e) {
+      if (TransactionErrors.isOutage(e)) {
+        hasUnansweredRequest = true;
+      }
+      throw e;
     }
+  }
+
+  boolean hasUnansweredRequest() {
+    return hasUnansweredRequest;
   }
 
   /** Returns whether no commit of any process has applied, and none ever will. */

@@ -135,6 +135,10 @@ public final class Transaction {
     sentCommits.markEnded();
   }
 
+  boolean hasUnansweredRequest() {
+    return sentCommits.hasUnansweredRequest();
+  }
+
   /** Returns false if the decision is COMMIT. */
   boolean tryAbort() {
     Decision decision = abortIfUndecided();

@@ -116,6 +116,10 @@ public final class TransactionOwner {
   }
 
   private boolean isPermanent(LinealException failure) {
+    if (failure.getCode() == ErrorCode.ACCESS_DENIED && transaction.hasUnansweredRequest()) {
+      // The revocation would be denied too, so giving up could only report OUTCOME_UNKNOWN.
+      return false;
+    }
     boolean mayPass =
         failure instanceof CommitBlockedException
             || failure.getCode() == ErrorCode.TABLE_NOT_FOUND

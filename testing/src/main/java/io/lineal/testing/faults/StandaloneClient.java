@@ -1,9 +1,9 @@
 package io.lineal.testing.faults;
 
-import io.lineal.core.error.ErrorCode;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobStatus;
 import io.lineal.core.Serialization;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.testing.faults.history.HistoryEvent.*;
 import io.lineal.testing.faults.history.HistoryFile;
 import io.lineal.testing.process.LinealCommand;
@@ -55,9 +55,11 @@ final class StandaloneClient implements JobClient {
     }
     LinealCommand.Result result = run.waitForExit();
     if (result.errorOutput().contains(ErrorCode.TRANSACTION_RECOVERED.name())) {
-// The run has finished a killed run's transaction, and has run nothing itself.
-runJob(job, request, random); return; }
-long endMillis = history.getTimeMillis();
+      // The run has finished a killed run's transaction, and has run nothing itself.
+      runJob(job, request, random);
+      return;
+    }
+    long endMillis = history.getTimeMillis();
     if (result.exitCode() == 0) {
       runMillis = endMillis - startMillis;
     }
