@@ -148,6 +148,16 @@ final class IcebergVersion implements LoadedTable {
   @Override
   public StagedUpdate stageUpdate(
       TransactionRecord record, TableUpdate update, List<Marker> otherMarkers, boolean isForced) {
+    try {
+      return stageVersion(record, update, otherMarkers, isForced);
+    } catch (RuntimeException e) {
+      stagingStore.drainWrites();
+      throw e;
+    }
+  }
+
+  private StagedUpdate stageVersion(
+      TransactionRecord record, TableUpdate update, List<Marker> otherMarkers, boolean isForced) {
     checkExists(record);
     CommitRequest request = createRequest(record, update, isForced);
     SnapshotWriter writer = new SnapshotWriter(stagingStore, request);

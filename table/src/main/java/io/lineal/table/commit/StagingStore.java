@@ -53,7 +53,19 @@ final class StagingStore implements Store {
 
   /** Returns once all writes are durable. */
   void awaitWrites() {
+    drainWrites();
     writesByUri.values().forEach(BackgroundRequest::awaitResult);
+  }
+
+  /** Awaits the end of each write. One that outlived a failed attempt could follow the cleanup. */
+  void drainWrites() {
+    for (BackgroundRequest<String> write : writesByUri.values()) {
+      try {
+        write.awaitResult();
+      } catch (RuntimeException _) {
+        // The caller reports the attempt's failure.
+      }
+    }
   }
 
   @Override
