@@ -2,7 +2,6 @@ package io.lineal.table;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.storage.Store;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogNames;
 import io.lineal.table.catalog.RestCatalogClient;
@@ -14,13 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A REST catalog, given as {@code URL[?namespace=DEFAULT&warehouse=NAME]}. */
 final class RestWarehouse implements Warehouse {
-  private final Store store;
+
   private final String uri;
   private final TableDefinition catalog;
   private @Nullable CatalogClient client;
 
-  RestWarehouse(Store store, String uri) {
-    this.store = store;
+  RestWarehouse(String uri) {
+
     this.uri = uri;
     this.catalog = TableDefinition.parseDefinition(uri);
   }

@@ -10,7 +10,7 @@ public sealed interface Warehouse permits DirectoryWarehouse, RestWarehouse {
   static Warehouse open(Store store, String location) {
     String uri = TableDefinition.normalizeWarehouse(location);
     return TableDefinition.isCatalogUrl(uri)
-        ? new RestWarehouse(store, uri)
+        ? new RestWarehouse(uri)
         : new DirectoryWarehouse(store, uri);
   }
 
