@@ -24,7 +24,7 @@ That alone would bring back [the job that outlives frequent failovers](bugs/reco
 
 - A stalled job can live for the first term, five further ones and a tenth of the timeout, where 0.3.0 ended it after one timeout.
 - While failovers continue, repairs that succeed in every term, or retries that every new leader adopts, keep a job alive.
-- Jobs that queue for one unavailable table time out one after the other.
+- Excluding every wait for a table made jobs that queue for an unavailable one time out one after the other. That weakened a promise, so such a wait counts again.
 
 ## A job without a slot for 26 s
 

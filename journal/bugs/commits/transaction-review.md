@@ -17,4 +17,4 @@ The tests are in `TransactionRaceTest`, unless another is named.
 Lineal's `DROP TABLE` keeps them.
 
 **Restored tests.** `RandomGatewayTest` had stopped delivering the requests that its gateway rejects, `ScenarioTest` had lost six seeds, and `CommitGroupTest` a failover. They pass.
-`CommitGroupTest.waiterForAStalledTableTimesOut` passed in 0.3.0 and is now a known issue: the progress timeout no longer counts a wait for a stalled table.
+The progress timeout no longer counted a wait for a stalled table. The rule of 0.3.0 is restored, with `CommitGroupTest.waiterTimesOutOnlyIfItNeedsTheStalledTable`.

@@ -11,7 +11,6 @@ import io.lineal.core.settings.RecoverySettings;
 import io.lineal.core.table.TableCommit;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;
-import io.lineal.scheduler.api.LogRecord;
 import io.lineal.simulator.plan.PlanBuilder;
 import io.lineal.testsupport.KnownIssue;
 import java.util.List;
@@ -169,43 +168,20 @@ class CommitGroupTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"a, false", "a, true", "b, false", "b, true"})
-  void timeoutOfAWaiterStartsWhenItGetsItsTables(String tableName, boolean isGroupWaiting) {
+  @CsvSource({"a, false, false", "a, true, false", "b, false, true", "b, true, true"})
+  void waiterTimesOutOnlyIfItNeedsTheStalledTable(
+      String tableName, boolean isGroupWaiting, boolean expectsTimeout) {
     if (isGroupWaiting) {
       runStages("first", createWrites("b"));
     }
     runStages("group", createWrites("b", "a"));
     runStages(
         JOB_ID, createWrites(tableName).setSetting(RecoverySettings.PROGRESS_TIMEOUT.name(), "5"));
-    cluster.advanceTime(60_000);
-
-    cluster.handleEvent(new Event.CancelJob(1, "group"));
-    cluster.handleEvent(new Event.CancelJob(2, "first"));
-    cluster.abortTransaction(ErrorCode.CANCELLED);
-
-    cluster.advanceTime(5000);
-    assertThat(cluster.getRecords(LogRecord.StopRequested.class))
-        .noneMatch(stop -> stop.jobId().equals(JOB_ID));
-    cluster.advanceTime(500);
-    cluster.abortTransaction(ErrorCode.COMMIT_CONFLICT);
-    assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.NO_PROGRESS);
-  }
-
-  @Test
-  @KnownIssue(
-      category = KnownIssue.Category.SLOW_RECOVERY,
-      trigger = "Several jobs wait to commit to one unavailable table",
-      effect = "Each one's `progress.timeout_seconds` starts only when the job before it has ended")
-  @ExpectedToFail(
-      value = "A wait for a table lock is not counted",
-      withExceptions = AssertionError.class)
-  void waiterForAStalledTableTimesOut() {
-    runStages("group", createWrites("b", "a"));
-    runStages(JOB_ID, createWrites("b").setSetting(RecoverySettings.PROGRESS_TIMEOUT.name(), "5"));
 
     cluster.advanceTime(60_000);
 
-    assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.NO_PROGRESS);
+    assertThat(cluster.getStatus().errorCode())
+        .isEqualTo(expectsTimeout ? ErrorCode.NO_PROGRESS : null);
   }
 
   private static PlanBuilder createWrites(String... tableNames) {

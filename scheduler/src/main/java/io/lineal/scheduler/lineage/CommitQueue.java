@@ -3,7 +3,9 @@ package io.lineal.scheduler.lineage;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.state.StageState;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -17,7 +19,7 @@ import java.util.Set;
  * Serializability does not depend on this: the markers and the catalog decide.
  */
 final class CommitQueue {
-  private record TableLock(String tableKey, String jobId, Set<JobRun> waiters) {}
+  private record TableLock(String tableKey, JobRun holder, Set<JobRun> waiters) {}
 
   private final Map<String, TableLock> locksByTable = new HashMap<>();
   private final Map<String, List<TableLock>> locksByJobId = new HashMap<>();
@@ -30,20 +32,51 @@ final class CommitQueue {
     for (String tableKey : listTableKeys(job).stream().sorted().toList()) {
       TableLock lock = locksByTable.get(tableKey);
       if (lock == null) {
-        lock = new TableLock(tableKey, job.getId(), new LinkedHashSet<>());
+        lock = new TableLock(tableKey, job, new LinkedHashSet<>());
         locksByTable.put(tableKey, lock);
         locksByJobId.computeIfAbsent(job.getId(), _ -> new ArrayList<>()).add(lock);
-      } else if (!lock.jobId().equals(job.getId())) {
+      } else if (!lock.holder().getId().equals(job.getId())) {
         lock.waiters().add(job);
-        job.setLastError("job " + lock.jobId() + " was committing to one of its tables");
+        job.setLastError("job " + lock.holder().getId() + " was committing to one of its tables");
         return false;
       }
     }
     return true;
   }
 
-  boolean isWaiting(JobRun job) {
-    return locksByTable.values().stream().anyMatch(lock -> lock.waiters().contains(job));
+  /** Returns whether {@code job} waits for a job that is held up by a table it does not need. */
+  boolean isWaitingForOtherTable(JobRun job) {
+    return locksByTable.values().stream()
+        .anyMatch(
+            lock ->
+                lock.waiters().contains(job)
+                    && !listTableKeys(job).contains(findBlockingKey(lock.holder())));
+  }
+
+  /** Returns the table whose lock {@code holder} awaits, or else the first that it writes. */
+  private String findBlockingKey(JobRun holder) {
+    List<TableLock> locks = locksByJobId.getOrDefault(holder.getId(), List.of());
+    List<String> tableKeys = listTableKeys(holder);
+    return tableKeys.stream()
+        .filter(key -> locks.stream().noneMatch(lock -> lock.tableKey().equals(key)))
+        .min(Comparator.naturalOrder())
+        .orElse(tableKeys.isEmpty() ? "" : tableKeys.getFirst());
+  }
+
+  /** A job does not time out while the commits before its own succeed. */
+  void markWaitersProgress(String jobId) {
+    markWaitersProgress(jobId, new HashSet<>());
+  }
+
+  private void markWaitersProgress(String jobId, Set<String> markedJobIds) {
+    for (TableLock lock : locksByJobId.getOrDefault(jobId, List.of())) {
+      for (JobRun waiter : lock.waiters()) {
+        if (markedJobIds.add(waiter.getId())) {
+          waiter.markProgress();
+          markWaitersProgress(waiter.getId(), markedJobIds);
+        }
+      }
+    }
   }
 
   private static List<String> listTableKeys(JobRun job) {

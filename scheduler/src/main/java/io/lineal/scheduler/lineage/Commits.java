@@ -267,7 +267,7 @@ public final class Commits {
   }
 
   public void handleCommit(Event.TransactionCommitted event) {
-
+    queue.markWaitersProgress(event.jobId());
     JobRun job = takeRequest(event.jobId(), event.requestId());
     if (job != null) {
       finishCommit(job, event.commits());

@@ -146,7 +146,7 @@ public final class JobLifecycle {
 
   /** Fails a job that has only waited or repeated work for its timeout (F12). */
   public void checkProgress(JobRun job, boolean waitsForSlot) {
-    job.progressTimeout.recordReview(waitsForSlot || commitQueue.isWaiting(job));
+    job.progressTimeout.recordReview(waitsForSlot || commitQueue.isWaitingForOtherTable(job));
     if (job.progressTimeout.hasExpired()) {
       int termCount = job.progressTimeout.getCountedTermCount();
       stopJob(
