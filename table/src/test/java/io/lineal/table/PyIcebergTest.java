@@ -1,5 +1,7 @@
 package io.lineal.table;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.lineal.testsupport.KnownIssue;
 import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
 import static io.lineal.core.table.TableTarget.WriteMode.OVERWRITE;
 import static io.lineal.core.table.TableTarget.WriteMode.OVERWRITE_PARTITIONS;
@@ -94,6 +96,24 @@ class PyIcebergTest {
                   .decodeFiles())
           .as(type.toString())
           .hasSize(1);
+    }
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger = "PyIceberg 0.11 deletes or overwrites files that Lineal has added",
+      effect = "It fails with `Only entries with status ADDED can have null sequence number`. Use Lineal or Spark for that statement")
+  @ExpectedToFail(value = "PyIceberg stores an inherited snapshot id in the entry's status", withExceptions = AssertionError.class)
+  void pyIcebergDeletesOurFiles() throws Exception {
+    try (RestCatalogServer server = new RestCatalogServer(Uris.convertToUri(directory))) {
+      runScript("write_tables.py", server.getUrl(), directory.toString());
+      TestWarehouse warehouse = new TestWarehouse(store, server.getUrl() + "?namespace=analytics");
+      TableRows.commitRows(warehouse, warehouse.planWrite(OVERWRITE), List.of(List.of(9L, "eu")));
+
+      runScript("delete_rows.py", server.getUrl());
+
+      assertThat(TableRows.readRows(store, warehouse.createCatalog().findTable("t", null), null)).isEmpty();
     }
   }
 
