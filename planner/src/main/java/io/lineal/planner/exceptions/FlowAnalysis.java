@@ -71,7 +71,7 @@ final class FlowAnalysis {
     if (plan.equals(table)) {
       Map<ColumnReference, Expression> identities =
           Lists.zipToMap(plan.getColumns(), plan.getColumns());
-      return new Carried(identities, List.of(), identities);
+      return new Carried(identities, List.of(), identities, false);
     }
     if (plan instanceof SharedRead read) {
       RowFlow source = sharedFlows.get(read.source());
@@ -124,7 +124,7 @@ final class FlowAnalysis {
       }
     }
     return input instanceof Carried carried
-        ? new Carried(defaults, carried.filters(), sources)
+        ? new Carried(defaults, carried.filters(), sources, carried.followsJoinBack())
         : new Reduced(sources);
   }
 
@@ -137,7 +137,7 @@ final class FlowAnalysis {
       }
       filters.addAll(Expressions.splitConjuncts(value));
     }
-    return new Carried(input.defaults(), filters, input.sources());
+    return new Carried(input.defaults(), filters, input.sources(), input.followsJoinBack());
   }
 
   private RowFlow joinFlows(Join join, RowFlow left, RowFlow right) {
@@ -168,7 +168,7 @@ final class FlowAnalysis {
       return Untraced.UNSUPPORTED;
     }
     return isLeft && join.kind() != JoinKind.INNER && join.kind() != JoinKind.SEMI
-        ? padUnmatchedRows(join, carried)
+        ? padUnmatchedRows(join, carried, other != Untraced.INDEPENDENT)
         : reduceToMatches(join, keys, carried);
   }
 
@@ -208,8 +208,10 @@ final class FlowAnalysis {
                             condition, join.left().getColumns(), join.right().getColumns())
                         == null),
             translate);
+    // The matches of a join back are marked last, so a row that it drops could win an as-of join.
     boolean isExact =
-        usableKeys.size() == keys.size()
+        !carried.followsJoinBack()
+            && usableKeys.size() == keys.size()
             && carried.filters().stream().allMatch(values::isTotal)
             && conditions.stream().allMatch(values::isKnown);
     List<Expression> residual =
@@ -259,7 +261,7 @@ final class FlowAnalysis {
     return !closureKeys.isEmpty();
   }
 
-  private Carried padUnmatchedRows(Join join, Carried left) {
+  private Carried padUnmatchedRows(Join join, Carried left, boolean isJoinBack) {
     Map<ColumnReference, Expression> defaults = new HashMap<>(left.defaults());
     join.right()
         .getColumns()
@@ -270,7 +272,8 @@ final class FlowAnalysis {
     } else if (join.mark() != null) {
       defaults.put(join.mark(), Expressions.FALSE);
     }
-    return new Carried(defaults, left.filters(), left.sources());
+    return new Carried(
+        defaults, left.filters(), left.sources(), isJoinBack || left.followsJoinBack());
   }
 
   private static Reduced reduceToMatches(Join join, List<EquiCondition> keys, Carried carried) {

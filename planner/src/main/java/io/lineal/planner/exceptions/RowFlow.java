@@ -19,11 +19,13 @@ sealed interface RowFlow {
    *
    * @param defaults the value of each column in such a row, over the table's columns
    * @param sources the columns that are a function of the table's columns in the exceptions too
+   * @param followsJoinBack whether the rows have been joined with a result of the exceptions
    */
   record Carried(
       Map<ColumnReference, Expression> defaults,
       List<Expression> filters,
-      Map<ColumnReference, Expression> sources)
+      Map<ColumnReference, Expression> sources,
+      boolean followsJoinBack)
       implements RowFlow {}
 
   /**

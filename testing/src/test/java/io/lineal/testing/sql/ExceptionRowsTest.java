@@ -93,6 +93,22 @@ class ExceptionRowsTest {
         .isBetween(500L, 800L);
   }
 
+  @Test
+  void asOfJoinIgnoresTheRowsThatAJoinBackHasDropped() {
+    String sql =
+        """
+        WITH u AS (SELECT DISTINCT * FROM clicks),
+        best AS (SELECT u.k, u.id FROM u JOIN orders o ON u.k = o.k AND u.id <= o.n
+                 QUALIFY row_number() OVER (PARTITION BY o.n ORDER BY u.id DESC) = 1),
+        r AS (SELECT * FROM u LEFT ANTI JOIN best USING (k, id)),
+        second_best AS (SELECT r.k, r.id, o.n FROM r JOIN orders o ON r.k = o.k AND r.id <= o.n
+                        QUALIFY row_number() OVER (PARTITION BY o.n ORDER BY r.id DESC) = 1)
+        SELECT u.*, n FROM u LEFT JOIN second_best USING (k, id)
+        """;
+
+    givesTheSameRows(true, sql);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
