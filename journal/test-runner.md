@@ -21,6 +21,8 @@ All figures come from a 32-core machine that other builds loaded, at load averag
 | 6,331 tests with a limit of 26 cores, without recorded durations | 503 |
 | The longest class, `ScaleTest`; the longest method, which bounds a run with durations | 359; 149 |
 | CPU time of that whole run | 8,200 |
+| Later whole runs of about 6,950 tests, with durations and concurrent checks, at load averages up to 170 | 605 and 698 |
+| Their CPU times, a 32nd of which bounds an idle run | 10,900 and 13,200 |
 
 **Wrong guess.** The plan was to compile once, with the checks. That compilation follows the chain of modules and took a third of the run.
 So the tests use a plain compilation, and the checks run beside them in `target/check`.
