@@ -263,7 +263,7 @@ class HttpApiTest {
     Store delegate = Stores.create();
     InvocationHandler handler =
         (_, method, arguments) -> {
-          if (method.getName().equals("readObject")
+          if (method.getName().equals("findObject")
               && arguments[0].toString().contains("/submission-keys-v1/")) {
             started.countDown();
             released.await();
