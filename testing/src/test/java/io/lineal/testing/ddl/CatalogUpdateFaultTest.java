@@ -8,15 +8,22 @@ import io.lineal.client.JobRequest;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.testing.tables.LinealWarehouse;
+import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A new leader repeats a catalog update from its start, as a leader does after an outage. */
 class CatalogUpdateFaultTest extends CatalogFixture {
@@ -49,6 +56,36 @@ class CatalogUpdateFaultTest extends CatalogFixture {
     assertThat(changeCount).hasValue(9);
     assertThat(readRows("TABLE v")).containsExactly("2|1|4");
     assertThat(readRows("SHOW TABLES")).containsExactly("$N|a|false", "$N|b|false", "$N|c|false");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.LOST_DATA,
+      trigger =
+          "A gateway delays the request of `DROP TABLE` to a REST catalog until a later job has created a table of that name",
+      effect =
+          "The catalog drops the new table, and with `PURGE` its files. The REST protocol has no conditional drop")
+  @ExpectedToFail(
+      value = "The request names the table, not its UUID",
+      withExceptions = AssertionError.class)
+  void delayedDropKeepsALaterTable() throws Exception {
+    runJob("CREATE TABLE t AS SELECT 1 a");
+    AtomicReference<String> delayedPath = new AtomicReference<>();
+    server.setGate(
+        request ->
+            request.method().equals("DELETE") && delayedPath.compareAndSet(null, request.path())
+                ? 503
+                : 0);
+    runJob("DROP TABLE t");
+    runJob("CREATE TABLE t AS SELECT 2 a");
+
+    try (HttpClient gateway = HttpClient.newHttpClient()) {
+      URI uri = URI.create(server.getUrl()).resolve(delayedPath.get());
+      gateway.send(
+          HttpRequest.newBuilder(uri).DELETE().build(), HttpResponse.BodyHandlers.discarding());
+    }
+
+    assertThat(readRows("SHOW TABLES")).containsExactly("$N|t|false");
   }
 
   @Test
