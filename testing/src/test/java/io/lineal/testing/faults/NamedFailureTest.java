@@ -42,12 +42,19 @@ class NamedFailureTest {
       "INSERT OVERWRITE t SELECT crash_worker(SUM(id)) AS id FROM drawn GROUP BY salt";
 
   @TempDir static Path clusterDirectory;
+  @TempDir static Path warehouseParent;
   private static ProcessCluster cluster;
   private static JobService client;
   private static Path jarFile;
 
-  @TempDir Path warehouse;
   @TempDir Path inputDirectory;
+  private Path warehouse;
+
+  /** A job's cleanup can outlast its test, so the warehouse is deleted after the cluster stops. */
+  @BeforeEach
+  void createWarehouse() throws IOException {
+    warehouse = Files.createTempDirectory(warehouseParent, "warehouse");
+  }
 
   @BeforeAll
   static void startCluster() throws IOException {
