@@ -50,12 +50,6 @@ class NamedFailureTest {
   @TempDir Path inputDirectory;
   private Path warehouse;
 
-  /** A job's cleanup can outlast its test, so the warehouse is deleted after the cluster stops. */
-  @BeforeEach
-  void createWarehouse() throws IOException {
-    warehouse = Files.createTempDirectory(warehouseParent, "warehouse");
-  }
-
   @BeforeAll
   static void startCluster() throws IOException {
     jarFile =
@@ -78,6 +72,8 @@ class NamedFailureTest {
 
   @BeforeEach
   void writePreviousVersion() throws IOException {
+    // A job's cleanup can outlast its test, so the warehouse is deleted after the cluster stops.
+    warehouse = Files.createTempDirectory(warehouseParent, "warehouse");
     Files.writeString(inputDirectory.resolve("input.csv"), "id\n1\n2\n");
     assertThat(
             waitForEnd(submitJob("INSERT OVERWRITE t SELECT id FROM range(10)", Map.of())).state())
