@@ -15,6 +15,7 @@
   </licenses>
 
   <modules>
+    <module>connect-protocol</module>
     <module>test-support</module>
     <module>core</module>
     <module>fixtures</module>
@@ -31,6 +32,7 @@
     <module>client</module>
     <module>worker</module>
     <module>coordinator</module>
+    <module>connect</module>
     <module>cli</module>
     <module>simulator</module>
     <module>testing</module>
@@ -140,7 +142,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>-Xmx3g -Xss8m -XX:+UseParallelGC --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>-Xmx3g -Xss8m --add-opens=java.base/java.nio=ALL-UNNAMED -XX:+UseParallelGC --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <environmentVariables>

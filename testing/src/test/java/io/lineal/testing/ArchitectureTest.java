@@ -19,6 +19,7 @@ class ArchitectureTest {
   private static final List<String> MODULES =
       List.of(
           "cli",
+          "connect",
           "coordinator",
           "worker",
           "planner",

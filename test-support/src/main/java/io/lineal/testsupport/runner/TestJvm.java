@@ -76,6 +76,7 @@ record TestJvm(Path projectDirectory, Map<String, String> systemProperties, Dura
                 "-XX:ParallelGCThreads=2",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
+                "--add-opens=java.base/java.nio=ALL-UNNAMED",
                 "-Dlineal.home=" + projectDirectory,
                 "-cp",
                 module.readClassPath()));
