@@ -62,8 +62,8 @@ def pin_command(command: list, core_count: int) -> list[str]:
     return ["taskset", "-c", ",".join(map(str, cores)), *map(str, command)]
 
 
-def get_table_options(data_directory: Path, tables: list[str] = INPUT_TABLES) -> list[str]:
-    return [f"--table={table}={data_directory / table}" for table in tables]
+def get_table_options(location: Path | str, tables: list[str] = INPUT_TABLES) -> list[str]:
+    return [f"--table={table}={location}/{table}" for table in tables]
 
 
 def run_job(sql_file: Path, options: list, core_count: int, lineal: Path = LINEAL) -> dict:

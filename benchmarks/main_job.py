@@ -4,18 +4,24 @@ The input is generated once and kept in --directory. Options that this script do
 passed to `lineal run`.
 """
 import argparse
+import contextlib
 import os
 import re
 import statistics
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
+import attribution
 import common
 import realistic_logs
+from object_store import ObjectStore
 
 PEERS = ["spark", "comet", "polars", "duckdb2", "duckdb"]
+DEFAULT_ENGINES = ["spark", "comet", "polars", "duckdb2", "lineal"]
 WARM_UP_JOB_COUNT = 2
+PRODUCTION_SETTINGS = {"checkpoint": "always", "shuffle.partitions": "60000", "join.shared_filter": "never"}
 
 
 def get_launcher(engine: str) -> Path:
@@ -23,34 +29,49 @@ def get_launcher(engine: str) -> Path:
     return common.LINEAL if name == "lineal" else Path(name).resolve()
 
 
-def run_lineal(engine: str, args: argparse.Namespace, data_directory: Path, warehouse: Path) -> dict:
+def run_lineal(engine: str, args: argparse.Namespace, data_directory: Path, directory: Path, store: ObjectStore | None) -> dict:
+    """Write the output below get_warehouse(directory, store)."""
     lineal = get_launcher(engine)
     worker_cores = min(4, args.cores)
     worker_count = args.cores // worker_cores
     memory_option = f"--worker-memory={args.memory_per_core * worker_cores}m"
-    options = [*common.get_table_options(data_directory), *(f"--set={setting}" for setting in engine.split("+")[1:]),
-               *args.run_options]
+    settings = (PRODUCTION_SETTINGS if store else {}) | dict(setting.split("=", 1) for setting in engine.split("+")[1:])
+    options = [*common.get_table_options("s3://input" if store else data_directory),
+               *(f"--set={key}={value}" for key, value in settings.items()), *args.run_options]
     job_file = common.MAIN_JOB
     if args.rand_seed is not None:
-        job_file = warehouse / "seeded.sql"
+        job_file = directory / "seeded.sql"
         job_file.write_text(common.MAIN_JOB.read_text().replace("RAND()", f"RAND({args.rand_seed})"))
 
-    def run_job(directory: Path, *placement_options: str) -> dict:
-        return common.run_job(job_file, [*options, f"--warehouse={directory}", *placement_options], args.cores, lineal)
+    def run_job(warehouse: str, *placement_options: str) -> dict:
+        return common.run_job(job_file, [*options, f"--warehouse={warehouse}", *placement_options], args.cores, lineal)
 
-    if args.running_cluster:
-        with (tempfile.TemporaryDirectory(dir=args.directory) as directory,
-              common.LocalCluster(Path(directory), worker_count, worker_cores, args.cores, (memory_option,), True, lineal) as cluster):
-            for index in range(WARM_UP_JOB_COUNT):
-                run_job(Path(directory) / f"warm-up-{index}", f"--coordinator={cluster.url}")
-                for data_file in (Path(directory) / f"warm-up-{index}").rglob("*.parquet"):
-                    data_file.unlink(missing_ok=True)
+    warehouse = get_warehouse(directory, store)
+    if args.running_cluster or store:
+        cluster_options = (memory_option, *([f"--state=s3://state/{directory.name}"] if store else []))
+        with common.LocalCluster(directory / "cluster", worker_count, worker_cores, args.cores, cluster_options,
+                                 args.running_cluster, lineal) as cluster:
+            for index in range(WARM_UP_JOB_COUNT if args.running_cluster else 0):
+                run_job(f"{warehouse}/warm-up-{index}", f"--coordinator={cluster.url}")
+                delete_data_files(directory, store)
             report = run_job(warehouse, f"--coordinator={cluster.url}")
     else:
         report = run_job(warehouse, f"--workers={worker_count}", f"--worker-cores={worker_cores}", memory_option)
-    return {"wall_s": report["wall_seconds"], "cpu_s": report["cpu_seconds"],
-            "shuffle_gb": sum(stage["output_bytes"] for stage in report["stages"][:-1]) / 1e9,
+    shuffle_bytes = sum(stage["output_bytes"] for stage in report["stages"][:-1])
+    return {"wall_s": report["wall_seconds"], "cpu_s": report["cpu_seconds"], "shuffle_gb": shuffle_bytes / 1e9,
+            "shuffle_per_memory": shuffle_bytes / (worker_count * worker_cores * args.memory_per_core << 20),
             "random_gb": sum(stage["output_bytes"] for stage in report["stages"] if stage["determinism"] == "RANDOM") / 1e9}
+
+
+def get_warehouse(directory: Path, store: ObjectStore | None) -> str:
+    return f"s3://warehouse/{directory.name}" if store else str(directory)
+
+
+def delete_data_files(directory: Path, store: ObjectStore | None) -> None:
+    if store:
+        store.delete_data_files()
+    for data_file in directory.glob("warm-up-*/**/*.parquet"):
+        data_file.unlink(missing_ok=True)
 
 
 def run_peer(peer: str, core_count: int, data_directory: Path, output_directory: Path) -> dict:
@@ -59,14 +80,30 @@ def run_peer(peer: str, core_count: int, data_directory: Path, output_directory:
     return {name: float(value) for name, value in re.findall(r"(wall_s|cpu_s)=([0-9.]+)", output)}
 
 
-def measure_run(engine: str, args: argparse.Namespace, data_directory: Path) -> dict:
-    with tempfile.TemporaryDirectory(dir=args.directory) as warehouse:
-        output_directory = Path(warehouse) / "attributed_clicks"
+def measure_run(engine: str, args: argparse.Namespace, data_directory: Path, store: ObjectStore | None) -> dict:
+    with tempfile.TemporaryDirectory(dir=args.directory) as directory_name:
+        directory = Path(directory_name)
         if engine in PEERS:
-            result = run_peer(engine, args.cores, data_directory, Path(warehouse))
+            result = run_peer(engine, args.cores, data_directory, directory)
         else:
-            result = run_lineal(engine, args, data_directory, Path(warehouse))
-        return result | {"output_gb": common.check_and_delete_output(data_directory, output_directory) / 1e9}
+            result = run_lineal(engine, args, data_directory, directory, store)
+        output = f"{get_warehouse(directory, store)}/attributed_clicks"
+        if not store:
+            output_bytes = common.check_and_delete_output(data_directory, Path(output))
+        elif differences := attribution.check_output(data_directory, store.open_table(output)):
+            sys.exit(f"{output} differs from the reference: {differences}")
+        else:
+            output_bytes = store.delete_data_files()
+    input_bytes = sum(path.stat().st_size for path in data_directory.rglob("*.parquet"))
+    return result | {"cpu_s_per_gb": result["cpu_s"] / input_bytes * 1e9, "output_gb": output_bytes / 1e9}
+
+
+@contextlib.contextmanager
+def start_store(args: argparse.Namespace, data_directory: Path):
+    with tempfile.TemporaryDirectory(dir=args.directory) as directory, ObjectStore(Path(directory), args.cores, args.store_port) as store:
+        os.environ |= store.environment
+        store.upload_input(data_directory)
+        yield store
 
 
 def format_result(result: dict) -> str:
@@ -78,13 +115,14 @@ def format_distribution(values: list[float]) -> str:
 
 
 def print_summary(results: dict[str, list[dict]]) -> None:
-    """Print each engine's median and range, and then its wall time over the last engine's in the same round."""
+    """Print each engine's median and range, and then its times over the last engine's in the same round."""
     for engine, runs in results.items():
         print(f"median {engine}:", " ".join(f"{name}={format_distribution([run[name] for run in runs])}" for name in runs[0]))
     *other_engines, last_engine = results
     for engine in other_engines:
-        ratios = [run["wall_s"] / last_run["wall_s"] for run, last_run in zip(results[engine], results[last_engine])]
-        print(f"ratio {engine} / {last_engine}: {format_distribution(ratios)}")
+        for label, name in (("ratio", "wall_s"), ("CPU ratio", "cpu_s")):
+            ratios = [run[name] / last_run[name] for run, last_run in zip(results[engine], results[last_engine])]
+            print(f"{label} {engine} / {last_engine}: {format_distribution(ratios)}")
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -97,10 +135,14 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--id-type", choices=realistic_logs.ID_TYPES, help="default: string")
     parser.add_argument("--rand-seed", type=int, help="Lineal runs RAND(RAND_SEED) in place of RAND(); peers are unaffected")
     parser.add_argument("--memory-per-core", type=int, default=2048, help="MiB")
-    parser.add_argument("--engines", type=lambda text: text.split(","), default="spark,comet,polars,duckdb2,lineal",
+    parser.add_argument("--engines", type=lambda text: text.split(","),
                         help=f"comma-separated: lineal, {', '.join(PEERS)} or the path of another bin/lineal; "
                              "each suffix +KEY=VALUE gives a Lineal a setting; "
-                             "ratios are relative to the last; default: %(default)s")
+                             f"ratios are relative to the last; default: {','.join(DEFAULT_ENGINES)}, or lineal with --production")
+    parser.add_argument("--production", action="store_true",
+                        help="keep input, checkpoints and output on MinIO over HTTPS, and set "
+                             + ", ".join(f"{key}={value}" for key, value in PRODUCTION_SETTINGS.items()))
+    parser.add_argument("--store-port", type=int, default=0, help="MinIO's port; default: any free one")
     parser.add_argument("--running-cluster", action="store_true",
                         help=f"time Lineal on a cluster that has run the job {WARM_UP_JOB_COUNT} times, instead of in fresh processes")
     parser.add_argument("--prepare-only", action="store_true",
@@ -115,7 +157,10 @@ def parse_arguments() -> argparse.Namespace:
         parser.error(f"--cores={args.cores} exceeds the {len(os.sched_getaffinity(0))} available cores")
     if args.data == "simple" and (args.variant is not None or args.id_type):
         parser.error("--variant and --id-type require --data=realistic")
+    args.engines = args.engines or (["lineal"] if args.production else DEFAULT_ENGINES)
     for engine in args.engines:
+        if args.production and engine in PEERS:
+            parser.error(f"--engines contains {engine!r}, but --production runs only builds of Lineal")
         if engine not in PEERS and not get_launcher(engine).is_file():
             parser.error(f"--engines contains {engine!r}, which is neither an engine name nor a file")
     return args
@@ -140,10 +185,11 @@ def main() -> None:
     if args.prepare_only:
         return
     results = {engine: [] for engine in args.engines}
-    for round_index in range(args.runs):
-        for engine, runs in results.items():
-            runs.append(measure_run(engine, args, data_directory))
-            print(f"round {round_index + 1} {engine}: {format_result(runs[-1])} verified")
+    with start_store(args, data_directory) if args.production else contextlib.nullcontext() as store:
+        for round_index in range(args.runs):
+            for engine, runs in results.items():
+                runs.append(measure_run(engine, args, data_directory, store))
+                print(f"round {round_index + 1} {engine}: {format_result(runs[-1])} verified")
     print_summary(results)
 
 
