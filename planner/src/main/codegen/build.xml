@@ -18,7 +18,7 @@
     <copy file="src/main/codegen/config.fmpp" todir="${work.directory}" overwrite="true"/>
     <!-- The template has no extension point for these productions. Each is renamed, so that ours replaces it. -->
     <replaceregexp file="${work.directory}/templates/Parser.jj" flags="gm" encoding="UTF-8"
-        match="^(\w+) (AddHint|AddSelectItem|BinaryRowOperator|Expression3|GroupBy|JoinOrCommaTable|OrderByLimitOpt|ParenthesizedExpression|SqlSelectKeywords|TableRef3)\("
+        match="^(\w+) (AddHint|AddSelectItem|BinaryRowOperator|ExplicitTable|Expression3|GroupBy|JoinOrCommaTable|OrderByLimitOpt|ParenthesizedExpression|SqlSelectKeywords|TableRef3)\("
         replace="\1 Calcite\2("/>
     <replace file="${work.directory}/templates/Parser.jj" encoding="UTF-8"
         token="extends SqlAbstractParserImpl" value="extends GrammarBase"/>

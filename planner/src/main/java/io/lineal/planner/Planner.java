@@ -8,6 +8,7 @@ import io.lineal.core.plan.StagePlan;
 import io.lineal.core.settings.PlannerSettings;
 import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.Catalog;
+import io.lineal.core.table.ColumnDescription;
 import io.lineal.core.table.Metastore;
 import io.lineal.functions.Functions;
 import io.lineal.functions.kernel.Environment;
@@ -46,6 +47,9 @@ public final class Planner {
 
   /** A job, and the state that its session has once it has succeeded. */
   public record PlannedStatements(JobPlan plan, SessionState session) {}
+
+  /** The columns of a result, if there is one, and the session's state after the statements. */
+  public record DescribedStatements(List<ColumnDescription> columns, SessionState session) {}
 
   private Planner() {}
 
@@ -99,18 +103,9 @@ public final class Planner {
       PlanningContext context) {
     Settings settings = ScriptSettings.applyTimeZone(statements, session.settings());
     ColumnRegistry registry = new ColumnRegistry();
-    ExpressionFactory factory =
-        new ExpressionFactory(
-            functions,
-            new Environment(
-                settings.getValue(SqlSettings.TIME_ZONE), context.submitTimeMicros(), 0));
+    ExpressionFactory factory = createFactory(functions, settings, context);
     ScriptAnalyzer analyzer =
-        new ScriptAnalyzer(
-            source,
-            new SessionState(settings, session.currentNamespace(), session.temporaryViews()),
-            catalog,
-            registry,
-            factory);
+        new ScriptAnalyzer(source, session.withSettings(settings), catalog, registry, factory);
     List<StagePlan> stages =
         limitDepth(
             () -> {
@@ -139,6 +134,36 @@ public final class Planner {
             metastore == null ? null : metastore.createUpdate(),
             List.of());
     return new PlannedStatements(plan, analyzer.getSession());
+  }
+
+  /** Returns the columns of the statements' result, without optimizing or running them. */
+  public static DescribedStatements describeStatements(
+      List<Statement> statements,
+      SourceText source,
+      SessionState session,
+      Catalog catalog,
+      Functions functions,
+      PlanningContext context) {
+    Settings settings = ScriptSettings.applyTimeZone(statements, session.settings());
+    ScriptAnalyzer analyzer =
+        new ScriptAnalyzer(
+            source,
+            session.withSettings(settings),
+            catalog,
+            new ColumnRegistry(),
+            createFactory(functions, settings, context));
+    return limitDepth(
+        () -> {
+          statements.forEach(analyzer::analyzeStatement);
+          return new DescribedStatements(analyzer.describeResult(), analyzer.getSession());
+        });
+  }
+
+  private static ExpressionFactory createFactory(
+      Functions functions, Settings settings, PlanningContext context) {
+    return new ExpressionFactory(
+        functions,
+        new Environment(settings.getValue(SqlSettings.TIME_ZONE), context.submitTimeMicros(), 0));
   }
 
   private static <T> T limitDepth(Supplier<T> recursion) {

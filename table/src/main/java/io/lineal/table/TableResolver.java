@@ -13,6 +13,7 @@ import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.TableLocations;
 import io.lineal.transaction.CommitBlockedException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ public final class TableResolver {
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final Map<String, TableDefinition> warehouseTables =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final Map<TableDefinition, String> generatedNames = new HashMap<>();
   private final Set<String> checkedSpellings = new HashSet<>();
   private final Map<String, MetadataCatalog> restCatalogs =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
@@ -53,6 +55,19 @@ public final class TableResolver {
   /** Returns whether the user gave the table a path, as opposed to leaving it to the warehouse. */
   boolean isDeclared(String name) {
     return definitions.containsKey(name);
+  }
+
+  /** Gives equal definitions one name, such as {@code clicks#1}, which no catalog accepts. */
+  String declareTable(TableDefinition definition) {
+    String name =
+        generatedNames.computeIfAbsent(
+            definition,
+            _ ->
+                definition.path().replaceAll("/+$", "").replaceAll(".*/|\\W.*", "")
+                    + "#"
+                    + (generatedNames.size() + 1));
+    definitions.put(name, definition);
+    return name;
   }
 
   Set<String> getDeclaredNames() {

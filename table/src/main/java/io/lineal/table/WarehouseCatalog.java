@@ -176,6 +176,12 @@ public final class WarehouseCatalog implements Catalog {
   }
 
   @Override
+  public String declareTable(String definition) {
+    TableDefinition.checkAbsolute(List.of(definition), null);
+    return resolver.declareTable(TableDefinition.parseDefinition(definition));
+  }
+
+  @Override
   public void checkSpelling(String name) {
     if (findSuffix(name) == null) {
       resolver.findDefinition(name);

@@ -129,6 +129,11 @@ final class PlanningRun {
       }
 
       @Override
+      public String declareTable(String definition) {
+        return catalog.declareTable(definition);
+      }
+
+      @Override
       public Set<String> findAliases(String name) {
         return catalog.findAliases(name);
       }

@@ -1,5 +1,7 @@
 package io.lineal.core.table;
 
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.Field;
 import java.util.List;
@@ -55,6 +57,12 @@ public interface Catalog {
    */
   default Set<String> findAliases(String name) {
     return Set.of();
+  }
+
+  /** Returns a name by which {@link #findTable} reads {@code definition}, a PATH[?options]. */
+  default String declareTable(String definition) {
+    throw new LinealException(
+        ErrorCode.SQL_UNSUPPORTED, "The job's catalog cannot read the location " + definition);
   }
 
   /** Returns null if the catalog has only tables, and no namespaces, views or DDL. */

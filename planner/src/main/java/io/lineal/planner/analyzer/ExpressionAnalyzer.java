@@ -8,6 +8,7 @@ import io.lineal.core.type.TypeKind;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
+import io.lineal.planner.parser.Frame;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Syntax;
 import java.util.ArrayList;
@@ -250,6 +251,11 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
     }
     if (names.size() == 1 && NILADIC_FUNCTIONS.contains(first.toLowerCase(Locale.ROOT))) {
       return createCall(node, first.toLowerCase(Locale.ROOT));
+    }
+    if (names.size() > 2 && Frame.isStepId(first)) {
+      // The rest starts with an alias, as in df["a.x"].
+      return new ExpressionAnalyzer(context, scope.selectStep(first), builder, clause)
+          .resolveNames(names.subList(1, names.size()), node);
     }
     throw scope.createUnknownColumnError(String.join(".", names), node);
   }

@@ -14,7 +14,7 @@ import io.lineal.planner.parser.SqlErrors;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
-import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
 /** A table with a further column, for {@code input_file_name()}, that is constant in each file. */
@@ -26,7 +26,7 @@ record FileNameTable(Catalog.Table table, Function<InputFile, String> fileNamer)
    * Adds the column, which no name or star selects, if {@code select} reads one table and its text
    * mentions the function. The plan of the FROM clause is fixed before any call is analyzed.
    */
-  static Relation addColumn(Relation input, SqlSelect select, QueryContext context) {
+  static Relation addColumn(Relation input, SqlNode select, QueryContext context) {
     if (!(input.plan() instanceof Scan scan)
         || !context
             .source()
@@ -48,7 +48,14 @@ record FileNameTable(Catalog.Table table, Function<InputFile, String> fileNamer)
             Lists.append(scan.fields(), scan.table().getSchema().size()),
             Lists.append(scan.columns(), column)),
         Lists.append(
-            input.namedColumns(), new NamedColumn(null, FUNCTION_NAME + "()", column, true)));
+            input.namedColumns(),
+            new NamedColumn(null, FUNCTION_NAME + "()", column).restrictToQualified()));
+  }
+
+  static boolean isFileName(NamedColumn named) {
+    return named.qualifiedOnly()
+        && named.qualifier() == null
+        && named.name().equals(FUNCTION_NAME + "()");
   }
 
   static Expression resolveCall(FunctionAnalyzer call) {
@@ -56,11 +63,7 @@ record FileNameTable(Catalog.Table table, Function<InputFile, String> fileNamer)
       throw SqlErrors.createInvalid(call.node(), "input_file_name takes no arguments");
     }
     return call.analyzer().scope().columns().stream()
-        .filter(
-            named ->
-                named.qualifiedOnly()
-                    && named.qualifier() == null
-                    && named.name().equals(FUNCTION_NAME + "()"))
+        .filter(FileNameTable::isFileName)
         .map(NamedColumn::column)
         .findFirst()
         .orElseThrow(

@@ -40,6 +40,9 @@ final class FromAnalyzer {
   }
 
   static Relation readTable(SqlIdentifier name, QueryContext context) {
+    if (context.frame() != null && context.frame().hasStep(name)) {
+      return context.frame().readStep(name, context).relation();
+    }
     SharedRelation commonTable = context.commonTables().get(Namespace.getKey(name));
     Relation relation =
         commonTable != null
@@ -78,9 +81,11 @@ final class FromAnalyzer {
                   .withNames(aliased.columns(), node)
                   .withQualifier(aliased.alias()),
               aliased.alias());
+      // The aliases of a DataFrame remain visible, as the source of MERGE needs.
+      case Syntax.DataFrame _ -> QueryAnalyzer.analyzeQuery(node, context);
       case Syntax.LateralQuery lateral -> analyzeRelation(lateral.query());
       case Syntax.Pivot pivot ->
-          PivotAnalyzer.analyzePivot(pivot, analyzeRelation(pivot.relation()), context);
+          PivotAnalyzer.analyzePivot(pivot, analyzeRelation(pivot.relation()), null, context);
       case Syntax.Unpivot unpivot ->
           UnpivotAnalyzer.analyzeUnpivot(
               unpivot, node, analyzeRelation(unpivot.relation()), context);

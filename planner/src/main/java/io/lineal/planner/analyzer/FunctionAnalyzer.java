@@ -109,6 +109,7 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
       case "current_catalog", "current_database", "current_schema" -> analyzeCurrentName();
       case "decode" -> call.arguments().size() > 2 ? analyzeDecode() : analyzeScalar();
       case "arrays_zip" -> nameZippedFields(analyzeScalar());
+      case "with_field", "drop_field" -> StructUpdates.analyzeCall(this);
       case "struct" -> analyzeStruct(node, call.arguments(), analyzer);
       default ->
           LambdaAnalyzer.hasLambda(call)

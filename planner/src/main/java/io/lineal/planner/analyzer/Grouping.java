@@ -125,9 +125,13 @@ final class Grouping {
             Lists.flatMap(results.keySet(), AggregateValue::getOperands),
             builder::findSourceColumns);
     List<ColumnReference> unused = Lists.filter(columns, column -> !used.contains(column));
-    keys = List.copyOf(unused);
+    return groupByColumns(unused);
+  }
+
+  List<ColumnReference> groupByColumns(List<ColumnReference> columns) {
+    keys = Lists.removeDuplicates(columns);
     keySets = List.of(keys);
-    return unused;
+    return columns;
   }
 
   Expression addAggregate(AggregateValue call, SourcePosition position) {

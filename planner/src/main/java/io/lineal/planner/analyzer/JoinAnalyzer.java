@@ -154,10 +154,7 @@ final class JoinAnalyzer {
       List<NamedColumn> leading = suppliesKeys ? Lists.concat(hidden, keys) : keys;
       for (NamedColumn column :
           Lists.<NamedColumn>removeDuplicates(Lists.concat(leading, input.namedColumns()))) {
-        columns.add(
-            keys.contains(column)
-                ? new NamedColumn(column.qualifier(), column.name(), column.column(), true)
-                : column);
+        columns.add(keys.contains(column) ? column.restrictToQualified() : column);
       }
     }
     return new Relation(

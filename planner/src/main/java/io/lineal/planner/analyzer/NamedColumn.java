@@ -1,6 +1,7 @@
 package io.lineal.planner.analyzer;
 
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.planner.parser.Frame;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,16 +9,43 @@ import org.jspecify.annotations.Nullable;
  *
  * @param qualifier the name or alias of its relation
  * @param qualifiedOnly whether USING has replaced it for unqualified references
+ * @param planIds its further qualifiers in a DataFrame plan
  */
 record NamedColumn(
-    @Nullable String qualifier, String name, ColumnReference column, boolean qualifiedOnly) {
+    @Nullable String qualifier,
+    String name,
+    ColumnReference column,
+    boolean qualifiedOnly,
+    PlanIds planIds) {
   NamedColumn(@Nullable String qualifier, String name, ColumnReference column) {
-    this(qualifier, name, column, false);
+    this(qualifier, name, column, false, PlanIds.NONE);
+  }
+
+  NamedColumn restrictToQualified() {
+    return new NamedColumn(qualifier, name, column, true, planIds);
+  }
+
+  NamedColumn withQualifier(@Nullable String newQualifier) {
+    return new NamedColumn(newQualifier, name, column, qualifiedOnly, planIds);
+  }
+
+  NamedColumn withColumn(ColumnReference newColumn) {
+    return new NamedColumn(qualifier, name, newColumn, qualifiedOnly, planIds);
+  }
+
+  /** Returns the column as a select list emits it when it has written {@code spelling}. */
+  NamedColumn spellAs(String spelling) {
+    return new NamedColumn(qualifier, spelling, column, false, planIds);
+  }
+
+  NamedColumn addPlanId(String stepId) {
+    return new NamedColumn(qualifier, name, column, qualifiedOnly, planIds.add(stepId));
   }
 
   boolean isVisibleWith(@Nullable String referenceQualifier) {
     return referenceQualifier == null
         ? !qualifiedOnly
-        : referenceQualifier.equalsIgnoreCase(qualifier);
+        : referenceQualifier.equalsIgnoreCase(qualifier)
+            || (Frame.isStepId(referenceQualifier) && planIds.contains(referenceQualifier));
   }
 }

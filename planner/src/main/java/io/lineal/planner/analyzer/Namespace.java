@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,9 @@ final class Namespace {
   /** The structs whose fields a star has expanded in the order of a JSON table's keys. */
   private final Set<Expression> jsonOrderedStructs = new HashSet<>();
 
+  /** The columns of local data whose schema permits NULL, whatever values they have. */
+  private final Set<ColumnReference> nullableValues = new HashSet<>();
+
   private final JsonHashCheck jsonHashCheck = new JsonHashCheck();
 
   private final Consumer<String> readListener;
@@ -117,6 +121,23 @@ final class Namespace {
 
   Set<Expression> getJsonOrderedStructs() {
     return jsonOrderedStructs;
+  }
+
+  Set<ColumnReference> getNullableValues() {
+    return nullableValues;
+  }
+
+  /** Reads the files or the Iceberg table of a {@code definition} in the form PATH[?options]. */
+  Relation readLocation(String definition, SqlNode node, ColumnRegistry registry) {
+    SqlIdentifier name =
+        new SqlIdentifier(
+            SqlErrors.callAt(node, () -> catalog.declareTable(definition)),
+            node.getParserPosition());
+    Relation table = findTable(name, registry);
+    if (table == null) {
+      throw NameResolver.createTableNotFoundError(name);
+    }
+    return table;
   }
 
   JsonHashCheck getJsonHashCheck() {

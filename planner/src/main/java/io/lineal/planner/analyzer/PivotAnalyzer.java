@@ -14,12 +14,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
 
 /** Converts PIVOT to an aggregation with one filtered call per value and aggregate. */
 final class PivotAnalyzer {
   private PivotAnalyzer() {}
 
-  static Relation analyzePivot(Syntax.Pivot pivot, Relation input, QueryContext context) {
+  /** Groups by {@code givenKeys}, or if that is null by the columns that {@code pivot} omits. */
+  static Relation analyzePivot(
+      Syntax.Pivot pivot,
+      Relation input,
+      @Nullable List<ColumnReference> givenKeys,
+      QueryContext context) {
     SqlNode node = pivot.column();
     PlanBuilder builder = new PlanBuilder(input.plan(), context);
     Grouping grouping = new Grouping(context, builder);
@@ -64,12 +70,15 @@ final class PivotAnalyzer {
                 : valueName + "_" + getName(aggregateItem, result, context));
       }
     }
-    List<ColumnReference> keys = grouping.groupByUnusedColumns(input.getColumns());
+    List<ColumnReference> keys =
+        givenKeys == null
+            ? grouping.groupByUnusedColumns(input.getColumns())
+            : grouping.groupByColumns(givenKeys);
     grouping.addAggregation(node);
     List<ColumnReference> columns =
         builder.computeColumns(Lists.concat(keys, nullIfEmpty ? nullableResults : results), node);
     List<String> keyNames =
-        Lists.select(input.getNames(), Lists.findIndexes(input.getColumns(), keys::contains));
+        Lists.select(input.getNames(), Lists.map(keys, input.getColumns()::indexOf));
     return Relation.create(builder.getPlan(), Lists.concat(keyNames, names), columns);
   }
 

@@ -9,6 +9,7 @@ import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode.Values;
 import io.lineal.planner.logical.Plans;
+import io.lineal.planner.parser.Frame;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Syntax;
 import java.util.ArrayList;
@@ -56,7 +57,10 @@ final class QueryAnalyzer {
           case ORDER_BY -> analyzeQuery(body, context);
           case UNION, INTERSECT, EXCEPT -> SetOperations.analyzeOperation((SqlCall) body, context);
           case VALUES -> analyzeValues((SqlCall) body, context);
-          case EXPLICIT_TABLE -> FromAnalyzer.readTable(((SqlCall) body).operand(0), context);
+          case EXPLICIT_TABLE ->
+              Syntax.unwrap(body) instanceof Syntax.DataFrame(Frame frame)
+                  ? FrameAnalyzer.analyzeFrame(frame, context)
+                  : FromAnalyzer.readTable(((SqlCall) body).operand(0), context);
           default -> throw SqlErrors.createInvalid(body, "A query is expected");
         };
     PlanBuilder builder = new PlanBuilder(relation.plan(), context);

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param commonTables the CTEs in scope, by lower-case name
  * @param outer the scope of the enclosing query, for correlated references
+ * @param frame has the steps of the enclosing DataFrame plan, if any
  */
 record QueryContext(
     SourceText source,
@@ -28,15 +29,20 @@ record QueryContext(
     ExpressionFactory factory,
     Namespace namespace,
     Map<String, SharedRelation> commonTables,
-    Scope outer) {
+    Scope outer,
+    @Nullable FrameAnalyzer frame) {
+  QueryContext withFrame(FrameAnalyzer newFrame) {
+    return new QueryContext(source, registry, factory, namespace, commonTables, outer, newFrame);
+  }
+
   QueryContext withOuter(Scope scope) {
-    return new QueryContext(source, registry, factory, namespace, commonTables, scope);
+    return new QueryContext(source, registry, factory, namespace, commonTables, scope, frame);
   }
 
   QueryContext withCommonTable(String name, SharedRelation relation) {
     Map<String, SharedRelation> tables = new HashMap<>(commonTables);
     tables.put(name.toLowerCase(Locale.ROOT), relation);
-    return new QueryContext(source, registry, factory, namespace, tables, outer);
+    return new QueryContext(source, registry, factory, namespace, tables, outer, frame);
   }
 
   /** Searches {@code scope} for a name that the script has written. */
@@ -51,7 +57,7 @@ record QueryContext(
 
   /** Returns the context of a statement, in which views are analyzed. */
   QueryContext getTopLevel() {
-    return new QueryContext(source, registry, factory, namespace, Map.of(), Scope.EMPTY);
+    return new QueryContext(source, registry, factory, namespace, Map.of(), Scope.EMPTY, null);
   }
 
   Scope createScope(Relation relation) {

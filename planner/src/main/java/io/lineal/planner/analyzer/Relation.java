@@ -28,7 +28,7 @@ record Relation(LogicalNode plan, List<NamedColumn> namedColumns) {
     return Lists.map(getVisibleColumns(), NamedColumn::name);
   }
 
-  private List<NamedColumn> getVisibleColumns() {
+  List<NamedColumn> getVisibleColumns() {
     return Lists.filter(namedColumns, column -> !column.qualifiedOnly());
   }
 
@@ -38,9 +38,7 @@ record Relation(LogicalNode plan, List<NamedColumn> namedColumns) {
 
   Relation withQualifier(@Nullable String qualifier) {
     return new Relation(
-        plan,
-        Lists.map(
-            getVisibleColumns(), item -> new NamedColumn(qualifier, item.name(), item.column())));
+        plan, Lists.map(getVisibleColumns(), item -> item.withQualifier(qualifier)));
   }
 
   /** Applies the column list at {@code node}; an empty list keeps the names. */

@@ -24,8 +24,29 @@ record Scope(List<NamedColumn> columns, @Nullable Scope outer) {
   }
 
   List<NamedColumn> listMatches(@Nullable String qualifier, String name) {
-    return Lists.filter(
-        columns, column -> column.name().equalsIgnoreCase(name) && column.isVisibleWith(qualifier));
+    List<NamedColumn> matches =
+        Lists.filter(
+            columns,
+            column -> column.name().equalsIgnoreCase(name) && column.isVisibleWith(qualifier));
+    if (matches.size() > 1
+        && matches.stream().allMatch(match -> match.column().equals(matches.getFirst().column()))) {
+      // A DataFrame can select one column twice.
+      return matches.subList(0, 1);
+    }
+    if (matches.size() < 2 || qualifier == null) {
+      return matches;
+    }
+    // As in Spark, the DataFrame that is an input itself precedes one that another input has read.
+    List<NamedColumn> direct =
+        Lists.filter(matches, column -> column.planIds().isLatest(qualifier));
+    return direct.isEmpty() ? matches : direct;
+  }
+
+  /** Returns the columns that a DataFrame step has emitted, in this scope and those around it. */
+  Scope selectStep(String stepId) {
+    return new Scope(
+        Lists.filter(columns, column -> column.planIds().contains(stepId)),
+        outer == null ? null : outer.selectStep(stepId));
   }
 
   boolean containsColumn(ColumnReference column) {

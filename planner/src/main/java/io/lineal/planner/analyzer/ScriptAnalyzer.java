@@ -6,6 +6,7 @@ import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.Catalog;
+import io.lineal.core.table.ColumnDescription;
 import io.lineal.core.table.Metastore;
 import io.lineal.core.type.Field;
 import io.lineal.planner.inspection.ResultRows;
@@ -46,6 +47,7 @@ public final class ScriptAnalyzer {
   private final Map<String, String> settings;
   private final List<QueryOutput> results = new ArrayList<>();
   private @Nullable SqlNode resultNode;
+  private @Nullable Relation resultRows;
   private int commitGroup;
   private boolean isInPreamble = true;
 
@@ -58,7 +60,7 @@ public final class ScriptAnalyzer {
       ExpressionFactory factory) {
     this.catalog = catalog;
     Namespace namespace = new Namespace(catalog, session, this::handleRead);
-    context = new QueryContext(source, registry, factory, namespace, Map.of(), Scope.EMPTY);
+    context = new QueryContext(source, registry, factory, namespace, Map.of(), Scope.EMPTY, null);
     names = namespace.getNames();
     writes =
         new WriteAnalyzer(
@@ -103,6 +105,13 @@ public final class ScriptAnalyzer {
       case Statement.Commit _ -> finishGroup();
     }
     return List.of();
+  }
+
+  /** Returns the columns of the result, with their types before they are made storable. */
+  public List<ColumnDescription> describeResult() {
+    return resultRows == null
+        ? List.of()
+        : Nullability.describeColumns(resultRows, context.namespace().getNullableValues());
   }
 
   /** Returns the state after the statements so far. */
@@ -184,6 +193,7 @@ public final class ScriptAnalyzer {
         new QueryOutput(
             result.plan(), result.getColumns(), new StageOutput.Result(fields), commitGroup));
     resultNode = node;
+    resultRows = relation;
     writes.addQuery(commitGroup);
     return fields;
   }

@@ -7,10 +7,12 @@ import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Syntax;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
@@ -29,27 +31,41 @@ final class SelectAnalyzer {
   private final Grouping grouping;
   private final SelectList selectList;
 
+  /** For each select item, the count of columns up to its last one. */
+  private final List<Integer> itemEnds = new ArrayList<>();
+
   /**
    * A name in QUALIFY that denotes both an input column and a window function of the select list.
    */
   private @Nullable SqlNode shadowedWindow;
 
   SelectAnalyzer(SqlSelect select, QueryContext context) {
+    this(select, analyzeFrom(select, context), context);
+  }
+
+  /** Takes {@code input} in place of the FROM clause. */
+  SelectAnalyzer(SqlSelect select, Relation input, QueryContext context) {
     this.select = select;
     this.context = context;
-    hints = new Hints(Objects.requireNonNullElse(select.getHints(), SqlNodeList.EMPTY));
-    SqlNode from = select.getFrom();
-    Relation input =
-        from == null
-            ? FromAnalyzer.createSingleRow()
-            : FileNameTable.addColumn(
-                new FromAnalyzer(context, hints.getBroadcastNames()).analyzeRelation(from),
-                select,
-                context);
+    hints = getHints(select);
     builder = new PlanBuilder(input.plan(), context);
     scope = addTimeWindow(context.createScope(input));
     grouping = new Grouping(context, builder);
     selectList = new SelectList(context, builder);
+  }
+
+  private static Hints getHints(SqlSelect select) {
+    return new Hints(Objects.requireNonNullElse(select.getHints(), SqlNodeList.EMPTY));
+  }
+
+  private static Relation analyzeFrom(SqlSelect select, QueryContext context) {
+    SqlNode from = select.getFrom();
+    return from == null
+        ? FromAnalyzer.createSingleRow()
+        : FileNameTable.addColumn(
+            new FromAnalyzer(context, getHints(select).getBroadcastNames()).analyzeRelation(from),
+            select,
+            context);
   }
 
   Relation analyzeSelect(Syntax.OrderedQuery clauses) {
@@ -69,7 +85,10 @@ final class SelectAnalyzer {
     ExpressionAnalyzer itemAnalyzer =
         createAnalyzer(
             new Clause("SELECT", grouping, windows, selectList::resolveInputFirst, matcher));
-    select.getSelectList().forEach(item -> selectList.addItem(item, itemAnalyzer));
+    for (SqlNode item : select.getSelectList()) {
+      selectList.addItem(item, itemAnalyzer);
+      itemEnds.add(selectList.getSize());
+    }
     if (group != null) {
       grouping.analyzeKeys(group, selectList, createAnalyzer(grouping.getKeyClause()));
     }
@@ -92,7 +111,7 @@ final class SelectAnalyzer {
         createAnalyzer(new Clause("ORDER BY", grouping, windows, selectList::resolveOutputFirst));
     OrderAnalyzer order = new OrderAnalyzer(clauses, selectList.getColumns(), orderAnalyzer);
 
-    boolean aggregated = group != null || select.getHaving() != null || grouping.hasCalls();
+    boolean aggregated = isAggregated();
     if (aggregated) {
       new ClauseCombinations(select, selectList, grouping, builder)
           .checkClauses(having, qualify, order.getSortKeys());
@@ -114,6 +133,18 @@ final class SelectAnalyzer {
     hints.applyRepartition(orderAnalyzer);
     order.applyClauses();
     return Relation.create(builder.getPlan(), selectList.getNames(), selectList.getColumns());
+  }
+
+  boolean isAggregated() {
+    return select.getGroup() != null || select.getHaving() != null || grouping.hasCalls();
+  }
+
+  /** Divides the columns of {@code output} among the items, of which a star has several. */
+  List<List<NamedColumn>> groupByItem(Relation output) {
+    return IntStream.range(0, itemEnds.size())
+        .mapToObj(
+            i -> output.namedColumns().subList(i == 0 ? 0 : itemEnds.get(i - 1), itemEnds.get(i)))
+        .toList();
   }
 
   private Scope addTimeWindow(Scope input) {

@@ -36,6 +36,10 @@ final class SelectList {
     this.builder = builder;
   }
 
+  int getSize() {
+    return items.size();
+  }
+
   List<String> getNames() {
     return Lists.map(items, Item::name);
   }
@@ -67,14 +71,19 @@ final class SelectList {
     } else {
       Expression value = analyzer.analyzeExpression(expression);
       addValue(
-          item.aliases().isEmpty() ? getDefaultName(expression, node) : item.aliases().getFirst(),
+          item.aliases().isEmpty()
+              ? getDefaultName(expression, node, analyzer.scope())
+              : item.aliases().getFirst(),
           value,
           node);
       context.namespace().getJsonHashCheck().addListedColumn(items.getLast().column());
     }
   }
 
-  private String getDefaultName(SqlNode expression, SqlNode item) {
+  private String getDefaultName(SqlNode expression, SqlNode item, Scope scope) {
+    if (context.frame() != null) {
+      return new SparkNames(scope, context.source()).getColumnName(expression);
+    }
     if (expression instanceof SqlIdentifier identifier) {
       return identifier.names.getLast();
     }

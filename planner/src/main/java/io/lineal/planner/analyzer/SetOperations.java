@@ -28,12 +28,21 @@ final class SetOperations {
     List<Relation> operands =
         Lists.map(queries, query -> QueryAnalyzer.analyzeQuery(query, context));
     new JsonFieldOrder(context.namespace(), call).checkOperands(operands, queries);
+    return combineRelations(
+        call.getKind(), ((SqlSetOperator) call.getOperator()).isAll(), operands, call, context);
+  }
+
+  static Relation combineRelations(
+      SqlKind operation,
+      boolean keepsDuplicates,
+      List<Relation> operands,
+      SqlNode call,
+      QueryContext context) {
     List<Relation> inputs = castPairwise(operands, call, context);
-    boolean keepsDuplicates = ((SqlSetOperator) call.getOperator()).isAll();
-    if (call.getKind() != SqlKind.UNION || !keepsDuplicates) {
+    if (operation != SqlKind.UNION || !keepsDuplicates) {
       Grouping.refuseMapKeys(inputs.getFirst().getColumns(), call);
     }
-    if (call.getKind() == SqlKind.UNION) {
+    if (operation == SqlKind.UNION) {
       Relation union = createUnion(inputs, context);
       return keepsDuplicates ? union : removeDuplicates(union);
     }
@@ -45,13 +54,13 @@ final class SetOperations {
         keepsDuplicates ? numberDuplicates(inputs.getLast(), call, context) : inputs.getLast();
     List<Expression> conditions =
         Expressions.matchNullSafely(left.getColumns(), right.getColumns());
-    JoinKind kind = call.getKind() == SqlKind.INTERSECT ? JoinKind.SEMI : JoinKind.ANTI;
+    JoinKind kind = operation == SqlKind.INTERSECT ? JoinKind.SEMI : JoinKind.ANTI;
     return inputs.getFirst().withPlan(new Join(kind, left.plan(), right.plan(), conditions));
   }
 
   /** As in Spark, each operand widens those before it, which may be cast several times. */
   private static List<Relation> castPairwise(
-      List<Relation> operands, SqlCall call, QueryContext context) {
+      List<Relation> operands, SqlNode call, QueryContext context) {
     List<Relation> inputs = new ArrayList<>(operands.subList(0, 1));
     for (Relation operand : operands.subList(1, operands.size())) {
       List<ColumnReference> columns = inputs.getFirst().getColumns();

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The constructs that the parser extension adds to Calcite's syntax tree. */
 public sealed interface Syntax {
+  record DataFrame(Frame frame) implements Syntax {}
+
   record Constant(Expression.Literal literal) implements Syntax {}
 
   record Cast(SqlNode operand, DataType type, boolean nullOnError) implements Syntax {}

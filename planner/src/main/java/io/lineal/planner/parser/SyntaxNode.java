@@ -23,7 +23,11 @@ final class SyntaxNode extends SqlDynamicParam {
 
   @Override
   public SqlKind getKind() {
-    return syntax instanceof Syntax.OrderedQuery ? SqlKind.ORDER_BY : SqlKind.OTHER;
+    return switch (syntax) {
+      case Syntax.OrderedQuery _ -> SqlKind.ORDER_BY;
+      case Syntax.DataFrame _ -> SqlKind.EXPLICIT_TABLE;
+      default -> SqlKind.OTHER;
+    };
   }
 
   @Override

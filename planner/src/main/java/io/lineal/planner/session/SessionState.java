@@ -36,4 +36,8 @@ public record SessionState(
   public SessionState(Settings settings) {
     this(settings, null, Map.of());
   }
+
+  public SessionState withSettings(Settings newSettings) {
+    return new SessionState(newSettings, currentNamespace, temporaryViews);
+  }
 }
