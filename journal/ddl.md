@@ -34,6 +34,21 @@ Views, namespaces and names are no table commits. They are a list that the leade
 | A delayed deletion of `v1.metadata.json` hits the next table | Keep the last version forever; never reuse a version number | The latter. With a kept version, Spark would see an empty table and could write to it |
 | Files after `DROP; CREATE` | Delete at the commit; leave to expiry | Expiry, because running jobs may read them |
 
+## Delayed requests to a REST catalog
+
+`DELETE /tables/t` and a rename name a table, not its UUID. A test held one back until `t` was created again, and the catalog dropped the new table.
+
+| Option | Verdict |
+| --- | --- |
+| Never repeat an unanswered request | One 503 fails the job, and the scheduler's rerun sends the second copy anyway |
+| `Idempotency-Key` | Only newer catalogs honor it, and only for a stated time |
+| Rename to a unique name, and keep the table there | Safe for any number of delayed requests, but `PURGE` would keep the files, and it cannot serve a rename |
+| Rename into a temporary namespace, which is then dropped | Leaves nothing behind, but every `DROP TABLE` would need the permission to create namespaces |
+| **Rename to a unique name, act there, and leave a placeholder if that rename had an unanswered copy** | Built. It also moves back a table that another writer replaced after the check |
+
+The chosen design withstands any delay of one kind of request. A delayed second request of the same change can remove the placeholder; a delayed first one that arrives after that
+would move a later table to the unique name, without deleting it.
+
 ## Unknown catalogs
 
 `lake.db.t` is either a catalog's table or one in a nested namespace, and an `INSERT` creates missing tables. Requiring every namespace to exist would have broken each script that writes `db.t` into a new directory. Refusing only if `db.t` exists would still put the first `CREATE TABLE lake.db.t` where Spark does not look. So a new name of three parts needs its first part to exist, which breaks only the first creation of a nested namespace.

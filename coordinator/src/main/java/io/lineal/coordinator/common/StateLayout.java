@@ -12,6 +12,7 @@ public record StateLayout(String rootUri) {
         getHistoryDirectory(),
         getSubmissionKeyDirectory(),
         getSplitOwnerDirectory(),
+        getCatalogRequestDirectory(),
         getJarDirectory());
   }
 
@@ -37,6 +38,10 @@ public record StateLayout(String rootUri) {
 
   public String getSplitOwnerDirectory() {
     return Uris.resolveUri(rootUri, "split-owners-v1");
+  }
+
+  public String getCatalogRequestDirectory() {
+    return Uris.resolveUri(rootUri, "catalog-requests-v1");
   }
 
   public String getJarDirectory() {

@@ -1,5 +1,6 @@
 package io.lineal.coordinator.leader;
 
+import io.lineal.coordinator.common.StateLayout;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogUpdate;
@@ -18,14 +19,16 @@ import java.util.Map;
 import java.util.Objects;
 
 /** Carries out the scheduler's commands on namespaces, views and table names. Every call blocks. */
-record CatalogTasks(Store store) {
+record CatalogTasks(Store store, StateLayout layout) {
   Event updateCatalog(Command.UpdateCatalog command) {
     String jobId = command.job().jobId();
     CatalogUpdate update = getUpdate(command);
     try {
       Store jobStore = MountedStore.guardVolumes(store, command.job().plan().volumes());
       CatalogClient client = Warehouse.open(jobStore, update.warehouse()).getClient();
-      new CatalogUpdater(client, jobId, command.commits()).applyChanges(update.changes());
+      new CatalogUpdater(
+              client, store, layout.getCatalogRequestDirectory(), jobId, command.commits())
+          .applyChanges(update.changes());
       Map.Entry<Integer, String> lastTransaction = command.job().listTransactionUris().lastEntry();
       if (lastTransaction != null) {
         store.putObject(

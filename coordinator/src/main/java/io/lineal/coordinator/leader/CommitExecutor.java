@@ -51,7 +51,7 @@ final class CommitExecutor {
     this.term = term;
     this.events = events;
     this.transactionTasks = transactionTasks;
-    this.catalogTasks = new CatalogTasks(context.store());
+    this.catalogTasks = new CatalogTasks(context.store(), context.layout());
     this.volumeTasks = new VolumeTasks(context.store(), context.layout().rootUri(), timeouts);
   }
 

@@ -1,5 +1,6 @@
 package io.lineal.table.catalog;
 
+import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.PropertyChange;
 import io.lineal.table.iceberg.MetadataCatalog;
 import java.util.List;
@@ -46,9 +47,14 @@ public interface CatalogClient {
   MetadataCatalog openTable(TableIdentifier identifier);
 
   /** Removes the table at {@code address} if it is {@linkplain DroppedTables marked as dropped}. */
-  void removeTable(String address, boolean purges);
+  void removeTable(String address, boolean purges, ChangeContext context);
 
-  void renameTable(TableIdentifier source, TableIdentifier destination);
+  /** Returns false if {@code source} is not the table with this {@code uuid}. */
+  boolean renameTable(
+      TableIdentifier source,
+      @Nullable String uuid,
+      TableIdentifier destination,
+      ChangeContext context);
 
   List<String> listViews(Namespace namespace);
 
@@ -57,5 +63,6 @@ public interface CatalogClient {
   /** Replaces {@code base}, or creates the view if that is null. */
   void commitView(TableIdentifier identifier, @Nullable ViewMetadata base, ViewMetadata updated);
 
-  void dropView(TableIdentifier identifier, ViewMetadata base);
+  /** Removes the view if its current version is {@code base}. */
+  void dropView(TableIdentifier identifier, CatalogChange.ViewVersion base, ChangeContext context);
 }

@@ -4,6 +4,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.TableCommit;
+import io.lineal.storage.Store;
 import java.util.List;
 import java.util.Objects;
 import org.apache.iceberg.TableMetadata;
@@ -14,12 +15,21 @@ import org.jspecify.annotations.Nullable;
 /** Applies a job's {@link CatalogUpdate}. After an interruption it is repeated from the start. */
 public final class CatalogUpdater {
   private final CatalogClient client;
+  private final Store store;
+  private final String requestDirectory;
   private final String jobId;
   private final List<TableCommit> commits;
 
   /** {@code commits} are those of the job, which identify the tables that it has created. */
-  public CatalogUpdater(CatalogClient client, String jobId, List<TableCommit> commits) {
+  public CatalogUpdater(
+      CatalogClient client,
+      Store store,
+      String requestDirectory,
+      String jobId,
+      List<TableCommit> commits) {
     this.client = client;
+    this.store = store;
+    this.requestDirectory = requestDirectory;
     this.jobId = jobId;
     this.commits = commits;
   }
@@ -27,7 +37,10 @@ public final class CatalogUpdater {
   public void applyChanges(List<CatalogChange> changes) {
     for (int i = 0; i < changes.size(); i++) {
       try {
-        applyChange(changes.get(i), changes.subList(i + 1, changes.size()));
+        applyChange(
+            changes.get(i),
+            changes.subList(i + 1, changes.size()),
+            new ChangeContext(store, requestDirectory, jobId, i));
       } catch (LinealException e) {
         List<String> applied =
             changes.subList(0, i).stream().map(CatalogChange::describeChange).toList();
@@ -45,7 +58,8 @@ public final class CatalogUpdater {
     }
   }
 
-  private void applyChange(CatalogChange change, List<CatalogChange> laterChanges) {
+  private void applyChange(
+      CatalogChange change, List<CatalogChange> laterChanges, ChangeContext context) {
     switch (change) {
       case CatalogChange.CreateNamespace creation ->
           client.createNamespace(
@@ -56,14 +70,15 @@ public final class CatalogUpdater {
       case CatalogChange.DropNamespace drop ->
           client.dropNamespace(CatalogNames.createNamespace(drop.levels()));
       case CatalogChange.RemoveTable removal ->
-          client.removeTable(removal.address(), removal.purges());
-      case CatalogChange.RenameTable rename -> renameTable(rename, laterChanges);
+          client.removeTable(removal.address(), removal.purges(), context);
+      case CatalogChange.RenameTable rename -> renameTable(rename, laterChanges, context);
       case CatalogChange.SetView view -> setView(view);
-      case CatalogChange.DropView drop -> dropView(drop);
+      case CatalogChange.DropView drop -> dropView(drop, context);
     }
   }
 
-  private void renameTable(CatalogChange.RenameTable rename, List<CatalogChange> laterChanges) {
+  private void renameTable(
+      CatalogChange.RenameTable rename, List<CatalogChange> laterChanges, ChangeContext context) {
     String uuid =
         rename.uuid() != null
             ? rename.uuid()
@@ -72,11 +87,10 @@ public final class CatalogUpdater {
                 .findFirst()
                 .map(TableCommit::tableUuid)
                 .orElse(null);
-    if (hasTable(rename.source(), uuid)) {
-      client.renameTable(
-          CatalogNames.createIdentifier(rename.source()),
-          CatalogNames.createIdentifier(rename.destination()));
-    } else if (!hasTable(rename.destination(), uuid)
+    if (!client.renameTable(
+            CatalogNames.createIdentifier(rename.source()), uuid,
+            CatalogNames.createIdentifier(rename.destination()), context)
+        && !hasTable(rename.destination(), uuid)
         && laterChanges.stream().noneMatch(later -> movesTable(later, rename.name()))) {
       throw createConflict("another writer has dropped or renamed the table");
     }
@@ -111,16 +125,15 @@ public final class CatalogUpdater {
         identifier, current, IcebergViews.addVersion(current, change.definition(), jobId));
   }
 
-  private void dropView(CatalogChange.DropView drop) {
+  private void dropView(CatalogChange.DropView drop, ChangeContext context) {
     TableIdentifier identifier = CatalogNames.createIdentifier(drop.identifier());
     ViewMetadata current = client.loadView(identifier);
-    if (current == null || !current.uuid().equals(drop.base().uuid())) {
-      return;
-    }
-    if (current.currentVersionId() != drop.base().versionId()) {
+    if (current != null
+        && current.uuid().equals(drop.base().uuid())
+        && current.currentVersionId() != drop.base().versionId()) {
       throw createConflict("another writer has changed the view");
     }
-    client.dropView(identifier, current);
+    client.dropView(identifier, drop.base(), context);
   }
 
   private static LinealException createConflict(String cause) {

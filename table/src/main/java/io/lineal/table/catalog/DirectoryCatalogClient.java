@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.type.TypeReference;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.PropertyChange;
 import io.lineal.storage.Store;
@@ -108,7 +109,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
 
   /** Like the hadoop catalog, deletes the table's files also without {@code purges}. */
   @Override
-  public void removeTable(String address, boolean purges) {
+  public void removeTable(String address, boolean purges, ChangeContext context) {
     String parentUri = address.substring(0, address.lastIndexOf('/'));
     if (!parentUri.equals(rootUri)) {
       // A namespace that its first table has created outlasts its last table.
@@ -118,7 +119,11 @@ public final class DirectoryCatalogClient implements CatalogClient {
   }
 
   @Override
-  public void renameTable(TableIdentifier source, TableIdentifier destination) {
+  public boolean renameTable(
+      TableIdentifier source,
+      @Nullable String uuid,
+      TableIdentifier destination,
+      ChangeContext context) {
     throw new UnsupportedOperationException("A directory lacks " + Capability.RENAME_TABLES);
   }
 
@@ -146,8 +151,12 @@ public final class DirectoryCatalogClient implements CatalogClient {
   }
 
   @Override
-  public void dropView(TableIdentifier identifier, ViewMetadata base) {
-    replaceView(identifier, base, null);
+  public void dropView(
+      TableIdentifier identifier, CatalogChange.ViewVersion base, ChangeContext context) {
+    ViewMetadata current = loadView(identifier);
+    if (base.equals(IcebergViews.findVersion(current))) {
+      replaceView(identifier, current, null);
+    }
   }
 
   private void replaceView(

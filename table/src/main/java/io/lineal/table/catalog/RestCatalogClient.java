@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.PropertyChange;
 import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.DroppedTables;
@@ -62,7 +63,8 @@ public final class RestCatalogClient implements CatalogClient {
             .merge(Map.of());
     prefixUrl =
         config.containsKey("prefix") ? Uris.resolveUri(apiUrl + config.get("prefix"), "") : apiUrl;
-    levelSeparator = config.getOrDefault("namespace-separator", "%1F");
+    levelSeparator =
+        config.getOrDefault("namespace-separator", RestCatalog.DEFAULT_LEVEL_SEPARATOR);
   }
 
   @Override
@@ -117,12 +119,24 @@ public final class RestCatalogClient implements CatalogClient {
 
   @Override
   public void dropNamespace(Namespace namespace) {
+    for (String name : listNames(namespace, "tables")) {
+      if (isPlaceholder(namespace, name)) {
+        deleteResource(formatUrl(TableIdentifier.of(namespace, name), "tables"));
+      }
+    }
     deleteResource(formatUrl(namespace));
   }
 
   @Override
   public List<String> listTables(Namespace namespace) {
-    return listNames(namespace, "tables");
+    return listNames(namespace, "tables").stream()
+        .filter(name -> !isPlaceholder(namespace, name))
+        .toList();
+  }
+
+  private boolean isPlaceholder(Namespace namespace, String name) {
+    return TransitName.matchesName(name)
+        && TransitName.isPlaceholder(openTable(TableIdentifier.of(namespace, name)).loadMetadata());
   }
 
   @Override
@@ -131,22 +145,46 @@ public final class RestCatalogClient implements CatalogClient {
   }
 
   @Override
-  public void removeTable(String address, boolean purges) {
-    if (DroppedTables.isDropped(new RestCatalog(address).loadMetadata())) {
-      deleteResource(address + "?purgeRequested=" + purges);
-    }
+  public void removeTable(String address, boolean purges, ChangeContext context) {
+    var _ =
+        new TransitName(this, context, new RestCatalog(address).parseIdentifier(levelSeparator))
+            .moveTable(
+                DroppedTables::isDropped,
+                name -> deleteResource(formatUrl(name, "tables") + "?purgeRequested=" + purges));
   }
 
   @Override
-  public void renameTable(TableIdentifier source, TableIdentifier destination) {
+  public boolean renameTable(
+      TableIdentifier source,
+      @Nullable String uuid,
+      TableIdentifier destination,
+      ChangeContext context) {
+    return new TransitName(this, context, source)
+        .moveTable(
+            table -> table.uuid().equals(uuid), name -> renameObject("tables", name, destination));
+  }
+
+  /** {@code kind} is "tables" or "views". */
+  void renameObject(String kind, TableIdentifier source, TableIdentifier destination) {
+    checkApplied(sendRename(kind, source, destination));
+  }
+
+  Response sendRename(String kind, TableIdentifier source, TableIdentifier destination) {
+    return postJson(
+        prefixUrl + kind + "/rename",
+        Map.of(
+            "source", describeIdentifier(source), "destination", describeIdentifier(destination)));
+  }
+
+  void createEmptyTable(TableIdentifier identifier, Map<String, String> properties) {
+    Map<String, Object> field = Map.of("id", 1, "name", "unused", "type", "int", "required", false);
     checkApplied(
         postJson(
-            prefixUrl + "tables/rename",
+            formatUrl(identifier.namespace()) + "/tables",
             Map.of(
-                "source",
-                describeIdentifier(source),
-                "destination",
-                describeIdentifier(destination))));
+                "name", identifier.name(),
+                "schema", Map.of("type", "struct", "fields", List.of(field)),
+                "properties", properties)));
   }
 
   @Override
@@ -191,8 +229,13 @@ public final class RestCatalogClient implements CatalogClient {
   }
 
   @Override
-  public void dropView(TableIdentifier identifier, ViewMetadata base) {
-    deleteResource(formatUrl(identifier, "views"));
+  public void dropView(
+      TableIdentifier identifier, CatalogChange.ViewVersion base, ChangeContext context) {
+    var _ =
+        new TransitName(this, context, identifier)
+            .moveView(
+                view -> base.equals(IcebergViews.findVersion(view)),
+                name -> deleteResource(formatUrl(name, "views")));
   }
 
   private List<String> listNames(Namespace namespace, String kind) {
@@ -239,7 +282,7 @@ public final class RestCatalogClient implements CatalogClient {
     }
   }
 
-  private static void checkApplied(Response response) {
+  static void checkApplied(Response response) {
     if (response.isCatalogError(409)) {
       throw new LinealException(ErrorCode.COMMIT_CONFLICT, response.describeReply());
     }

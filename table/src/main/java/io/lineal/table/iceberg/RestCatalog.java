@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.Snapshot;
@@ -31,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One table of an Iceberg REST catalog. */
 public final class RestCatalog implements MetadataCatalog {
+
+  public static final String DEFAULT_LEVEL_SEPARATOR = "%1F";
 
   private final String tableUrl;
   private volatile long maxLoadTimeMillis = Long.MAX_VALUE;
@@ -142,7 +146,9 @@ public final class RestCatalog implements MetadataCatalog {
               change.base(), change.updated(), change.catalog().maxLoadTimeMillis);
       requests.add(
           UpdateTableRequest.create(
-              change.catalog().parseIdentifier(), commit.requirements(), commit.updates()));
+              change.catalog().parseIdentifier(DEFAULT_LEVEL_SEPARATOR),
+              commit.requirements(),
+              commit.updates()));
     }
     String body = CommitTransactionRequestParser.toJson(new CommitTransactionRequest(requests));
     Response response =
@@ -156,10 +162,13 @@ public final class RestCatalog implements MetadataCatalog {
     return namespaceUrl.substring(0, namespaceUrl.lastIndexOf("/namespaces/"));
   }
 
-  private TableIdentifier parseIdentifier() {
-    String namespace = TableDefinition.decodePercentEscapes(Uris.getFileName(getNamespaceUrl()));
+  /** {@code levelSeparator} is percent-encoded, as in the catalog's configuration. */
+  public TableIdentifier parseIdentifier(String levelSeparator) {
     return TableIdentifier.of(
-        Namespace.of(namespace.split("\\x1F", -1)),
+        Namespace.of(
+            Stream.of(Uris.getFileName(getNamespaceUrl()).split(Pattern.quote(levelSeparator), -1))
+                .map(TableDefinition::decodePercentEscapes)
+                .toArray(String[]::new)),
         TableDefinition.decodePercentEscapes(Uris.getFileName(tableUrl)));
   }
 

@@ -43,7 +43,7 @@ public final class RestClient {
       }
     }
 
-    boolean isSuccess() {
+    public boolean isSuccess() {
       return status / 100 == 2;
     }
 

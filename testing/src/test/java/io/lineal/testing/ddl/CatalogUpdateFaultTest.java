@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.lineal.client.JobRequest;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.testing.tables.LinealWarehouse;
-import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -22,8 +22,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A new leader repeats a catalog update from its start, as a leader does after an outage. */
 class CatalogUpdateFaultTest extends CatalogFixture {
@@ -33,7 +33,7 @@ class CatalogUpdateFaultTest extends CatalogFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14})
   void updateThatIsRepeatedAfterAnyChangeAppliesOnce(int failingChange) {
     runJob(
         "CREATE TABLE a AS SELECT 1 x; CREATE TABLE b AS SELECT 2 x; CREATE TABLE c AS SELECT 3 x; CREATE VIEW old AS SELECT 1; CREATE NAMESPACE $N.sub");
@@ -53,45 +53,62 @@ class CatalogUpdateFaultTest extends CatalogFixture {
         CREATE TABLE d AS SELECT 4 x; DROP TABLE c; ALTER TABLE d RENAME TO c;
         DROP VIEW old; CREATE VIEW v AS SELECT a.x a, b.x b, c.x c FROM a, b, c; DROP NAMESPACE $N.sub""");
 
-    assertThat(changeCount).hasValue(9);
+    assertThat(changeCount).hasValue(15);
     assertThat(readRows("TABLE v")).containsExactly("2|1|4");
     assertThat(readRows("SHOW TABLES")).containsExactly("$N|a|false", "$N|b|false", "$N|c|false");
   }
 
-  @Test
-  @KnownIssue(
-      category = KnownIssue.Category.LOST_DATA,
-      trigger =
-          "A gateway delays the request of `DROP TABLE` to a REST catalog until a later job has created a table of that name",
-      effect =
-          "The catalog drops the new table, and with `PURGE` its files. The REST protocol has no conditional drop")
-  @ExpectedToFail(
-      value = "The request names the table, not its UUID",
-      withExceptions = AssertionError.class)
-  void delayedDropKeepsALaterTable() throws Exception {
-    runJob("CREATE TABLE t AS SELECT 1 a");
-    AtomicReference<String> delayedPath = new AtomicReference<>();
-    server.setGate(
-        request ->
-            request.method().equals("DELETE") && delayedPath.compareAndSet(null, request.path())
-                ? 503
-                : 0);
-    runJob("DROP TABLE t");
-    runJob("CREATE TABLE t AS SELECT 2 a");
+  /** Each statement sends two requests. The gateway forwards one of them after the later script. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      CREATE TABLE t AS SELECT 1 a | DROP TABLE t PURGE | CREATE TABLE t AS SELECT 2 a
+      CREATE TABLE t AS SELECT 1 a | ALTER TABLE t RENAME TO u | DROP TABLE u; CREATE TABLE v AS SELECT 2 a; ALTER TABLE v RENAME TO t
+      CREATE VIEW t AS SELECT 1 a | DROP VIEW t | CREATE VIEW t AS SELECT 2 a
+      """)
+  void delayedRequestKeepsALaterObject(String creation, String removal, String laterScript)
+      throws Exception {
+    for (int delayedIndex : new int[] {1, 2}) {
+      createNamespace();
+      runJob(creation);
+      AtomicInteger changeCount = new AtomicInteger();
+      AtomicReference<RestCatalogServer.Request> delayed = new AtomicReference<>();
+      server.setGate(
+          request -> {
+            boolean isChange =
+                request.method().equals("DELETE") || request.path().endsWith("/rename");
+            if (isChange && changeCount.incrementAndGet() == delayedIndex) {
+              delayed.set(request);
+              return 503;
+            }
+            return 0;
+          });
+      runJob(removal);
+      runJob(laterScript);
 
-    try (HttpClient gateway = HttpClient.newHttpClient()) {
-      URI uri = URI.create(server.getUrl()).resolve(delayedPath.get());
-      gateway.send(
-          HttpRequest.newBuilder(uri).DELETE().build(), HttpResponse.BodyHandlers.discarding());
+      try (HttpClient gateway = HttpClient.newHttpClient()) {
+        HttpRequest request =
+            HttpRequest.newBuilder(URI.create(server.getUrl()).resolve(delayed.get().path()))
+                .header("Content-Type", "application/json")
+                .method(
+                    delayed.get().method(),
+                    HttpRequest.BodyPublishers.ofByteArray(server.getRejectedBody()))
+                .build();
+        assertThat(gateway.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
+            .isEqualTo(delayedIndex == 1 ? 409 : 404);
+      }
+      assertThat(readRows("TABLE t")).containsExactly("2");
+      runJob("DROP NAMESPACE $N CASCADE");
     }
-
-    assertThat(readRows("SHOW TABLES")).containsExactly("$N|t|false");
   }
 
   @Test
   void refusedChangeFailsTheJobAndNamesTheAppliedOnes() {
     runJob("CREATE VIEW old AS SELECT 1");
-    server.setGate(request -> request.method().equals("POST") ? 403 : 0);
+    server.setGate(
+        request -> request.method().equals("POST") && request.path().endsWith("/views") ? 403 : 0);
 
     assertFailure(
         "DROP VIEW old; CREATE VIEW v AS SELECT 1",

@@ -1,0 +1,10 @@
+package io.lineal.table.catalog;
+
+import io.lineal.storage.Store;
+
+/**
+ * Identifies one change of a job across its repetitions.
+ *
+ * @param requestDirectory where the job's leaders record their unanswered requests
+ */
+public record ChangeContext(Store store, String requestDirectory, String jobId, int changeIndex) {}
