@@ -68,7 +68,7 @@ def main():
     paths = [generated_paths[index % len(generated_paths)] for index in range(options.files)]
     directories = create_shards(options, paths)
     with harness.connect_duckdb() as connection:
-        expected_row = list(connection.execute(QUERY.replace("FROM clicks", f"FROM '{options.directory}/shards/*/clicks/*'")).fetchone())
+        expected_row = list(connection.execute(QUERY.replace("FROM clicks", f"FROM '{options.directory}/shards/*/clicks/*.parquet'")).fetchone())
     launchers = {"current": harness.LINEAL} | ({"baseline": options.baseline.resolve() / "bin/lineal"} if options.baseline else {})
     for round_index, (build, launcher) in ((index, item) for index in range(options.rounds) for item in launchers.items()):
         cluster = harness.Cluster(options, f"slow-server-{build}", options.workers, 1, "512m", store="s3", launcher=launcher)

@@ -86,6 +86,13 @@ public interface Store extends RangeReader {
     return 0;
   }
 
+  /**
+   * Returns whether this process paces its requests near {@code uri}, because many were refused.
+   */
+  default boolean isThrottled(String uri) {
+    return false;
+  }
+
   /** Lists one level of a directory. */
   default DirectoryListing listDirectory(String directoryUri) {
     int prefixLength = Uris.resolveUri(directoryUri, "").length();

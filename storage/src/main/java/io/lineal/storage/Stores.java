@@ -115,6 +115,11 @@ public final class Stores implements Store, AutoCloseable {
   }
 
   @Override
+  public boolean isThrottled(String uri) {
+    return selectStore(uri).isThrottled(uri);
+  }
+
+  @Override
   public void close() {
     if (s3Store != null) {
       s3Store.close();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.task.Cancellation;
 import io.lineal.fixtures.FaultyProxy;
 import io.lineal.fixtures.FaultyProxy.Fault;
 import io.lineal.fixtures.MinioServer;
@@ -170,6 +171,31 @@ class S3StoreTest extends StoreContract {
 
     assertThat(store.findObject(root + "/key").size()).isEqualTo(8 << 20);
     assertThat(metrics.getRetryCount()).isPositive();
+  }
+
+  @Test
+  void cancelledReadEndsWithinItsBody() {
+    store.putObject(root + "/key", List.of(ByteBuffer.allocate(LARGE_OBJECT_BYTES)));
+    ByteBuffer target = ByteBuffer.allocate(LARGE_OBJECT_BYTES);
+    Runnable cancelAfterFirstBytes =
+        () -> {
+          if (target.position() > 0) {
+            throw new LinealException(ErrorCode.CANCELLED, "cancelled by the test");
+          }
+        };
+
+    assertFailure(
+        ErrorCode.CANCELLED,
+        () ->
+            Cancellation.runWithCheck(
+                cancelAfterFirstBytes,
+                () -> {
+                  store.readRange(root + "/key", null, 0, target);
+                  return target;
+                }));
+
+    assertThat(target.hasRemaining()).isTrue();
+    assertThat(store.readObject(root + "/key")).hasSize(LARGE_OBJECT_BYTES);
   }
 
   @Test

@@ -35,6 +35,7 @@ import io.lineal.shuffle.api.ExchangeSource;
 import io.lineal.shuffle.api.JobExchange;
 import io.lineal.storage.MountedStore;
 import io.lineal.storage.Store;
+import io.lineal.storage.StoreWaits;
 import io.lineal.storage.file.Deletions;
 import io.lineal.table.commit.BatchManifests;
 import java.io.IOException;
@@ -71,6 +72,7 @@ final class BatchExecution {
   private final AtomicLong stepCount = new AtomicLong();
 
   private final UserCodeWatchdog watchdog;
+  private final StoreWaits storeWaits;
 
   private volatile @Nullable Thread thread;
   private volatile boolean cancelled;
@@ -85,6 +87,7 @@ final class BatchExecution {
     this.command = command;
     exchange = job.getExchange();
     watchdog = new UserCodeWatchdog(job::hasEnded);
+    storeWaits = new StoreWaits(resources.store());
     this.resources = resources;
     operatorBudget = new MemoryBudget(resources.memory().getOperatorBytes(command.immediate()));
     // The last quarter is left to the operators.
@@ -130,7 +133,8 @@ final class BatchExecution {
         getId().executionId(),
         cpuNanos,
         stepCount.get(),
-        reader.inputs.listWaits(heartbeatInterval));
+        reader.inputs.listWaits(heartbeatInterval),
+        storeWaits.findLongestWait());
   }
 
   /** Returns whether it has its shuffle input and is blocked. Any thread may call this. */
@@ -188,7 +192,8 @@ final class BatchExecution {
       resources.directory().restoreLock();
       checkMounts();
       inputs.prefetchInputs();
-      return Cancellation.runWithCheck(this::checkNotCancelled, () -> writeOutput(slotRelease));
+      return Cancellation.runWithCheck(
+          this::checkNotCancelled, () -> storeWaits.recordWaits(() -> writeOutput(slotRelease)));
     } catch (Throwable e) {
       return new BatchOutcome(createFailureReport(e), null);
     } finally {

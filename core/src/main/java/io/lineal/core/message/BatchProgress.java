@@ -2,6 +2,7 @@ package io.lineal.core.message;
 
 import io.lineal.core.task.ExecutionId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far a running batch is.
@@ -9,9 +10,27 @@ import java.util.List;
  * @param cpuNanos of the thread that runs it
  * @param stepCount the pages that its operators have handled
  * @param waits its oldest unfinished fetches
+ * @param storeWait the server of the store on which it has been blocked longest
  */
 public record BatchProgress(
-    ExecutionId executionId, long cpuNanos, long stepCount, List<SourceWait> waits) {
+    ExecutionId executionId,
+    long cpuNanos,
+    long stepCount,
+    List<SourceWait> waits,
+    @Nullable StoreWait storeWait) {
+  public BatchProgress(
+      ExecutionId executionId, long cpuNanos, long stepCount, List<SourceWait> waits) {
+    this(executionId, cpuNanos, stepCount, waits, null);
+  }
+
+  /**
+   * All waits of a batch for one server.
+   *
+   * @param server the same text on all workers
+   * @param throttled whether the server was refusing this worker's requests during the last wait
+   */
+  public record StoreWait(String server, long waitNanos, boolean throttled) {}
+
   /**
    * An unfinished fetch of segments of stage {@code stageId} from one worker.
    *

@@ -4,6 +4,7 @@ import io.lineal.core.task.MemoryBudget;
 import io.lineal.format.parquet.write.FileContent;
 import io.lineal.format.scan.BackgroundTasks;
 import io.lineal.storage.Store;
+import io.lineal.storage.StoreWaits;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -16,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 public final class UploadQueue implements AutoCloseable {
   private static final int MAX_PENDING_COUNT = 8;
 
-  private record Upload(CompletableFuture<String> task, long byteCount) {}
+  private record Upload(String uri, CompletableFuture<String> task, long byteCount) {}
 
   private final Store store;
   private final MemoryBudget budget;
@@ -40,7 +41,7 @@ public final class UploadQueue implements AutoCloseable {
               content.releaseBuffers();
               return uri;
             });
-    uploads.add(new Upload(task, content.getSize()));
+    uploads.add(new Upload(candidateUris.getFirst(), task, content.getSize()));
     pendingBytes += content.getSize();
     budget.forceReserve(content.getSize());
     return task;
@@ -70,6 +71,7 @@ public final class UploadQueue implements AutoCloseable {
   }
 
   private void awaitOldest() {
+    StoreWaits.awaitUpload(uploads.getFirst().uri(), uploads.getFirst().task());
     BackgroundTasks.awaitResult(uploads.getFirst().task());
     long byteCount = uploads.removeFirst().byteCount();
     pendingBytes -= byteCount;

@@ -4,6 +4,7 @@ import io.lineal.core.table.InputFile;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.storage.RangeReader;
 import io.lineal.storage.StoreErrors;
+import io.lineal.storage.StoreWaits;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ public final class PinnedFile implements AutoCloseable {
   public PinnedFile(RangeReader store, InputFile file, MemoryBudget readAheadBudget) {
     this.store = store;
     this.file = file;
-    requests = new RequestQueue(this::fetchRange, readAheadBudget);
+    requests = new RequestQueue(file.uri(), this::fetchRange, readAheadBudget);
   }
 
   public Identity getIdentity() {
@@ -105,7 +106,8 @@ public final class PinnedFile implements AutoCloseable {
       long position = offset + rest.position();
       if (!requests.copyBytes(position, rest)) {
         int length = (int) (Math.min(requests.getNextStart(position), end) - position);
-        fetchRange(position, rest.slice(rest.position(), length));
+        StoreWaits.runRead(
+            file.uri(), () -> fetchRange(position, rest.slice(rest.position(), length)));
         rest.position(rest.position() + length);
       }
     }
@@ -114,10 +116,10 @@ public final class PinnedFile implements AutoCloseable {
     }
   }
 
-  /** Starts no further request, and releases the memory of each running one when it ends. */
+  /** Starts no further request, and cancels the running ones. */
   @Override
   public void close() {
-    discardRange(new FileRange(0, file.size()));
+    requests.cancelRequests();
   }
 
   private boolean needsRequest(FileRange range) {

@@ -1,13 +1,14 @@
 package io.lineal.format.scan;
 
 import io.lineal.core.task.MemoryBudget;
+import io.lineal.storage.StoreWaits;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A remote file that is opened in the background before its turn, so that the requests for its
- * footer and rows overlap with other work. The owner calls exactly one of the two methods.
+ * footer and rows overlap with other work. The owner either takes or discards it.
  */
 final class ReadAhead {
   private final PinnedFile file;
@@ -34,6 +35,11 @@ final class ReadAhead {
         request.file(),
         BackgroundTasks.startTask(() -> openReader(request, readerFactory)),
         () -> budget.release(byteCount));
+  }
+
+  /** Waits until {@link #takeReader} would not, and throws if the batch is cancelled first. */
+  void awaitReader() {
+    StoreWaits.awaitRead(file.getUri(), reader);
   }
 
   /** Waits for the reader, and throws the failure of opening it. */

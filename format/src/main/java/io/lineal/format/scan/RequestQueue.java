@@ -1,7 +1,11 @@
 package io.lineal.format.scan;
 
 import io.lineal.core.BufferPool;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.task.Cancellation;
 import io.lineal.core.task.MemoryBudget;
+import io.lineal.storage.StoreWaits;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -43,6 +47,9 @@ final class RequestQueue {
     boolean isReserved;
     boolean isDiscarded;
 
+    /** Unlike a discarded request, a cancelled one gives up its connection. */
+    volatile boolean isCancelled;
+
     Request(PlannedRequest plan) {
       start = plan.range().start();
       length = Math.toIntExact(plan.range().getLength());
@@ -53,8 +60,15 @@ final class RequestQueue {
     long getEnd() {
       return start + length;
     }
+
+    void checkNotCancelled() {
+      if (isCancelled) {
+        throw new LinealException(ErrorCode.CANCELLED, "The file was closed");
+      }
+    }
   }
 
+  private final String uri;
   private final Source source;
   private final MemoryBudget budget;
 
@@ -67,7 +81,8 @@ final class RequestQueue {
   private long runningBytes;
   private int runningCount;
 
-  RequestQueue(Source source, MemoryBudget budget) {
+  RequestQueue(String uri, Source source, MemoryBudget budget) {
+    this.uri = uri;
     this.source = source;
     this.budget = budget;
   }
@@ -122,6 +137,7 @@ final class RequestQueue {
       content = getContent(request);
       discardSkippedRequests(request);
     }
+    StoreWaits.awaitRead(uri, content);
     int byteCount = (int) Math.min(target.remaining(), request.getEnd() - offset);
     target.put(BackgroundTasks.awaitResult(content), (int) (offset - request.start), byteCount);
     request.unreadBytes -= byteCount;
@@ -147,6 +163,12 @@ final class RequestQueue {
         var _ = request.content.whenComplete((bytes, _) -> releaseMemory(request, bytes));
       }
     }
+  }
+
+  /** Drops all requests, and ends the running ones, whose bytes a busy server should not send. */
+  synchronized void cancelRequests() {
+    requests.values().forEach(request -> request.isCancelled = true);
+    discardRequests(new FileRange(0, Long.MAX_VALUE));
   }
 
   /** The reader has skipped the rest of the earlier parts of the same range. */
@@ -199,8 +221,12 @@ final class RequestQueue {
   private byte[] runRequest(Request request) {
     try {
       byte[] bytes = BufferPool.acquireBytes(request.length);
-      source.fetchRange(request.start, ByteBuffer.wrap(bytes, 0, request.length).slice());
-      return bytes;
+      return Cancellation.runWithCheck(
+          request::checkNotCancelled,
+          () -> {
+            source.fetchRange(request.start, ByteBuffer.wrap(bytes, 0, request.length).slice());
+            return bytes;
+          });
     } finally {
       finishRequest(request);
     }

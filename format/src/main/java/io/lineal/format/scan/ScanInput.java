@@ -236,7 +236,11 @@ public final class ScanInput implements TaskInput {
       partitionValues[i] = value == null ? null : JavaValues.createColumn(value);
     }
     prefetchSmallFiles();
-    ReadAhead current = readAheads.remove(fileIndex);
+    ReadAhead current = readAheads.get(fileIndex);
+    if (current != null) {
+      current.awaitReader();
+      readAheads.remove(fileIndex);
+    }
     FileReader opened =
         current != null
             ? current.takeReader()

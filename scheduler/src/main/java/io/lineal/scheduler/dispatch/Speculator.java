@@ -1,5 +1,6 @@
 package io.lineal.scheduler.dispatch;
 
+import io.lineal.core.message.BatchProgress;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.scheduler.effects.Timers;
@@ -36,6 +37,7 @@ public final class Speculator {
   private final CopySpeeds copySpeeds;
   private final Dispatcher dispatcher;
   private final Map<Execution, Step> lastSteps = new WeakHashMap<>();
+  private final Map<StageRun, ServerProbes> serverProbes = new WeakHashMap<>();
 
   public Speculator(
       Timers timers,
@@ -76,6 +78,9 @@ public final class Speculator {
   }
 
   private void reviewClaims(StageRun run, BreakEvenRule rule) {
+    ServerProbes probes = serverProbes.computeIfAbsent(run, _ -> new ServerProbes());
+    probes.reviewProbes(
+        run.claims, execution -> getDelayMillis(run, execution), rule, timers.getNowMillis());
     double typicalMillis = -1;
     for (TaskClaims.Claim claim : List.copyOf(run.claims.getClaims())) {
       Execution execution = findSoleExecution(claim);
@@ -84,6 +89,11 @@ public final class Speculator {
         continue;
       }
       double delayMillis = getDelayMillis(run, execution);
+      BatchProgress.StoreWait cause = ServerProbes.findCause(execution, delayMillis);
+      ServerProbes.Admission admission = probes.getAdmission(cause);
+      if (admission == ServerProbes.Admission.NONE) {
+        continue;
+      }
       if (!execution.getWorker().isServing() || workers.isSlow(execution.getWorker())) {
         if (tryRelieveWorker(run, claim, execution, rule)) {
           continue;
@@ -92,9 +102,16 @@ public final class Speculator {
       double alternativeMillis = estimateAlternativeMillis(run, execution);
       if (rule.shouldStartAlternative(delayMillis, 0, alternativeMillis)) {
         typicalMillis = typicalMillis < 0 ? getTypicalDelayMillis(run) : typicalMillis;
-        // A batch that waits for a source may not be at fault, which only a duplicate shows.
-        if (rule.shouldStartAlternative(delayMillis, typicalMillis, alternativeMillis)
-            && !(execution.getWaits().isEmpty() && tryReassign(run, claim, execution, rule))) {
+        if (!rule.shouldStartAlternative(delayMillis, typicalMillis, alternativeMillis)) {
+          continue;
+        }
+        // A batch that waits for a server or a source may not be at fault, which a duplicate shows.
+        if (cause != null && admission == ServerProbes.Admission.PROBE) {
+          duplicateClaim(run, claim, execution);
+          if (!claim.executions().getLast().equals(execution)) {
+            probes.addProbe(cause.server(), claim.executions().getLast(), execution);
+          }
+        } else if (!(execution.getWaits().isEmpty() && tryReassign(run, claim, execution, rule))) {
           duplicateClaim(run, claim, execution);
         }
       } else if (isLateOnNewWorker(run, execution)) {
@@ -139,16 +156,18 @@ public final class Speculator {
     }
   }
 
-  /** Returns for how long an execution that waits for no source or copy has made no step. */
+  /** Returns for how long an execution that waits for no other process has made no step. */
   private double measureHangMillis(StageRun run, Execution execution) {
     Step step =
         lastSteps.merge(
             execution,
             new Step(execution.getStepCount(), timers.getNowMillis()),
             (last, current) -> last.count() == current.count() ? last : current);
-    return execution.findReport() == null && execution.getWaits().isEmpty()
-        ? Math.min(
-            getDelayMillis(run, execution), (double) (timers.getNowMillis() - step.timeMillis()))
+    double delayMillis = getDelayMillis(run, execution);
+    return execution.findReport() == null
+            && execution.getWaits().isEmpty()
+            && ServerProbes.findCause(execution, delayMillis) == null
+        ? Math.min(delayMillis, (double) (timers.getNowMillis() - step.timeMillis()))
         : 0;
   }
 

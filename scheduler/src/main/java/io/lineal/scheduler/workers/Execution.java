@@ -22,6 +22,7 @@ public final class Execution {
   private long cpuNanos;
   private long stepCount;
   private List<BatchProgress.SourceWait> waits = List.of();
+  private BatchProgress.@Nullable StoreWait storeWait;
 
   public Execution(BatchId batch, Worker worker, boolean immediate) {
     this.batch = batch;
@@ -84,6 +85,7 @@ public final class Execution {
     cpuNanos = progress.cpuNanos();
     stepCount = progress.stepCount();
     waits = progress.waits();
+    storeWait = progress.storeWait();
   }
 
   /** Returns the CPU time that it had used at its worker's last heartbeat. */
@@ -98,6 +100,10 @@ public final class Execution {
   /** Returns the fetches that it was waiting for at its worker's last heartbeat. */
   public List<BatchProgress.SourceWait> getWaits() {
     return waits;
+  }
+
+  public BatchProgress.@Nullable StoreWait findStoreWait() {
+    return storeWait;
   }
 
   public boolean isWaitingForSilentSource() {
@@ -132,5 +138,6 @@ public final class Execution {
     this.report = report;
     reportTimeMillis = nowMillis;
     waits = List.of();
+    storeWait = null;
   }
 }

@@ -82,9 +82,19 @@ final class SimulatedBatch {
     return started;
   }
 
-  /** Only its computation uses CPU time, so to the leader every other long step is a delay. */
+  /**
+   * Only its computation uses CPU time, so to the leader every other long step is a delay. Two of
+   * three scan batches attribute that time to a server of the store.
+   */
   BatchProgress getProgress() {
-    return new BatchProgress(id.executionId(), computedMillis * 1_000_000, computedMillis, waits);
+    int serverIndex = id.tasks().start() % 3;
+    long waitMillis = Math.max(0, world.loop.getNowMillis() - startTimeMillis - computedMillis);
+    BatchProgress.StoreWait storeWait =
+        assignment.inputs().isEmpty() && serverIndex > 0
+            ? new BatchProgress.StoreWait("server-" + serverIndex, waitMillis * 1_000_000, false)
+            : null;
+    return new BatchProgress(
+        id.executionId(), computedMillis * 1_000_000, computedMillis, waits, storeWait);
   }
 
   void cancelBatch() {

@@ -102,6 +102,11 @@ final class S3Retrier {
     }
   }
 
+  boolean isThrottled(S3Location location) {
+    return limiters.getLimiter(Operation.READ, location).isLimited()
+        || limiters.getLimiter(Operation.WRITE, location).isLimited();
+  }
+
   /** Returns whether the store lacks the object or bucket. A gateway's 404 has no error code. */
   static boolean isMissing(S3Exception response) {
     return response.statusCode() == 404 && !getErrorCode(response).isEmpty();

@@ -80,7 +80,7 @@ public final class S3Store implements Store, AutoCloseable {
                   getClient(location).getObject(request)) {
                 ByteBuffer content =
                     ByteBuffer.allocate(Math.toIntExact(body.response().contentLength()));
-                transfers.readBody(body, content);
+                transfers.readBody(body, content, () -> {});
                 return Optional.of(content.array());
               } catch (NoSuchKeyException e) {
                 return Optional.<byte[]>empty();
@@ -219,6 +219,11 @@ public final class S3Store implements Store, AutoCloseable {
   @Override
   public int getServerIndex(String uri) {
     return endpoints.computeEndpointIndex(S3Location.parseUri(uri));
+  }
+
+  @Override
+  public boolean isThrottled(String uri) {
+    return retrier.isThrottled(S3Location.parseUri(uri));
   }
 
   @Override

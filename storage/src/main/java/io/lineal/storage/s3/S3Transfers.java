@@ -1,11 +1,11 @@
 package io.lineal.storage.s3;
 
+import io.lineal.core.task.Cancellation;
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.StoreMetrics.Operation;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -64,8 +64,10 @@ final class S3Transfers implements AutoCloseable {
             .ifMatch(expectedVersion)
             .range("bytes=" + offset + "-" + (endOffset - 1))
             .build();
+    Runnable cancellationCheck = Cancellation.getCheck();
     S3Retrier.Request<ByteBuffer> attempt =
         () -> {
+          cancellationCheck.run();
           try (ResponseInputStream<GetObjectResponse> body =
               getClient(location).getObject(request)) {
             GetObjectResponse response = body.response();
@@ -77,7 +79,7 @@ final class S3Transfers implements AutoCloseable {
                   ? ObjectChangedException.createForShortObject(uri, endOffset)
                   : GatewayPageInterceptor.createException("Content-Range for " + request.range());
             }
-            readBody(body, target.position(startPosition));
+            readBody(body, target.position(startPosition), cancellationCheck);
             return target;
           } catch (S3Exception e) {
             if ((e.statusCode() == 412 || e.statusCode() == 416)
@@ -168,10 +170,20 @@ final class S3Transfers implements AutoCloseable {
     return retrier.runRequest(Operation.WRITE, location, () -> upload.apply(location));
   }
 
-  void readBody(InputStream body, ByteBuffer target) throws IOException {
+  /**
+   * Closes the connection if {@code cancellationCheck} throws, so that the server stops sending.
+   */
+  void readBody(ResponseInputStream<?> body, ByteBuffer target, Runnable cancellationCheck)
+      throws IOException {
     int expectedBytes = target.remaining();
     ByteBuffer buffer = target.hasArray() ? target : ByteBuffer.allocate(expectedBytes);
     while (buffer.hasRemaining()) {
+      try {
+        cancellationCheck.run();
+      } catch (RuntimeException e) {
+        body.abort();
+        throw e;
+      }
       int byteCount =
           body.read(buffer.array(), buffer.arrayOffset() + buffer.position(), buffer.remaining());
       if (byteCount < 0) {
