@@ -18,6 +18,7 @@ import io.lineal.coordinator.leader.Leadership;
 import io.lineal.coordinator.leader.RejectedEntries;
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
 import io.lineal.coordinator.service.LocalJobService;
+import io.lineal.coordinator.service.SessionJobService;
 import io.lineal.coordinator.standalone.StandaloneLeadership;
 import io.lineal.core.table.JobLayout;
 import io.lineal.scheduler.api.SchedulerConfig;
@@ -45,7 +46,7 @@ public final class Coordinator implements AutoCloseable {
   private final ControlServer controlServer;
   private final @Nullable String url;
   private final Leadership leadership;
-  private final JobService jobService;
+  private final SessionJobService jobService;
 
   Coordinator(CoordinatorConfig config, Store store, StoreMetrics storeMetrics) {
     this.storeMetrics = storeMetrics;
@@ -100,8 +101,13 @@ public final class Coordinator implements AutoCloseable {
     return coordinator;
   }
 
-  public JobService getJobService() {
+  public SessionJobService getJobService() {
     return jobService;
+  }
+
+  /** Returns the store of the state directory. */
+  public Store getStore() {
+    return context.store();
   }
 
   /**

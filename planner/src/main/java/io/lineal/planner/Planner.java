@@ -16,6 +16,7 @@ import io.lineal.planner.analyzer.ScriptAnalyzer;
 import io.lineal.planner.draw.SeededDraws;
 import io.lineal.planner.guess.LayoutCheck;
 import io.lineal.planner.guess.TextOrderCheck;
+import io.lineal.planner.inspection.ResultRows;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Lists;
@@ -49,7 +50,8 @@ public final class Planner {
   public record PlannedStatements(JobPlan plan, SessionState session) {}
 
   /** The columns of a result, if there is one, and the session's state after the statements. */
-  public record DescribedStatements(List<ColumnDescription> columns, SessionState session) {}
+  public record DescribedStatements(
+      List<ColumnDescription> columns, @Nullable ResultRows inspection, SessionState session) {}
 
   private Planner() {}
 
@@ -64,16 +66,20 @@ public final class Planner {
       Functions functions,
       Settings settings,
       PlanningContext context) {
+    return planJob(sql, new SessionState(settings), catalog, functions, context);
+  }
+
+  /** Plans a script that can use the temporary views and the namespace of {@code session}. */
+  public static JobPlan planJob(
+      String sql,
+      SessionState session,
+      Catalog catalog,
+      Functions functions,
+      PlanningContext context) {
     List<Statement> statements =
         limitDepth(() -> ScriptParser.parseScript(sql, context.parameters()));
     JobPlan plan =
-        planStatements(
-                statements,
-                new SourceText(sql),
-                new SessionState(settings),
-                catalog,
-                functions,
-                context)
+        planStatements(statements, new SourceText(sql), session, catalog, functions, context)
             .plan();
     if (statements.stream().allMatch(Planner::endsWithJob)) {
       throw new LinealException(
@@ -155,7 +161,8 @@ public final class Planner {
     return limitDepth(
         () -> {
           statements.forEach(analyzer::analyzeStatement);
-          return new DescribedStatements(analyzer.describeResult(), analyzer.getSession());
+          return new DescribedStatements(
+              analyzer.describeResult(), analyzer.findInspectionResult(), analyzer.getSession());
         });
   }
 
@@ -166,7 +173,7 @@ public final class Planner {
         new Environment(settings.getValue(SqlSettings.TIME_ZONE), context.submitTimeMicros(), 0));
   }
 
-  private static <T> T limitDepth(Supplier<T> recursion) {
+  static <T> T limitDepth(Supplier<T> recursion) {
     try {
       return recursion.get();
     } catch (StackOverflowError e) {

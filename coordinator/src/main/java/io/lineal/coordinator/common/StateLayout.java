@@ -13,6 +13,7 @@ public record StateLayout(String rootUri) {
         getSubmissionKeyDirectory(),
         getSplitOwnerDirectory(),
         getCatalogRequestDirectory(),
+        getSessionDirectory(),
         getJarDirectory());
   }
 
@@ -42,6 +43,10 @@ public record StateLayout(String rootUri) {
 
   public String getCatalogRequestDirectory() {
     return Uris.resolveUri(rootUri, "catalog-requests-v1");
+  }
+
+  public String getSessionDirectory() {
+    return Uris.resolveUri(rootUri, "sessions-v1");
   }
 
   public String getJarDirectory() {

@@ -117,6 +117,7 @@ final class JobUpgrade {
     JobPlan plan =
         jobPlanner.planJob(
             request,
+            JobPlanner.NO_SESSION,
             job.jarUris(),
             SLOT_COUNT,
             Instant.EPOCH.plus(job.submitTimeMicros(), ChronoUnit.MICROS),

@@ -9,6 +9,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageOutput;
+import io.lineal.core.table.Catalog;
 import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.CatalogUpdate;
 import io.lineal.core.table.TableTarget;
@@ -16,8 +17,10 @@ import io.lineal.core.table.Volume;
 import io.lineal.functions.FunctionRegistry;
 import io.lineal.planner.Planner;
 import io.lineal.planner.PlanningContext;
+import io.lineal.planner.ScriptAnalysis;
 import io.lineal.planner.explain.Explainer;
 import io.lineal.planner.parser.ScriptSettings;
+import io.lineal.planner.session.SessionState;
 import io.lineal.planner.stage.PlanLimits;
 import io.lineal.protocol.Addresses;
 import io.lineal.storage.HedgedStore;
@@ -38,6 +41,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +49,9 @@ import org.jspecify.annotations.Nullable;
 public final class JobPlanner {
   /** Allows the planner's 400 nested calls, and stays below the decoder's limit of 1,000. */
   private static final int MAX_ENCODED_DEPTH = 840;
+
+  /** The state of a request outside a session. A request's own settings replace a session's. */
+  public static final SessionState NO_SESSION = new SessionState(Settings.DEFAULT);
 
   private final Store store;
   private final @Nullable String defaultWarehouse;
@@ -71,8 +78,30 @@ public final class JobPlanner {
   }
 
   public String explainRequest(JobRequest request, ExplainFormat format, int slotCount) {
-    JobPlan plan = planRequest(request, request.jars(), slotCount, Instant.now(), false, _ -> {});
+    JobPlan plan = previewPlan(request, NO_SESSION, slotCount, Instant.now());
     return format == ExplainFormat.JSON ? Explainer.formatJson(plan) : Explainer.formatText(plan);
+  }
+
+  /** Returns the plan that a submit at {@code submitTime} would get, and changes nothing. */
+  public JobPlan previewPlan(
+      JobRequest request, SessionState session, int slotCount, Instant submitTime) {
+    return planRequest(request, session, request.jars(), slotCount, submitTime, false, _ -> {});
+  }
+
+  /** Resolves the names and types of a script, and changes nothing. */
+  public ScriptAnalysis analyzeScript(JobRequest request, SessionState session) {
+    PlanningContext context = createContext(request, request.jars(), 1, Instant.now());
+    PlanningRun run = new PlanningRun(PlanningRun.MAX_CPU_TIME);
+    return run.runPlanning(
+        () -> {
+          SessionState state = applySettings(request, session);
+          Catalog catalog = run.exemptCatalog(openCatalog(request, state));
+          return useFunctions(
+              request,
+              request.jars(),
+              functions ->
+                  ScriptAnalysis.analyzeScript(request.sql(), state, catalog, functions, context));
+        });
   }
 
   /**
@@ -82,47 +111,99 @@ public final class JobPlanner {
    */
   public JobPlan planJob(
       JobRequest request,
+      SessionState session,
       List<String> jarUris,
       int slotCount,
       Instant submitTime,
       Consumer<PinnedVersions> versionListener) {
-    return planRequest(request, jarUris, slotCount, submitTime, true, versionListener);
+    return planRequest(request, session, jarUris, slotCount, submitTime, true, versionListener);
   }
 
   private JobPlan planRequest(
       JobRequest request,
+      SessionState session,
       List<String> jarUris,
       int slotCount,
       Instant submitTime,
       boolean isSubmitted,
       Consumer<PinnedVersions> versionListener) {
-    PlanningContext context =
-        new PlanningContext(
-            request.parameters(),
-            slotCount,
-            ChronoUnit.MICROS.between(Instant.EPOCH, submitTime),
-            jarUris,
-            hasRemoteWorkers);
+    PlanningContext context = createContext(request, jarUris, slotCount, submitTime);
     PlanningRun run = new PlanningRun(PlanningRun.MAX_CPU_TIME);
     return run.runPlanning(
-        () -> planOnThisThread(request, context, run, isSubmitted, versionListener));
+        () ->
+            planOnThisThread(
+                request,
+                applySettings(request, session),
+                context,
+                run,
+                isSubmitted,
+                versionListener));
   }
 
   private JobPlan planOnThisThread(
       JobRequest request,
+      SessionState session,
       PlanningContext context,
       PlanningRun run,
       boolean isSubmitted,
       Consumer<PinnedVersions> versionListener)
       throws IOException {
-    Settings settings =
+    List<WarehouseCatalog> catalogs = new ArrayList<>(List.of(openCatalog(request, session)));
+    Function<FunctionRegistry, JobPlan> planning =
+        functions ->
+            Planner.planJob(
+                request.sql(), session, run.exemptCatalog(catalogs.getLast()), functions, context);
+    try {
+      return checkLoadable(
+          useFunctions(
+              request,
+              context.jarUris(),
+              functions -> {
+                JobPlan plan = planning.apply(functions);
+                List<CatalogChange.CreateNamespace> namespaces =
+                    isSubmitted
+                        ? catalogs.getLast().findMetastore().createNamespacesEarly()
+                        : List.of();
+                if (namespaces.isEmpty()) {
+                  return plan;
+                }
+                catalogs.add(openCatalog(request, session));
+                catalogs.getLast().findMetastore().addEarlyCreations(namespaces);
+                return planning.apply(functions);
+              }));
+    } finally {
+      versionListener.accept(catalogs.getLast().describePinnedVersions());
+    }
+  }
+
+  private PlanningContext createContext(
+      JobRequest request, List<String> jarUris, int slotCount, Instant submitTime) {
+    return new PlanningContext(
+        request.parameters(),
+        slotCount,
+        ChronoUnit.MICROS.between(Instant.EPOCH, submitTime),
+        jarUris,
+        hasRemoteWorkers);
+  }
+
+  private static SessionState applySettings(JobRequest request, SessionState session) {
+    return new SessionState(
         ScriptSettings.applyTimeZone(
-            request.sql(), request.parameters(), Settings.parse(request.settings()));
-    String warehouse = getWarehouse(request);
-    WarehouseCatalog catalog = new WarehouseCatalog(store, request.tables(), warehouse, settings);
+            request.sql(), request.parameters(), Settings.parse(request.settings())),
+        session.currentNamespace(),
+        session.temporaryViews());
+  }
+
+  private WarehouseCatalog openCatalog(JobRequest request, SessionState session) {
+    return new WarehouseCatalog(store, request.tables(), getWarehouse(request), session.settings());
+  }
+
+  private <T> T useFunctions(
+      JobRequest request, List<String> jarUris, Function<FunctionRegistry, T> action)
+      throws IOException {
     List<Path> jars = new ArrayList<>();
     try {
-      for (String uri : context.jarUris()) {
+      for (String uri : jarUris) {
         jars.add(Files.createTempFile("lineal-", "-" + Uris.getFileName(uri)));
         if (request.jars().contains(uri)) {
           PinnedObjects.downloadObject(store, UserJars.getJar(store, uri), jars.getLast());
@@ -131,25 +212,12 @@ public final class JobPlanner {
         }
       }
       try (FunctionRegistry functions = FunctionRegistry.create(jars)) {
-        JobPlan plan =
-            Planner.planJob(
-                request.sql(), run.exemptCatalog(catalog), functions, settings, context);
-        List<CatalogChange.CreateNamespace> namespaces =
-            isSubmitted ? catalog.findMetastore().createNamespacesEarly() : List.of();
-        if (!namespaces.isEmpty()) {
-          catalog = new WarehouseCatalog(store, request.tables(), warehouse, settings);
-          catalog.findMetastore().addEarlyCreations(namespaces);
-          plan =
-              Planner.planJob(
-                  request.sql(), run.exemptCatalog(catalog), functions, settings, context);
-        }
-        return checkLoadable(plan);
+        return action.apply(functions);
       }
     } finally {
       for (Path jar : jars) {
         Files.delete(jar);
       }
-      versionListener.accept(catalog.describePinnedVersions());
     }
   }
 

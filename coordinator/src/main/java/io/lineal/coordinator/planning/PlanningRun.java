@@ -6,7 +6,6 @@ import io.lineal.core.Heap;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.JobPlan;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.Metastore;
@@ -55,9 +54,9 @@ final class PlanningRun {
     this.maxCpuTime = maxCpuTime;
   }
 
-  /** Returns the plan. The {@link Cancellation} of the calling thread also ends the planning. */
-  JobPlan runPlanning(Callable<JobPlan> planning) {
-    FutureTask<JobPlan> task =
+  /** Returns the result. The {@link Cancellation} of the calling thread also ends the planning. */
+  <T> T runPlanning(Callable<T> planning) {
+    FutureTask<T> task =
         new FutureTask<>(
             () -> {
               PERMITS.acquireUninterruptibly();

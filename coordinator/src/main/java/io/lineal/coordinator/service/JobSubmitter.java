@@ -17,6 +17,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.task.Cancellation;
+import io.lineal.planner.session.SessionState;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.MountedStore;
 import io.lineal.storage.Store;
@@ -61,7 +62,7 @@ final class JobSubmitter {
   JobStatus submitJob(JobRequest request) {
     String key = request.submissionKey();
     if (key == null) {
-      return planAndSubmit(request, leadership::getLeader).status();
+      return planAndSubmit(request, JobPlanner.NO_SESSION, leadership::getLeader).status();
     }
     if (key.isEmpty() || key.length() > MAX_KEY_LENGTH) {
       throw new LinealException(
@@ -75,7 +76,7 @@ final class JobSubmitter {
           ErrorCode.INVALID_ARGUMENT,
           "The submission key has an unpaired surrogate; expected valid Unicode");
     }
-    JobRecord job = submitOnce(key, request);
+    JobRecord job = submitOnce(key, request, JobPlanner.NO_SESSION);
     if (!JobAttachment.decodeText(job.attachment())
         .requestDigest()
         .equals(JobAttachment.digestRequest(request))) {
@@ -88,12 +89,12 @@ final class JobSubmitter {
   }
 
   /** A client resends a submit that takes long, and the second request joins the first. */
-  private JobRecord submitOnce(String key, JobRequest request) {
+  JobRecord submitOnce(String key, JobRequest request, SessionState session) {
     PendingSubmit submit = new PendingSubmit();
     PendingSubmit earlier = submitsInFlight.putIfAbsent(key, submit);
     if (earlier != null) {
       JobRecord job = earlier.joinSubmit();
-      return job == null ? submitOnce(key, request) : markAttached(job);
+      return job == null ? submitOnce(key, request, session) : markAttached(job);
     }
     return submit.runSubmit(
         () -> {
@@ -104,7 +105,7 @@ final class JobSubmitter {
             JobRecord existing = leadership.findJobByKey(leader, key);
             return existing != null && !existing.status().releasesKey()
                 ? markAttached(existing)
-                : planAndSubmit(request, () -> leader);
+                : planAndSubmit(request, session, () -> leader);
           } finally {
             submitsInFlight.remove(key);
           }
@@ -116,7 +117,8 @@ final class JobSubmitter {
   }
 
   /** The leader is needed only after planning, during which a standalone term is still starting. */
-  private JobRecord planAndSubmit(JobRequest request, Supplier<Leader> leaderSupplier) {
+  private JobRecord planAndSubmit(
+      JobRequest request, SessionState session, Supplier<Leader> leaderSupplier) {
     Cancellation.checkCancelled();
     Instant submitTime = Instant.now();
     long startCpuNanos = CpuMeter.readProcessCpuNanos();
@@ -141,7 +143,12 @@ final class JobSubmitter {
             .planRequest(
                 listener ->
                     planner.planJob(
-                        request, jarUris, slotCountSupplier.getAsInt(), submitTime, listener));
+                        request,
+                        session,
+                        jarUris,
+                        slotCountSupplier.getAsInt(),
+                        submitTime,
+                        listener));
     return switch (verdict) {
       case EarlierTransactions.Attach(JobRecord job) -> {
         leadership.recordRecoveredJob(leaderSupplier.get(), job);

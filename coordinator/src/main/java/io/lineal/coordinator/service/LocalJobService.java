@@ -3,7 +3,6 @@ package io.lineal.coordinator.service;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
-import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
 import io.lineal.client.JobSummary;
 import io.lineal.coordinator.common.CoordinatorConfig;
@@ -12,13 +11,18 @@ import io.lineal.coordinator.leader.Leader;
 import io.lineal.coordinator.leader.LeaderContext;
 import io.lineal.coordinator.leader.Leadership;
 import io.lineal.coordinator.planning.JobPlanner;
+import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.planner.ScriptAnalysis;
+import io.lineal.planner.session.SessionState;
 import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.KnownMounts;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -28,7 +32,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The job service of a coordinator in this process. The HTTP API is a thin layer over it. */
-public final class LocalJobService implements JobService {
+public final class LocalJobService implements SessionJobService {
   private final CoordinatorConfig config;
   private final ResultReader results;
   private final Leadership leadership;
@@ -67,8 +71,59 @@ public final class LocalJobService implements JobService {
 
   @Override
   public JobStatus submitJob(JobRequest request) {
+    return callSubmitter(request, () -> submitter.submitJob(request));
+  }
+
+  @Override
+  public JobStatus submitJob(JobRequest request, SessionState session) {
+    String key = Objects.requireNonNull(request.submissionKey());
+    return callSubmitter(request, () -> submitter.submitOnce(key, request, session).status());
+  }
+
+  @Override
+  public @Nullable JobStatus findJobByKey(String submissionKey) {
+    Leader leader = leadership.getLeader();
+    JobRecord job = leadership.findJobByKey(leader, submissionKey);
+    if (job == null) {
+      leader.checkLeadership();
+    }
+    return job == null ? null : job.status();
+  }
+
+  @Override
+  public List<JobStatus> listRunningJobs() {
+    return leadership.getLeader().listRunningJobs();
+  }
+
+  @Override
+  public ScriptAnalysis analyzeScript(JobRequest request, SessionState session) {
+    return planner.analyzeScript(request, session);
+  }
+
+  @Override
+  public JobPlan previewPlan(JobRequest request, SessionState session, Instant submitTime) {
+    return planner.previewPlan(request, session, getPlanningSlotCount(), submitTime);
+  }
+
+  @Override
+  public void readResultPages(String jobId, long offset, Consumer<Page> pageConsumer) {
+    results.readPages(getJob(jobId), offset, pageConsumer);
+  }
+
+  @Override
+  public long findEpoch() {
+    Leader leader = leadership.findLeader();
+    return leader == null ? NO_EPOCH : leader.getEpoch();
+  }
+
+  @Override
+  public void checkLeadership() {
+    leadership.getLeader().checkLeadership();
+  }
+
+  private JobStatus callSubmitter(JobRequest request, Supplier<JobStatus> submit) {
     try {
-      return callLeader(() -> submitter.submitJob(request));
+      return callLeader(submit);
     } catch (LinealException e) {
       throw mountCheck.explainRefusal(
           e, request.warehouse() != null ? request.warehouse() : config.defaultWarehouse());

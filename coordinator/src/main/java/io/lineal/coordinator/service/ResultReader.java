@@ -21,7 +21,9 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,15 @@ final class ResultReader {
   }
 
   void readRows(JobRecord job, long offset, Consumer<List<@Nullable Object>> rowConsumer) {
+    readResult(job, offset, Cursor::readRow, rowConsumer);
+  }
+
+  void readPages(JobRecord job, long offset, Consumer<Page> pageConsumer) {
+    readResult(job, offset, Cursor::readPage, pageConsumer);
+  }
+
+  private <T> void readResult(
+      JobRecord job, long offset, Function<Cursor, @Nullable T> reader, Consumer<T> consumer) {
     JobStatus status = job.status();
     List<Field> fields = status.resultSchema();
     if (fields == null || status.state() != JobState.SUCCEEDED) {
@@ -56,8 +67,8 @@ final class ResultReader {
                   status.jobId(), fields == null ? "it has no query" : "it is " + status.state()));
     }
     try (Cursor cursor = new Cursor(fields, job.resultFiles(), offset)) {
-      for (var row = cursor.readRow(); row != null; row = cursor.readRow()) {
-        rowConsumer.accept(row);
+      for (T item = reader.apply(cursor); item != null; item = reader.apply(cursor)) {
+        consumer.accept(item);
       }
     } catch (ObjectChangedException e) {
       throw new LinealException(
@@ -105,6 +116,23 @@ final class ResultReader {
     }
 
     @Nullable List<@Nullable Object> readRow() {
+      return readNext(
+          (current, row) -> {
+            nextRowIndex++;
+            return convertRow(fields, current, row);
+          });
+    }
+
+    @Nullable Page readPage() {
+      return readNext(
+          (current, row) -> {
+            nextRowIndex = pageEndIndex;
+            return row == 0 ? current : current.copyRange(row, current.rowCount() - row);
+          });
+    }
+
+    /** Passes the page that has the next row, and the row's index in it. */
+    private <T> @Nullable T readNext(BiFunction<Page, Integer, T> reader) {
       lock.lock();
       try {
         TaskInput scan = input == null ? openScan() : input;
@@ -118,7 +146,7 @@ final class ResultReader {
           }
           pageEndIndex += page.rowCount();
         }
-        return convertRow(fields, page, (int) (page.rowCount() - (pageEndIndex - nextRowIndex++)));
+        return reader.apply(page, (int) (page.rowCount() - (pageEndIndex - nextRowIndex)));
       } finally {
         lastUseNanos = System.nanoTime();
         lock.unlock();

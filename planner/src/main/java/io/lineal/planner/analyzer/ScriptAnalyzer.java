@@ -48,6 +48,7 @@ public final class ScriptAnalyzer {
   private final List<QueryOutput> results = new ArrayList<>();
   private @Nullable SqlNode resultNode;
   private @Nullable Relation resultRows;
+  private @Nullable ResultRows inspectionResult;
   private int commitGroup;
   private boolean isInPreamble = true;
 
@@ -122,6 +123,11 @@ public final class ScriptAnalyzer {
         context.namespace().describeViews());
   }
 
+  /** Returns the rows of the script's SHOW or DESCRIBE. */
+  public @Nullable ResultRows findInspectionResult() {
+    return inspectionResult;
+  }
+
   /** Ends the script. A stage belongs to the group of its first reader, so groups are in order. */
   public List<QueryOutput> createOutputs() {
     finishGroup();
@@ -154,6 +160,7 @@ public final class ScriptAnalyzer {
         SqlErrors.callAt(
             statement.keyword(),
             () -> new InspectionHandler(context, names).handleInspection(statement.inspection()));
+    inspectionResult = rows;
     List<ColumnReference> columns =
         Lists.map(
             rows.getFields(),

@@ -7,14 +7,14 @@ import java.util.List;
 import java.util.Locale;
 
 /** Formats columns like Spark's {@code printSchema}. */
-final class SchemaTree {
+public final class SchemaTree {
   private static final String INDENT = "    |";
 
   private final StringBuilder text = new StringBuilder("root\n");
 
   private SchemaTree() {}
 
-  static String formatColumns(List<ColumnDescription> columns) {
+  public static String formatColumns(List<ColumnDescription> columns) {
     SchemaTree tree = new SchemaTree();
     columns.forEach(
         column ->

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 import org.apache.calcite.sql.SqlIdentifier;
 
 /** Accepts a SET of the overwrite mode or time zone, and skips one that only tunes Spark. */
-final class SetStatements {
+public final class SetStatements {
   /**
    * Excludes JVM options, which can set the time zone, and class paths, which can replace
    * functions.
@@ -32,6 +32,12 @@ final class SetStatements {
       Pattern.compile("(?i)TIMEZONE['\"]([^'\"]*)['\"]");
 
   private SetStatements() {}
+
+  /** Returns whether the assignment cannot change a result in Spark, and so needs no effect. */
+  public static boolean isTuning(String key, String value) {
+    return TUNING_PROPERTY.matcher(key).matches()
+        || DEFAULT_ASSIGNMENT.matcher(key + "=" + value).matches();
+  }
 
   /** Returns whether a statement starts with {@code token}, and it is SET. */
   static boolean isStart(Token token, List<Token> preceding) {
@@ -72,8 +78,7 @@ final class SetStatements {
           createString(timeZone.group(1), keyword),
           token);
     }
-    if (!TUNING_PROPERTY.matcher(assignment[0]).matches()
-        && !DEFAULT_ASSIGNMENT.matcher(text).matches()) {
+    if (!isTuning(assignment[0], assignment.length == 2 ? assignment[1] : "")) {
       throw ScriptParser.createError(
           ErrorCode.SQL_UNSUPPORTED,
           keyword,

@@ -1,0 +1,20 @@
+package io.lineal.connect.translation;
+
+import io.lineal.core.table.ColumnDescription;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a translation needs from its session. */
+public interface QueryRunner {
+  /** Returns the columns of a query, and runs no job. */
+  List<ColumnDescription> describeQuery(String sql);
+
+  /** Runs a query with a small result, and returns its rows as {@code JavaValues}. */
+  List<List<@Nullable Object>> collectRows(String sql);
+
+  /** Returns the data that the client has uploaded under the SHA-256 {@code hash}. */
+  byte[] readArtifact(String hash);
+
+  /** Returns the session's value of a Spark property, or else its default. */
+  @Nullable String getConfiguration(String key);
+}

@@ -1,0 +1,60 @@
+package io.lineal.planner;
+
+import io.lineal.core.column.JavaValues;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.table.Catalog;
+import io.lineal.core.table.ColumnDescription;
+import io.lineal.functions.Functions;
+import io.lineal.planner.inspection.ResultRows;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.parser.ScriptParser;
+import io.lineal.planner.parser.SourceText;
+import io.lineal.planner.parser.Statement;
+import io.lineal.planner.session.SessionState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known of a session's next script without a plan or a job.
+ *
+ * @param columns those of the result; empty if the script returns no rows
+ * @param inspectionRows the result of SHOW or DESCRIBE as {@link JavaValues}, and otherwise empty
+ * @param session the state after the script
+ */
+public record ScriptAnalysis(
+    List<ColumnDescription> columns,
+    List<List<@Nullable Object>> inspectionRows,
+    SessionState session) {
+
+  /** Parses a script under the planner's limit on its depth. */
+  public static List<Statement> parseScript(String sql) {
+    return Planner.limitDepth(() -> ScriptParser.parseScript(sql, Map.of()));
+  }
+
+  /** Resolves names and types, and changes nothing. */
+  public static ScriptAnalysis analyzeScript(
+      String sql,
+      SessionState session,
+      Catalog catalog,
+      Functions functions,
+      PlanningContext context) {
+    Planner.DescribedStatements result =
+        Planner.describeStatements(
+            parseScript(sql), new SourceText(sql), session, catalog, functions, context);
+    ResultRows inspection = result.inspection();
+    return new ScriptAnalysis(
+        result.columns(),
+        inspection == null
+            ? List.of()
+            : Lists.map(inspection.getRows(), ScriptAnalysis::convertRow),
+        result.session());
+  }
+
+  private static List<@Nullable Object> convertRow(List<Expression> literals) {
+    List<@Nullable Object> values = new ArrayList<>();
+    literals.forEach(literal -> values.add(JavaValues.getValue((Expression.Literal) literal)));
+    return values;
+  }
+}
