@@ -1,34 +1,74 @@
 package io.lineal.connect.translation;
 
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.error.LinealException;
-import org.apache.spark.connect.proto.Command;
-import org.apache.spark.connect.proto.DataType;
+import java.util.ArrayList;
+import io.lineal.core.table.ColumnDescription;
+import io.lineal.core.type.DataType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.apache.spark.connect.proto.Relation;
-import org.apache.spark.connect.proto.SQL;
+import org.apache.spark.connect.proto.Command;
+import org.apache.spark.connect.proto.ExecutePlanResponse.ObservedMetrics;
+import org.apache.spark.connect.proto.CreateDataFrameViewCommand;
+/**
+ * Translates the plan of one request to SQL, in which a DataFrame is a query of the form {@code
+ * TABLE DATAFRAME(...)}. See docs/dataframes.md.
+ */
+public final class PlanTranslator {
+  private final RelationTranslator relations;
 
-/** Converts the plans of one request to SQL. */
-public record PlanTranslator(QueryRunner runner) {
+  public PlanTranslator(QueryRunner runner) {
+    relations = new RelationTranslator(runner);
+  }
+
+  /** Returns one query, or the statements of a {@code sql} relation that is no query. */
   public String translateRelation(Relation relation) {
-    if (!relation.hasSql()) {
-      throw createRefusal("The relation " + relation.getRelTypeCase());
+    if (relation.hasSql()) {
+      String script = relations.bindArguments(relation.getSql());
+      if (SqlFragments.findQuery(script) == null) {
+        return script;
+      }
     }
-    SQL sql = relation.getSql();
-    if (!sql.equals(SQL.newBuilder().setQuery(sql.getQuery()).build())) {
-      throw createRefusal("A statement with arguments");
-    }
-    return sql.getQuery();
+    return relations.formatQuery(relations.addRelation(relation));
   }
 
+  /** Returns a script. */
   public String translateCommand(Command command) {
-    throw createRefusal("The command " + command.getCommandTypeCase());
+    WriteTranslator writes = new WriteTranslator(relations);
+    return switch (command.getCommandTypeCase()) {
+      case WRITE_OPERATION -> writes.translateWrite(command.getWriteOperation());
+      case WRITE_OPERATION_V2 -> writes.translateWriteTo(command.getWriteOperationV2());
+      case MERGE_INTO_TABLE_COMMAND -> writes.translateMerge(command.getMergeIntoTableCommand());
+      case CREATE_DATAFRAME_VIEW -> translateView(command.getCreateDataframeView());
+      default -> throw Refusals.createUnsupported("The command", command.getCommandTypeCase());
+    };
   }
 
-  public DataType parseDdl(String text) {
-    throw createRefusal("The schema string '" + text + "'");
+  private String translateView(CreateDataFrameViewCommand view) {
+    Refusals.refuseIf(view.getIsGlobal(), "A global temporary view");
+    return "CREATE %sTEMPORARY VIEW %s AS %s"
+        .formatted(view.getReplace() ? "OR REPLACE " : "", Names.quotePath(view.getName()), relations.formatQuery(relations.addRelation(view.getInput())));
   }
 
-  private static LinealException createRefusal(String subject) {
-    return new LinealException(ErrorCode.SQL_UNSUPPORTED, subject + " is not supported");
+  /**
+   * Runs a job for each {@code observe} of the translated plan. Call it before a write, which may
+   * change the observed tables.
+   */
+  public List<ObservedMetrics> collectMetrics() {
+    List<ObservedMetrics> results = new ArrayList<>();
+    for (RelationTranslator.Observation observation : relations.getObservations()) {
+      List<ColumnDescription> columns = relations.describeStep(observation.stepId());
+      List<@Nullable Object> values = relations.collectRows(Step.createIdentity(observation.stepId())).getFirst();
+      ObservedMetrics.Builder metrics = ObservedMetrics.newBuilder().setName(observation.name()).setPlanId(observation.planId());
+      for (int i = 0; i < columns.size(); i++) {
+        metrics.addKeys(columns.get(i).name()).addValues(Literals.createLiteral(columns.get(i).type(), values.get(i)));
+      }
+      results.add(metrics.build());
+    }
+    return results;
+  }
+
+  /** Parses a type, or a list of fields as a struct. */
+  public static DataType parseDdl(String ddl) {
+    return Types.parseType(ddl);
   }
 }

@@ -1,0 +1,50 @@
+package io.lineal.connect.translation;
+
+import java.util.Arrays;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.TreeMap;
+/** The options of a reader or writer, in any letter case. One that nothing takes is an error. */
+final class Options {
+  private final Map<String, String> values = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final String owner;
+
+  Options(Map<String, String> given, String owner) {
+    values.putAll(given);
+    this.owner = owner;
+  }
+
+  /** Removes and returns the value of the first of {@code names} that is set, or null. */
+  @Nullable String takeValue(String... names) {
+    return Arrays.stream(names).map(values::remove).filter(Objects::nonNull).toList().stream()
+        .findFirst()
+        .orElse(null);
+  }
+
+  boolean takeFlag(String name) {
+    String value = takeValue(name);
+    if (value != null && !value.matches("(?i)true|false")) {
+      throw Refusals.createInvalid("Option %s must be true or false, not '%s'".formatted(name, value));
+    }
+    return Boolean.parseBoolean(value);
+  }
+
+  /** Takes an option that is supported only with {@code supportedValue}. */
+  void requireValue(String name, String supportedValue) {
+    String value = takeValue(name);
+    Refusals.refuseIf(
+        value != null && !value.equalsIgnoreCase(supportedValue),
+        "Option %s=%s of %s, unlike %s,".formatted(name, value, owner, supportedValue));
+  }
+
+  Map<String, String> takeAll() {
+    Map<String, String> remaining = new TreeMap<>(values);
+    values.clear();
+    return remaining;
+  }
+
+  void checkAllTaken() {
+    Refusals.refuseIf(!values.isEmpty(), "Option %s of %s".formatted(values.keySet(), owner));
+  }
+}

@@ -1,0 +1,236 @@
+package io.lineal.connect.translation;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import java.util.LinkedHashMap;
+import java.util.List;
+import io.lineal.planner.logical.Lists;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.lineal.planner.parser.SqlText;
+import java.util.stream.Stream;
+import java.util.StringJoiner;
+import org.apache.spark.connect.proto.Read;
+/**
+ * Translates a reader to a table's name or definition. Spark's defaults become explicit options,
+ * because Lineal would otherwise detect the layout and the types of text files.
+ */
+final class ReadTranslator {
+  private final QueryRunner runner;
+  private final Options options;
+  private final String paths;
+  private final Map<String, String> tableOptions = new LinkedHashMap<>();
+
+  private ReadTranslator(QueryRunner runner, Options options, String paths) {
+    this.runner = runner;
+    this.options = options;
+    this.paths = paths;
+  }
+
+  static Step translateRead(Read read, QueryRunner runner) {
+    Refusals.refuseIf(read.getIsStreaming(), "Streaming");
+    if (read.hasNamedTable()) {
+      return readTable(read.getNamedTable().getUnparsedIdentifier(), new Options(read.getNamedTable().getOptionsMap(), "a table"));
+    }
+    Read.DataSource source = read.getDataSource();
+    String format = source.getFormat().isEmpty() ? "parquet" : source.getFormat().toLowerCase(Locale.ROOT);
+    Refusals.refuseIf(!format.matches("parquet|csv|json|text|iceberg"), "The format " + format);
+    Options options = new Options(source.getOptionsMap(), "the " + format + " reader");
+    List<String> paths = Lists.concat(source.getPathsList(), Stream.ofNullable(options.takeValue("path")).toList());
+    if (paths.isEmpty()) {
+      throw Refusals.createInvalid("The " + format + " reader needs a path");
+    }
+    if (format.equals("iceberg") && paths.size() == 1 && !paths.getFirst().contains("/")) {
+      return readTable(paths.getFirst(), options);
+    }
+    return new ReadTranslator(runner, options, String.join(",", Lists.map(paths, ReadTranslator::translatePattern)))
+        .readFiles(format, source.getSchema().isEmpty() ? null : Types.parseType(source.getSchema()).children());
+  }
+
+  static String translatePath(String path) {
+    return path.replaceFirst("^s3[an]://", "s3://").replaceFirst("^file:/+", "/");
+  }
+
+  /** A comma outside braces would separate two paths. */
+  private static String translatePattern(String path) {
+    return translatePath(path).replaceAll(",(?![^{]*})", "\\\\,");
+  }
+
+  private static Step readTable(String name, Options options) {
+    String version = options.takeValue("versionAsOf", "snapshot-id", "branch", "tag");
+    String time = options.takeValue("timestampAsOf");
+    String millis = options.takeValue("as-of-timestamp");
+    options.checkAllTaken();
+    String table = Names.quotePath(name.strip());
+    if (version != null) {
+      return Step.createQuery("SELECT * FROM %s VERSION AS OF %s".formatted(table, SqlText.quoteString(version)));
+    }
+    if (time != null || millis != null) {
+      String instant = time != null ? SqlText.quoteString(time) : "timestamp_millis(bigint(%s))".formatted(SqlText.quoteString(Objects.requireNonNull(millis)));
+      return Step.createQuery("SELECT * FROM %s TIMESTAMP AS OF %s".formatted(table, instant));
+    }
+    return Step.createQuery("TABLE " + table);
+  }
+
+  private Step readFiles(String format, @Nullable List<Field> declared) {
+    tableOptions.put("format", format.equals("text") ? "csv" : format);
+    if (options.takeFlag("recursiveFileLookup")) {
+      tableOptions.put("partitions", "ignore");
+    }
+    options.requireValue("ignoreCorruptFiles", "false");
+    options.requireValue("ignoreMissingFiles", "false");
+    List<Field> schema =
+        switch (format) {
+          case "csv" -> prepareCsv(declared);
+          case "json" -> prepareJson(declared);
+          case "text" -> prepareText();
+          case "iceberg" -> {
+            copyOption("snapshot", "snapshot-id");
+            yield declared;
+          }
+          default -> {
+            if (options.takeFlag("mergeSchema")) {
+              tableOptions.put("sample_files", "all");
+            }
+            yield declared;
+          }
+        };
+    options.checkAllTaken();
+    if (schema != null) {
+      tableOptions.put("schema", Types.formatFields(schema));
+    }
+    Step files = createStep(tableOptions);
+    return format.equals("text")
+        ? Step.createQuery("SELECT coalesce(`(line)`, '') AS value, * EXCEPT (`(line)`) FROM (%s)".formatted(formatQuery(files)))
+        : files;
+  }
+
+  private void copyOption(String tableOption, String... sparkNames) {
+    String value = options.takeValue(sparkNames);
+    if (value != null) {
+      tableOptions.put(tableOption, value);
+    }
+  }
+
+  private void copyTextOptions() {
+    options.requireValue("mode", "FAILFAST");
+    copyOption("encoding", "encoding", "charset");
+    copyOption("date_format", "dateFormat");
+    copyOption("timestamp_format", "timestampFormat");
+    copyOption("time_zone", "timeZone");
+  }
+
+  private void disableDetection() {
+    tableOptions.put("skip_rows", "0");
+    List.of("trim", "trailing_delimiter", "check_rows", "header").forEach(name -> tableOptions.put(name, "false"));
+  }
+
+  private List<Field> prepareText() {
+    options.requireValue("wholetext", "false");
+    disableDetection();
+    // A line with this control character fails the job.
+    tableOptions.put("delimiter", "\u0001");
+    tableOptions.put("quote", "none");
+    tableOptions.put("skip_empty_rows", "false");
+    return List.of(new Field("(line)", DataType.STRING));
+  }
+
+  private List<Field> prepareCsv(@Nullable List<Field> declared) {
+    disableDetection();
+    copyTextOptions();
+    String delimiter = Objects.requireNonNullElse(options.takeValue("sep", "delimiter"), ",");
+    tableOptions.put("delimiter", Map.of("\t", "tab", "\\t", "tab", " ", "space").getOrDefault(delimiter, delimiter));
+    String quote = Objects.requireNonNullElse(options.takeValue("quote"), "\"");
+    tableOptions.put("quote", quote.isEmpty() || quote.equals("\0") ? "none" : quote);
+    String escape = Objects.requireNonNullElse(options.takeValue("escape"), "\\");
+    tableOptions.put("escape", escape.equals(quote) ? "none" : escape);
+    tableOptions.put("decimal_separator", ".");
+    copyOption("null_value", "nullValue");
+    boolean trims = options.takeFlag("ignoreLeadingWhiteSpace");
+    Refusals.refuseIf(trims != options.takeFlag("ignoreTrailingWhiteSpace"), "Only one of ignoreLeadingWhiteSpace and ignoreTrailingWhiteSpace");
+    tableOptions.put("trim", String.valueOf(trims));
+    // A quoted line break is read with either value.
+    var _ = options.takeFlag("multiLine");
+    options.requireValue("enforceSchema", "true");
+    boolean hasHeader = options.takeFlag("header");
+    boolean infersTypes = options.takeFlag("inferSchema");
+    if (declared != null) {
+      // Spark matches a schema by position, whatever the header says.
+      tableOptions.put("skip_rows", hasHeader ? "1" : "0");
+      return declared;
+    }
+    tableOptions.put("header", String.valueOf(hasHeader));
+    options.checkAllTaken();
+    Map<String, String> sampling = createSamplingOptions();
+    sampling.putIfAbsent("date_format", "yyyy-MM-dd");
+    List<Field> fields = describeFiles(sampling);
+    return infersTypes ? narrowIntegers(fields) : Lists.map(fields, field -> new Field(field.name(), DataType.STRING));
+  }
+
+  /** Spark infers INT if all values fit, for which it also reads all files. */
+  private List<Field> narrowIntegers(List<Field> fields) {
+    List<Integer> indexes = Lists.findIndexes(fields, field -> field.type().equals(DataType.BIGINT));
+    if (indexes.isEmpty()) {
+      return fields;
+    }
+    Map<String, String> declared = createSamplingOptions();
+    declared.put("schema", Types.formatFields(fields));
+    List<String> tests =
+        Lists.map(indexes, i -> "every(%s BETWEEN %d AND %d)".formatted(Names.quoteName(fields.get(i).name()), Integer.MIN_VALUE, Integer.MAX_VALUE));
+    List<@Nullable Object> fits =
+        runner.collectRows("SELECT %s FROM (%s)".formatted(String.join(", ", tests), formatQuery(createStep(declared)))).getFirst();
+    List<Field> narrowed = new ArrayList<>(fields);
+    for (int i = 0; i < indexes.size(); i++) {
+      if (Objects.equals(fits.get(i), true)) {
+        narrowed.set(indexes.get(i), new Field(fields.get(indexes.get(i)).name(), DataType.INT));
+      }
+    }
+    return narrowed;
+  }
+
+  private List<Field> prepareJson(@Nullable List<Field> declared) {
+    copyTextOptions();
+    options.requireValue("multiLine", "false");
+    options.checkAllTaken();
+    return declared != null ? declared : sortFields(DataType.createStruct(describeFiles(createSamplingOptions()))).children();
+  }
+
+  private static DataType sortFields(DataType type) {
+    return switch (type.kind()) {
+      case ARRAY -> DataType.createArray(sortFields(type.getElementType()));
+      case STRUCT ->
+          DataType.createStruct(
+              type.children().stream()
+                  .map(field -> new Field(field.name(), sortFields(field.type())))
+                  .sorted(Comparator.comparing(Field::name))
+                  .toList());
+      default -> type;
+    };
+  }
+
+  /** Omits the partition columns, which keep their inferred types beside a declared schema. */
+  private Map<String, String> createSamplingOptions() {
+    Map<String, String> sampling = new LinkedHashMap<>(tableOptions);
+    sampling.put("partitions", "ignore");
+    return sampling;
+  }
+
+  private List<Field> describeFiles(Map<String, String> definitionOptions) {
+    return Lists.map(runner.describeQuery(formatQuery(createStep(definitionOptions))), column -> new Field(column.name(), column.type()));
+  }
+
+  private static String formatQuery(Step files) {
+    StepList steps = new StepList();
+    return steps.formatQuery(steps.addStep(files));
+  }
+
+  private Step createStep(Map<String, String> definitionOptions) {
+    StringJoiner definition = new StringJoiner("&", paths + "?", "");
+    definitionOptions.forEach((name, value) -> definition.add(name + "=" + value.replace("%", "%25").replace("&", "%26")));
+    return new Step("files").addStrings(List.of(definition.toString()));
+  }
+}

@@ -1,0 +1,74 @@
+package io.lineal.connect.translation;
+
+import java.util.ArrayList;
+import io.lineal.core.type.DataType;
+import java.util.List;
+import org.apache.spark.connect.proto.Sample;
+import org.apache.spark.connect.proto.StatSampleBy;
+/**
+ * Translates samples to seeded draws, which are equal in every job that reads the same rows. The
+ * parts of {@code randomSplit} are therefore disjoint and complete, and other inputs are refused.
+ */
+record SampleTranslator(RelationTranslator relations) {
+  /** The weights of a split can add up to slightly less than 1. */
+  private static final double ROUNDING_ERROR = 1e-12;
+
+  private static final double MAX_MEAN_COPY_COUNT = 100;
+
+  Step translateSample(Sample sample) {
+    String input = relations.addRelation(sample.getInput());
+    String draw = formatDraw(sample.hasSeed(), sample.getSeed());
+    double upperBound = sample.getUpperBound();
+    if (sample.getWithReplacement()) {
+      return repeatRows(input, draw, upperBound - sample.getLowerBound());
+    }
+    if (!(sample.getLowerBound() >= 0 && sample.getLowerBound() <= upperBound && upperBound <= 1 + ROUNDING_ERROR)) {
+      throw Refusals.createInvalid("The fraction of a sample must be 0 to 1, not " + upperBound);
+    }
+    if (sample.getDeterministicOrder()) {
+      input = relations.addStep(new Step("repeatable", input).addList("'randomSplit'"));
+    }
+    return new Step("sample", input).addList(draw, formatBound(sample.getLowerBound()), formatBound(upperBound));
+  }
+
+  private static String formatBound(double bound) {
+    return Literals.formatValue(DataType.DOUBLE, bound > 1 - ROUNDING_ERROR ? 1.0 : bound);
+  }
+
+  private static String formatDraw(boolean hasSeed, long seed) {
+    return "rand(" + (hasSeed ? Literals.formatValue(DataType.BIGINT, seed) : "") + ")";
+  }
+
+  /** One draw per row selects its number of copies from the Poisson distribution. */
+  private Step repeatRows(String input, String draw, double mean) {
+    if (!(mean >= 0 && mean <= MAX_MEAN_COPY_COUNT)) {
+      throw Refusals.createInvalid(
+          "The fraction of a sample with replacement must be 0 to %s, not %s".formatted(MAX_MEAN_COPY_COUNT, mean));
+    }
+    List<String> quantiles = new ArrayList<>();
+    double probability = Math.exp(-mean);
+    for (double total = probability; total < 1 - ROUNDING_ERROR; total += probability) {
+      quantiles.add(formatBound(total));
+      probability *= mean / quantiles.size();
+    }
+    quantiles.add(formatBound(1));
+    String drawn = relations.addStep(new Step("with_columns", input).addList(draw + " AS `(draw)`"));
+    String copies = "explode(filter(array(%s), `(quantile)` -> `(quantile)` <= `(draw)`)) AS `(draw)`".formatted(String.join(", ", quantiles));
+    return new Step("drop", relations.addStep(new Step("with_columns", drawn).addList(copies))).addList("'(draw)'");
+  }
+
+  Step translateStrata(StatSampleBy sample) {
+    String input = relations.addRelation(sample.getInput());
+    String column = relations.getExpressions().translateExpression(sample.getCol());
+    StringBuilder fraction = new StringBuilder("CASE WHEN false THEN 0D");
+    for (StatSampleBy.Fraction stratum : sample.getFractionsList()) {
+      if (!(stratum.getFraction() >= 0 && stratum.getFraction() <= 1)) {
+        throw Refusals.createInvalid("The fraction of a stratum must be 0 to 1, not " + stratum.getFraction());
+      }
+      fraction.append(
+          " WHEN %s <=> %s THEN %s"
+              .formatted(column, Literals.translateLiteral(stratum.getStratum()), formatBound(stratum.getFraction())));
+    }
+    return new Step("sample", input).addList(formatDraw(sample.hasSeed(), sample.getSeed()), "0D", fraction + " ELSE 0D END");
+  }
+}
