@@ -275,6 +275,10 @@ DataType SparkType() :
     LOOKAHEAD({ ScriptParser.isWord(getToken(1), "MAP") }) <IDENTIFIER> <LT> key = SparkType() <COMMA> element = SparkType() <GT>
     { return DataType.createMap(key, element); }
 |
+    LOOKAHEAD({ ScriptParser.isWord(getToken(1), "INTERVAL") }) <IDENTIFIER> name = <IDENTIFIER>
+    [ LOOKAHEAD({ ScriptParser.isWord(getToken(1), "TO") }) <IDENTIFIER> <IDENTIFIER> ]
+    { return TypeParser.parseType("INTERVAL " + name.image + " TO " + token.image); }
+|
     name = <IDENTIFIER>
     [
         <LPAREN> parameter = UnsignedIntLiteral() { parameters.add(parameter); }

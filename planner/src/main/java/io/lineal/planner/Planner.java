@@ -121,7 +121,9 @@ public final class Planner {
               TextOrderCheck.checkOutputs(outputs);
               List<QueryOutput> optimized =
                   new Optimizer(registry, factory.withScript(outputs), settings)
-                      .optimizeOutputs(SeededDraws.bindCalls(outputs, registry, factory));
+                      .optimizeOutputs(
+                          SeededDraws.bindCalls(
+                              outputs, analyzer.getGeneratedSeeds(), registry, factory));
               return planCheapestStages(
                   optimized,
                   settings,

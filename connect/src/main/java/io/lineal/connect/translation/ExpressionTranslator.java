@@ -1,28 +1,31 @@
 package io.lineal.connect.translation;
 
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.parser.SqlText;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.Deque;
 import java.util.List;
-import io.lineal.planner.logical.Lists;
 import java.util.Locale;
-import java.util.function.LongFunction;
 import java.util.Map;
-import java.util.regex.Pattern;
 import java.util.Set;
-import io.lineal.planner.parser.SqlText;
-import java.util.stream.Stream;
 import java.util.StringJoiner;
+import java.util.function.LongFunction;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.spark.connect.proto.Expression;
-import org.apache.spark.connect.proto.SubqueryExpression;
-import org.apache.spark.connect.proto.Expression.Window.WindowFrame;
 import org.apache.spark.connect.proto.Expression.SortOrder;
 import org.apache.spark.connect.proto.Expression.UnresolvedFunction;
+import org.apache.spark.connect.proto.Expression.Window.WindowFrame;
+import org.apache.spark.connect.proto.SubqueryExpression;
+
 /** Writes the protocol's expressions as SQL. Each result can be the operand of any operator. */
 final class ExpressionTranslator {
   private static final Map<String, String> INFIX_OPERATORS =
-      Stream.of("+", "-", "*", "/", "%", "&", "|", "^", "<", "<=", ">", ">=", "<=>", "=", "==", "!=", "and", "or", "like", "ilike")
+      Stream.of(
+              "+", "-", "*", "/", "%", "&", "|", "^", "<", "<=", ">", ">=", "<=>", "=", "==", "!=",
+              "and", "or", "like", "ilike")
           .collect(
               Collectors.toUnmodifiableMap(
                   name -> name, name -> name.equals("==") ? "=" : name.toUpperCase(Locale.ROOT)));
@@ -38,7 +41,8 @@ final class ExpressionTranslator {
 
   /** The names that the grammar would not read as those of a function. */
   private static final Pattern RESERVED_NAME =
-      Pattern.compile("like|ilike|rlike|regexp|exists|position|between|div|in|and|or|not|values|.*\\W.*");
+      Pattern.compile(
+          "like|ilike|rlike|regexp|exists|position|between|div|in|and|or|not|values|.*\\W.*");
 
   private final StepList steps;
   private final LongFunction<String> subqueryReader;
@@ -111,7 +115,8 @@ final class ExpressionTranslator {
             : Names.quotePath(name);
       }
       case EXPRESSION_STRING ->
-          SqlFragments.parseExpression(expression.getExpressionString().getExpression()).expression();
+          SqlFragments.parseExpression(expression.getExpressionString().getExpression())
+              .expression();
       case ALIAS -> translateExpression(expression.getAlias().getExpr());
       case CAST -> translateCast(expression.getCast());
       case UNRESOLVED_FUNCTION -> translateFunction(expression.getUnresolvedFunction());
@@ -125,22 +130,29 @@ final class ExpressionTranslator {
       case UNRESOLVED_EXTRACT_VALUE -> {
         Expression.UnresolvedExtractValue access = expression.getUnresolvedExtractValue();
         yield "(%s)[%s]"
-            .formatted(translateExpression(access.getChild()), translateExpression(access.getExtraction()));
+            .formatted(
+                translateExpression(access.getChild()),
+                translateExpression(access.getExtraction()));
       }
       case UPDATE_FIELDS -> translateUpdate(expression.getUpdateFields());
       case LAMBDA_FUNCTION -> {
         Expression.LambdaFunction lambda = expression.getLambdaFunction();
         yield "(%s) -> %s"
             .formatted(
-                String.join(", ", Lists.map(lambda.getArgumentsList(), ExpressionTranslator::translateVariable)),
+                String.join(
+                    ", ",
+                    Lists.map(lambda.getArgumentsList(), ExpressionTranslator::translateVariable)),
                 translateExpression(lambda.getFunction()));
       }
-      case UNRESOLVED_NAMED_LAMBDA_VARIABLE -> translateVariable(expression.getUnresolvedNamedLambdaVariable());
+      case UNRESOLVED_NAMED_LAMBDA_VARIABLE ->
+          translateVariable(expression.getUnresolvedNamedLambdaVariable());
       case SUBQUERY_EXPRESSION -> translateSubquery(expression.getSubqueryExpression());
-      case SORT_ORDER -> throw Refusals.createInvalid("asc and desc are allowed only in a sort or a window");
+      case SORT_ORDER ->
+          throw Refusals.createInvalid("asc and desc are allowed only in a sort or a window");
       case COMMON_INLINE_USER_DEFINED_FUNCTION ->
           throw Refusals.createUnsupported(
-              "The user function " + expression.getCommonInlineUserDefinedFunction().getFunctionName());
+              "The user function "
+                  + expression.getCommonInlineUserDefinedFunction().getFunctionName());
       default -> throw Refusals.createUnsupported("The expression", expression.getExprTypeCase());
     };
   }
@@ -160,16 +172,20 @@ final class ExpressionTranslator {
 
   private String translateCast(Expression.Cast cast) {
     Refusals.refuseIf(
-        cast.getEvalMode() == Expression.Cast.EvalMode.EVAL_MODE_LEGACY, "A cast without ANSI mode");
+        cast.getEvalMode() == Expression.Cast.EvalMode.EVAL_MODE_LEGACY,
+        "A cast without ANSI mode");
     String text =
         Types.formatCast(
             translateExpression(cast.getExpr()),
-            cast.hasType() ? Types.convertType(cast.getType()) : Types.parseType(cast.getTypeStr()));
+            cast.hasType()
+                ? Types.convertType(cast.getType())
+                : Types.parseType(cast.getTypeStr()));
     return cast.getEvalMode() == Expression.Cast.EvalMode.EVAL_MODE_TRY ? "TRY_" + text : text;
   }
 
   private String translateUpdate(Expression.UpdateFields update) {
-    List<String> arguments = new ArrayList<>(List.of(translateExpression(update.getStructExpression())));
+    List<String> arguments =
+        new ArrayList<>(List.of(translateExpression(update.getStructExpression())));
     arguments.addAll(Lists.map(Names.splitPath(update.getFieldName()), SqlText::quoteString));
     if (update.hasValueExpression()) {
       arguments.add(translateExpression(update.getValueExpression()));
@@ -203,7 +219,8 @@ final class ExpressionTranslator {
     if (INFIX_OPERATORS.containsKey(name) && operands.size() == 2) {
       return translateInfix(name, operands);
     }
-    List<String> arguments = name.equals("struct") ? translateItems(operands) : translateAll(operands);
+    List<String> arguments =
+        name.equals("struct") ? translateItems(operands) : translateAll(operands);
     if (SEEDED_FUNCTIONS.getOrDefault(name, -1) == operands.size()
         && Math.abs(operands.getLast().getLiteral().getLong()) >= MIN_GENERATED_SEED) {
       arguments.add("generated_seed(" + arguments.removeLast() + ")");
@@ -248,7 +265,12 @@ final class ExpressionTranslator {
     while (CHAINED_OPERATORS.contains(name)
         && getFunctionName(chain.getFirst()).equals(name)
         && chain.getFirst().getUnresolvedFunction().getArgumentsCount() == 2) {
-      chain.removeFirst().getUnresolvedFunction().getArgumentsList().reversed().forEach(chain::addFirst);
+      chain
+          .removeFirst()
+          .getUnresolvedFunction()
+          .getArgumentsList()
+          .reversed()
+          .forEach(chain::addFirst);
     }
     return chain.stream()
         .map(this::translateExpression)

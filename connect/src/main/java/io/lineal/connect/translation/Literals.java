@@ -1,26 +1,27 @@
 package io.lineal.connect.translation;
 
-import java.util.ArrayList;
-import java.math.BigDecimal;
-import java.util.Collections;
-import io.lineal.core.type.DataType;
-import io.lineal.core.time.Dates;
-import java.util.HexFormat;
-import java.time.Instant;
+import com.google.protobuf.ByteString;
 import io.lineal.core.column.JavaValues;
-import java.util.List;
+import io.lineal.core.text.ValueFormatter;
+import io.lineal.core.time.Dates;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.TypeKind;
 import io.lineal.planner.logical.Lists;
+import io.lineal.planner.parser.SqlText;
+import java.math.BigDecimal;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import io.lineal.planner.parser.SqlText;
-import io.lineal.core.type.TypeKind;
-import io.lineal.core.text.ValueFormatter;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
 import org.apache.spark.connect.proto.Expression.Literal;
+import org.jspecify.annotations.Nullable;
+
 /** Writes values as SQL constants of their exact type. */
 final class Literals {
   private Literals() {}
@@ -44,10 +45,14 @@ final class Literals {
           formatValue(
               DataType.TIMESTAMP_NTZ,
               LocalDateTime.ofInstant(Dates.toInstant(literal.getTimestampNtz()), ZoneOffset.UTC));
-      case YEAR_MONTH_INTERVAL -> formatValue(DataType.INTERVAL_YEAR_MONTH, literal.getYearMonthInterval());
-      case DAY_TIME_INTERVAL -> formatValue(DataType.INTERVAL_DAY_TIME, literal.getDayTimeInterval());
-      case ARRAY -> castToDeclaredType(literal, formatCall("array", literal.getArray().getElementsList()));
-      case STRUCT -> castToDeclaredType(literal, formatCall("struct", literal.getStruct().getElementsList()));
+      case YEAR_MONTH_INTERVAL ->
+          formatValue(DataType.INTERVAL_YEAR_MONTH, literal.getYearMonthInterval());
+      case DAY_TIME_INTERVAL ->
+          formatValue(DataType.INTERVAL_DAY_TIME, literal.getDayTimeInterval());
+      case ARRAY ->
+          castToDeclaredType(literal, formatCall("array", literal.getArray().getElementsList()));
+      case STRUCT ->
+          castToDeclaredType(literal, formatCall("struct", literal.getStruct().getElementsList()));
       case MAP ->
           castToDeclaredType(
               literal,
@@ -60,7 +65,10 @@ final class Literals {
   }
 
   private static String formatCall(String function, List<Literal> arguments) {
-    return function + "(" + String.join(", ", Lists.map(arguments, Literals::translateLiteral)) + ")";
+    return function
+        + "("
+        + String.join(", ", Lists.map(arguments, Literals::translateLiteral))
+        + ")";
   }
 
   private static String castToDeclaredType(Literal literal, String expression) {
@@ -100,9 +108,11 @@ final class Literals {
       case DECIMAL -> Types.formatCast(((BigDecimal) value).toPlainString() + "BD", type);
       case STRING -> SqlText.quoteString((String) value);
       case BINARY -> "X'" + HexFormat.of().formatHex((byte[]) value) + "'";
-      case DATE, TIMESTAMP_NTZ -> "%s '%s'".formatted(type, castToString(type, value, ZoneOffset.UTC));
+      case DATE, TIMESTAMP_NTZ ->
+          "%s '%s'".formatted(type, castToString(type, value, ZoneOffset.UTC));
       case TIMESTAMP -> "TIMESTAMP '%sZ'".formatted(castToString(type, value, ZoneOffset.UTC));
-      case INTERVAL_DAY_TIME, INTERVAL_YEAR_MONTH -> "(" + castToString(type, value, ZoneOffset.UTC) + ")";
+      case INTERVAL_DAY_TIME, INTERVAL_YEAR_MONTH ->
+          "(" + castToString(type, value, ZoneOffset.UTC) + ")";
       case ARRAY, MAP, STRUCT -> formatNested(type, (List<?>) value);
       default -> value.toString();
     };
@@ -130,7 +140,9 @@ final class Literals {
       }
     }
     String function =
-        type.kind() == TypeKind.STRUCT ? "named_struct" : type.kind().name().toLowerCase(Locale.ROOT);
+        type.kind() == TypeKind.STRUCT
+            ? "named_struct"
+            : type.kind().name().toLowerCase(Locale.ROOT);
     String call = function + "(" + String.join(", ", arguments) + ")";
     return values.isEmpty() ? Types.formatCast(call, type) : call;
   }
@@ -150,7 +162,8 @@ final class Literals {
                   .setNull(org.apache.spark.connect.proto.DataType.NULL.getDefaultInstance()));
       case Boolean flag -> literal.setBoolean(flag);
       case Long number when type.isIntegral() -> literal.setLong(number);
-      case Long micros when type.kind() == TypeKind.INTERVAL_DAY_TIME -> literal.setDayTimeInterval(micros);
+      case Long micros when type.kind() == TypeKind.INTERVAL_DAY_TIME ->
+          literal.setDayTimeInterval(micros);
       case Double number -> literal.setDouble(number);
       case BigDecimal number ->
           literal.setDecimal(
@@ -162,7 +175,8 @@ final class Literals {
       case byte[] bytes -> literal.setBinary(ByteString.copyFrom(bytes));
       case LocalDate date -> literal.setDate(Math.toIntExact(date.toEpochDay()));
       case Instant time -> literal.setTimestamp(Dates.toMicros(time));
-      case LocalDateTime time -> literal.setTimestampNtz(Dates.toMicros(time.toInstant(ZoneOffset.UTC)));
+      case LocalDateTime time ->
+          literal.setTimestampNtz(Dates.toMicros(time.toInstant(ZoneOffset.UTC)));
       default -> throw Refusals.createUnsupported("An observed metric of type " + type);
     }
     return literal.build();

@@ -1,10 +1,11 @@
 package io.lineal.connect.translation;
 
+import io.lineal.planner.logical.Lists;
 import java.util.ArrayList;
 import java.util.List;
-import io.lineal.planner.logical.Lists;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+
 /** Converts the names that clients send to quoted SQL identifiers. */
 final class Names {
   private static final Pattern PART = Pattern.compile("\\G(?:`((?:[^`]|``)+)`|([^.`]+))(\\.|\\z)");

@@ -2,9 +2,10 @@ package io.lineal.connect.translation;
 
 import java.util.Arrays;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /** The options of a reader or writer, in any letter case. One that nothing takes is an error. */
 final class Options {
   private final Map<String, String> values = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
@@ -25,7 +26,8 @@ final class Options {
   boolean takeFlag(String name) {
     String value = takeValue(name);
     if (value != null && !value.matches("(?i)true|false")) {
-      throw Refusals.createInvalid("Option %s must be true or false, not '%s'".formatted(name, value));
+      throw Refusals.createInvalid(
+          "Option %s must be true or false, not '%s'".formatted(name, value));
     }
     return Boolean.parseBoolean(value);
   }

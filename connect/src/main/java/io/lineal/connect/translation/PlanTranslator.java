@@ -1,14 +1,15 @@
 package io.lineal.connect.translation;
 
-import java.util.ArrayList;
 import io.lineal.core.table.ColumnDescription;
 import io.lineal.core.type.DataType;
+import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.apache.spark.connect.proto.Relation;
 import org.apache.spark.connect.proto.Command;
-import org.apache.spark.connect.proto.ExecutePlanResponse.ObservedMetrics;
 import org.apache.spark.connect.proto.CreateDataFrameViewCommand;
+import org.apache.spark.connect.proto.ExecutePlanResponse.ObservedMetrics;
+import org.apache.spark.connect.proto.Relation;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Translates the plan of one request to SQL, in which a DataFrame is a query of the form {@code
  * TABLE DATAFRAME(...)}. See docs/dataframes.md.
@@ -46,7 +47,10 @@ public final class PlanTranslator {
   private String translateView(CreateDataFrameViewCommand view) {
     Refusals.refuseIf(view.getIsGlobal(), "A global temporary view");
     return "CREATE %sTEMPORARY VIEW %s AS %s"
-        .formatted(view.getReplace() ? "OR REPLACE " : "", Names.quotePath(view.getName()), relations.formatQuery(relations.addRelation(view.getInput())));
+        .formatted(
+            view.getReplace() ? "OR REPLACE " : "",
+            Names.quotePath(view.getName()),
+            relations.formatQuery(relations.addRelation(view.getInput())));
   }
 
   /**
@@ -57,10 +61,14 @@ public final class PlanTranslator {
     List<ObservedMetrics> results = new ArrayList<>();
     for (RelationTranslator.Observation observation : relations.getObservations()) {
       List<ColumnDescription> columns = relations.describeStep(observation.stepId());
-      List<@Nullable Object> values = relations.collectRows(Step.createIdentity(observation.stepId())).getFirst();
-      ObservedMetrics.Builder metrics = ObservedMetrics.newBuilder().setName(observation.name()).setPlanId(observation.planId());
+      List<@Nullable Object> values =
+          relations.collectRows(Step.createIdentity(observation.stepId())).getFirst();
+      ObservedMetrics.Builder metrics =
+          ObservedMetrics.newBuilder().setName(observation.name()).setPlanId(observation.planId());
       for (int i = 0; i < columns.size(); i++) {
-        metrics.addKeys(columns.get(i).name()).addValues(Literals.createLiteral(columns.get(i).type(), values.get(i)));
+        metrics
+            .addKeys(columns.get(i).name())
+            .addValues(Literals.createLiteral(columns.get(i).type(), values.get(i)));
       }
       results.add(metrics.build());
     }
@@ -70,5 +78,10 @@ public final class PlanTranslator {
   /** Parses a type, or a list of fields as a struct. */
   public static DataType parseDdl(String ddl) {
     return Types.parseType(ddl);
+  }
+
+  /** Parses a list of fields, with their nullability. */
+  public static List<ColumnDescription> parseColumns(String ddl) {
+    return Types.parseSchema(ddl);
   }
 }

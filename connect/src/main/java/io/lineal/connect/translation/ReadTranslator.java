@@ -1,20 +1,21 @@
 package io.lineal.connect.translation;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.parser.SqlText;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import io.lineal.planner.logical.Lists;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.lineal.planner.parser.SqlText;
-import java.util.stream.Stream;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 import org.apache.spark.connect.proto.Read;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Translates a reader to a table's name or definition. Spark's defaults become explicit options,
  * because Lineal would otherwise detect the layout and the types of text files.
@@ -34,21 +35,28 @@ final class ReadTranslator {
   static Step translateRead(Read read, QueryRunner runner) {
     Refusals.refuseIf(read.getIsStreaming(), "Streaming");
     if (read.hasNamedTable()) {
-      return readTable(read.getNamedTable().getUnparsedIdentifier(), new Options(read.getNamedTable().getOptionsMap(), "a table"));
+      return readTable(
+          read.getNamedTable().getUnparsedIdentifier(),
+          new Options(read.getNamedTable().getOptionsMap(), "a table"));
     }
     Read.DataSource source = read.getDataSource();
-    String format = source.getFormat().isEmpty() ? "parquet" : source.getFormat().toLowerCase(Locale.ROOT);
+    String format =
+        source.getFormat().isEmpty() ? "parquet" : source.getFormat().toLowerCase(Locale.ROOT);
     Refusals.refuseIf(!format.matches("parquet|csv|json|text|iceberg"), "The format " + format);
     Options options = new Options(source.getOptionsMap(), "the " + format + " reader");
-    List<String> paths = Lists.concat(source.getPathsList(), Stream.ofNullable(options.takeValue("path")).toList());
+    List<String> paths =
+        Lists.concat(source.getPathsList(), Stream.ofNullable(options.takeValue("path")).toList());
     if (paths.isEmpty()) {
       throw Refusals.createInvalid("The " + format + " reader needs a path");
     }
     if (format.equals("iceberg") && paths.size() == 1 && !paths.getFirst().contains("/")) {
       return readTable(paths.getFirst(), options);
     }
-    return new ReadTranslator(runner, options, String.join(",", Lists.map(paths, ReadTranslator::translatePattern)))
-        .readFiles(format, source.getSchema().isEmpty() ? null : Types.parseType(source.getSchema()).children());
+    return new ReadTranslator(
+            runner, options, String.join(",", Lists.map(paths, ReadTranslator::translatePattern)))
+        .readFiles(
+            format,
+            source.getSchema().isEmpty() ? null : Types.parseType(source.getSchema()).children());
   }
 
   static String translatePath(String path) {
@@ -67,10 +75,15 @@ final class ReadTranslator {
     options.checkAllTaken();
     String table = Names.quotePath(name.strip());
     if (version != null) {
-      return Step.createQuery("SELECT * FROM %s VERSION AS OF %s".formatted(table, SqlText.quoteString(version)));
+      return Step.createQuery(
+          "SELECT * FROM %s VERSION AS OF %s".formatted(table, SqlText.quoteString(version)));
     }
     if (time != null || millis != null) {
-      String instant = time != null ? SqlText.quoteString(time) : "timestamp_millis(bigint(%s))".formatted(SqlText.quoteString(Objects.requireNonNull(millis)));
+      String instant =
+          time != null
+              ? SqlText.quoteString(time)
+              : "timestamp_millis(bigint(%s))"
+                  .formatted(SqlText.quoteString(Objects.requireNonNull(millis)));
       return Step.createQuery("SELECT * FROM %s TIMESTAMP AS OF %s".formatted(table, instant));
     }
     return Step.createQuery("TABLE " + table);
@@ -105,7 +118,9 @@ final class ReadTranslator {
     }
     Step files = createStep(tableOptions);
     return format.equals("text")
-        ? Step.createQuery("SELECT coalesce(`(line)`, '') AS value, * EXCEPT (`(line)`) FROM (%s)".formatted(formatQuery(files)))
+        ? Step.createQuery(
+            "SELECT coalesce(`(line)`, '') AS value, * EXCEPT (`(line)`) FROM (%s)"
+                .formatted(formatQuery(files)))
         : files;
   }
 
@@ -126,7 +141,8 @@ final class ReadTranslator {
 
   private void disableDetection() {
     tableOptions.put("skip_rows", "0");
-    List.of("trim", "trailing_delimiter", "check_rows", "header").forEach(name -> tableOptions.put(name, "false"));
+    List.of("trim", "trailing_delimiter", "check_rows", "header")
+        .forEach(name -> tableOptions.put(name, "false"));
   }
 
   private List<Field> prepareText() {
@@ -143,7 +159,9 @@ final class ReadTranslator {
     disableDetection();
     copyTextOptions();
     String delimiter = Objects.requireNonNullElse(options.takeValue("sep", "delimiter"), ",");
-    tableOptions.put("delimiter", Map.of("\t", "tab", "\\t", "tab", " ", "space").getOrDefault(delimiter, delimiter));
+    tableOptions.put(
+        "delimiter",
+        Map.of("\t", "tab", "\\t", "tab", " ", "space").getOrDefault(delimiter, delimiter));
     String quote = Objects.requireNonNullElse(options.takeValue("quote"), "\"");
     tableOptions.put("quote", quote.isEmpty() || quote.equals("\0") ? "none" : quote);
     String escape = Objects.requireNonNullElse(options.takeValue("escape"), "\\");
@@ -151,7 +169,9 @@ final class ReadTranslator {
     tableOptions.put("decimal_separator", ".");
     copyOption("null_value", "nullValue");
     boolean trims = options.takeFlag("ignoreLeadingWhiteSpace");
-    Refusals.refuseIf(trims != options.takeFlag("ignoreTrailingWhiteSpace"), "Only one of ignoreLeadingWhiteSpace and ignoreTrailingWhiteSpace");
+    Refusals.refuseIf(
+        trims != options.takeFlag("ignoreTrailingWhiteSpace"),
+        "Only one of ignoreLeadingWhiteSpace and ignoreTrailingWhiteSpace");
     tableOptions.put("trim", String.valueOf(trims));
     // A quoted line break is read with either value.
     var _ = options.takeFlag("multiLine");
@@ -168,21 +188,35 @@ final class ReadTranslator {
     Map<String, String> sampling = createSamplingOptions();
     sampling.putIfAbsent("date_format", "yyyy-MM-dd");
     List<Field> fields = describeFiles(sampling);
-    return infersTypes ? narrowIntegers(fields) : Lists.map(fields, field -> new Field(field.name(), DataType.STRING));
+    return infersTypes
+        ? narrowIntegers(fields)
+        : Lists.map(fields, field -> new Field(field.name(), DataType.STRING));
   }
 
   /** Spark infers INT if all values fit, for which it also reads all files. */
   private List<Field> narrowIntegers(List<Field> fields) {
-    List<Integer> indexes = Lists.findIndexes(fields, field -> field.type().equals(DataType.BIGINT));
+    List<Integer> indexes =
+        Lists.findIndexes(fields, field -> field.type().equals(DataType.BIGINT));
     if (indexes.isEmpty()) {
       return fields;
     }
     Map<String, String> declared = createSamplingOptions();
     declared.put("schema", Types.formatFields(fields));
     List<String> tests =
-        Lists.map(indexes, i -> "every(%s BETWEEN %d AND %d)".formatted(Names.quoteName(fields.get(i).name()), Integer.MIN_VALUE, Integer.MAX_VALUE));
+        Lists.map(
+            indexes,
+            i ->
+                "every(%s BETWEEN %d AND %d)"
+                    .formatted(
+                        Names.quoteName(fields.get(i).name()),
+                        Integer.MIN_VALUE,
+                        Integer.MAX_VALUE));
     List<@Nullable Object> fits =
-        runner.collectRows("SELECT %s FROM (%s)".formatted(String.join(", ", tests), formatQuery(createStep(declared)))).getFirst();
+        runner
+            .collectRows(
+                "SELECT %s FROM (%s)"
+                    .formatted(String.join(", ", tests), formatQuery(createStep(declared))))
+            .getFirst();
     List<Field> narrowed = new ArrayList<>(fields);
     for (int i = 0; i < indexes.size(); i++) {
       if (Objects.equals(fits.get(i), true)) {
@@ -196,7 +230,9 @@ final class ReadTranslator {
     copyTextOptions();
     options.requireValue("multiLine", "false");
     options.checkAllTaken();
-    return declared != null ? declared : sortFields(DataType.createStruct(describeFiles(createSamplingOptions()))).children();
+    return declared != null
+        ? declared
+        : sortFields(DataType.createStruct(describeFiles(createSamplingOptions()))).children();
   }
 
   private static DataType sortFields(DataType type) {
@@ -220,7 +256,9 @@ final class ReadTranslator {
   }
 
   private List<Field> describeFiles(Map<String, String> definitionOptions) {
-    return Lists.map(runner.describeQuery(formatQuery(createStep(definitionOptions))), column -> new Field(column.name(), column.type()));
+    return Lists.map(
+        runner.describeQuery(formatQuery(createStep(definitionOptions))),
+        column -> new Field(column.name(), column.type()));
   }
 
   private static String formatQuery(Step files) {
@@ -230,7 +268,9 @@ final class ReadTranslator {
 
   private Step createStep(Map<String, String> definitionOptions) {
     StringJoiner definition = new StringJoiner("&", paths + "?", "");
-    definitionOptions.forEach((name, value) -> definition.add(name + "=" + value.replace("%", "%25").replace("&", "%26")));
+    definitionOptions.forEach(
+        (name, value) ->
+            definition.add(name + "=" + value.replace("%", "%25").replace("&", "%26")));
     return new Step("files").addStrings(List.of(definition.toString()));
   }
 }

@@ -3,6 +3,7 @@ package io.lineal.connect.translation;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.util.Locale;
+
 /** Creates the errors of a request that cannot be translated. */
 final class Refusals {
   private Refusals() {}

@@ -1,40 +1,40 @@
 package io.lineal.connect.translation;
 
-import java.util.ArrayList;
 import io.lineal.core.table.ColumnDescription;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.parser.SqlText;
+import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import io.lineal.planner.logical.Lists;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Set;
-import io.lineal.planner.parser.SqlText;
-import java.time.ZoneId;
-import org.apache.spark.connect.proto.Relation;
-import org.apache.spark.connect.proto.Expression;
 import org.apache.spark.connect.proto.Aggregate;
-import org.apache.spark.connect.proto.Join;
-import org.apache.spark.connect.proto.SetOperation;
-import org.apache.spark.connect.proto.Hint;
-import org.apache.spark.connect.proto.SQL;
-import org.apache.spark.connect.proto.Sample;
-import org.apache.spark.connect.proto.StatSampleBy;
 import org.apache.spark.connect.proto.CollectMetrics;
-import org.apache.spark.connect.proto.RepartitionByExpression;
-import org.apache.spark.connect.proto.Unpivot;
-import org.apache.spark.connect.proto.WithColumnsRenamed;
+import org.apache.spark.connect.proto.Expression;
+import org.apache.spark.connect.proto.Hint;
+import org.apache.spark.connect.proto.Join;
 import org.apache.spark.connect.proto.NAReplace;
 import org.apache.spark.connect.proto.Range;
+import org.apache.spark.connect.proto.Relation;
+import org.apache.spark.connect.proto.RepartitionByExpression;
+import org.apache.spark.connect.proto.SQL;
+import org.apache.spark.connect.proto.SetOperation;
+import org.apache.spark.connect.proto.Unpivot;
+import org.apache.spark.connect.proto.WithColumnsRenamed;
+import org.jspecify.annotations.Nullable;
+
 /** Converts the protocol's relations to steps. A plan id that occurs again is the same step. */
 final class RelationTranslator {
   /** An {@code observe} call, whose metrics are the single row of the step {@code stepId}. */
   record Observation(String name, long planId, String stepId) {}
 
   private final StepList steps = new StepList();
-  private final ExpressionTranslator expressions = new ExpressionTranslator(steps, this::readReference);
+  private final ExpressionTranslator expressions =
+      new ExpressionTranslator(steps, this::readReference);
   private final Map<Long, Relation> referencesByPlanId = new HashMap<>();
   private final Set<Long> openReferences = new HashSet<>();
   private final List<Observation> observations = new ArrayList<>();
@@ -116,15 +116,21 @@ final class RelationTranslator {
       }
       case PROJECT -> {
         var project = relation.getProject();
-        String input = project.hasInput() ? addRelation(project.getInput()) : addStep(LocalRows.createSingleRow());
-        yield new Step("project", input).addAll(expressions.translateItems(project.getExpressionsList()));
+        String input =
+            project.hasInput()
+                ? addRelation(project.getInput())
+                : addStep(LocalRows.createSingleRow());
+        yield new Step("project", input)
+            .addAll(expressions.translateItems(project.getExpressionsList()));
       }
       case WITH_COLUMNS ->
           createUnary("with_columns", relation.getWithColumns().getInput())
               .addAll(
                   Lists.map(
                       relation.getWithColumns().getAliasesList(),
-                      alias -> expressions.translateItem(Expression.newBuilder().setAlias(alias).build())));
+                      alias ->
+                          expressions.translateItem(
+                              Expression.newBuilder().setAlias(alias).build())));
       case WITH_COLUMNS_RENAMED -> translateRenames(relation.getWithColumnsRenamed());
       case TO_DF ->
           createUnary("rename_all", relation.getToDf().getInput())
@@ -146,24 +152,33 @@ final class RelationTranslator {
           createUnary("filter", relation.getFilter().getInput())
               .addList(expressions.translateExpression(relation.getFilter().getCondition()));
       case SORT ->
-          createUnary(relation.getSort().getIsGlobal() ? "sort" : "sort_partitions", relation.getSort().getInput())
+          createUnary(
+                  relation.getSort().getIsGlobal() ? "sort" : "sort_partitions",
+                  relation.getSort().getInput())
               .addList(expressions.translateOrder(relation.getSort().getOrderList()));
-      case LIMIT -> createUnary("limit", relation.getLimit().getInput()).addList(0, relation.getLimit().getLimit());
-      case OFFSET -> createUnary("limit", relation.getOffset().getInput()).addList(relation.getOffset().getOffset());
+      case LIMIT ->
+          createUnary("limit", relation.getLimit().getInput())
+              .addList(0, relation.getLimit().getLimit());
+      case OFFSET ->
+          createUnary("limit", relation.getOffset().getInput())
+              .addList(relation.getOffset().getOffset());
       case DEDUPLICATE -> {
         var deduplicate = relation.getDeduplicate();
         Refusals.refuseIf(deduplicate.getWithinWatermark(), "dropDuplicatesWithinWatermark");
-        yield createUnary("deduplicate", deduplicate.getInput()).addStrings(deduplicate.getColumnNamesList());
+        yield createUnary("deduplicate", deduplicate.getInput())
+            .addStrings(deduplicate.getColumnNamesList());
       }
       case JOIN -> {
         Join join = relation.getJoin();
         Refusals.refuseIf(join.hasJoinDataType(), "joinWith");
-        yield createJoin(join.getLeft(), join.getRight(), join.getJoinType(), false, join.getJoinCondition())
+        yield createJoin(
+                join.getLeft(), join.getRight(), join.getJoinType(), false, join.getJoinCondition())
             .addStrings(join.getUsingColumnsList());
       }
       case LATERAL_JOIN -> {
         var join = relation.getLateralJoin();
-        yield createJoin(join.getLeft(), join.getRight(), join.getJoinType(), true, join.getJoinCondition());
+        yield createJoin(
+            join.getLeft(), join.getRight(), join.getJoinType(), true, join.getJoinCondition());
       }
       case SET_OP -> translateSetOperation(relation.getSetOp());
       case AGGREGATE -> translateAggregate(relation.getAggregate());
@@ -176,7 +191,8 @@ final class RelationTranslator {
       case REPARTITION_BY_EXPRESSION -> translateRepartition(relation.getRepartitionByExpression());
       case HINT -> translateHint(relation.getHint());
       // As in Spark, a watermark does not affect a batch.
-      case WITH_WATERMARK -> Step.createIdentity(addRelation(relation.getWithWatermark().getInput()));
+      case WITH_WATERMARK ->
+          Step.createIdentity(addRelation(relation.getWithWatermark().getInput()));
       case COLLECT_METRICS -> translateObservation(relation);
       case FILL_NA ->
           createUnary("fill_nulls", relation.getFillNa().getInput())
@@ -209,7 +225,8 @@ final class RelationTranslator {
   private static Step translateRange(Range range) {
     return Step.createQuery(
         "SELECT * FROM range(%d, %d, %d, %d)"
-            .formatted(range.getStart(), range.getEnd(), range.getStep(), range.getNumPartitions()));
+            .formatted(
+                range.getStart(), range.getEnd(), range.getStep(), range.getNumPartitions()));
   }
 
   /** Returns the statements of {@code sql} with the values of its arguments. */
@@ -217,7 +234,8 @@ final class RelationTranslator {
   String bindArguments(SQL sql) {
     Map<String, String> named = new HashMap<>();
     sql.getArgsMap().forEach((name, value) -> named.put(name, Literals.translateLiteral(value)));
-    sql.getNamedArgumentsMap().forEach((name, value) -> named.put(name, expressions.translateExpression(value)));
+    sql.getNamedArgumentsMap()
+        .forEach((name, value) -> named.put(name, expressions.translateExpression(value)));
     return SqlFragments.bindArguments(
         sql.getQuery(),
         named,
@@ -238,7 +256,8 @@ final class RelationTranslator {
   private Step translateWithRelations(Relation relation) {
     List<Relation> references = relation.getWithRelations().getReferencesList();
     Relation root = relation.getWithRelations().getRoot();
-    references.forEach(reference -> referencesByPlanId.put(reference.getCommon().getPlanId(), reference));
+    references.forEach(
+        reference -> referencesByPlanId.put(reference.getCommon().getPlanId(), reference));
     if (!root.hasSql()) {
       return root.getCommon().getPlanId() == relation.getCommon().getPlanId()
           ? createStep(root)
@@ -247,10 +266,15 @@ final class RelationTranslator {
     List<String> definitions =
         Lists.map(
             Lists.filter(references, Relation::hasSubqueryAlias),
-            named -> "%s AS (TABLE %s)".formatted(Names.quoteName(named.getSubqueryAlias().getAlias()), addRelation(named)));
+            named ->
+                "%s AS (TABLE %s)"
+                    .formatted(
+                        Names.quoteName(named.getSubqueryAlias().getAlias()), addRelation(named)));
     String query = getQuery(root.getSql());
     return Step.createQuery(
-        definitions.isEmpty() ? query : "WITH %s SELECT * FROM (%s)".formatted(String.join(", ", definitions), query));
+        definitions.isEmpty()
+            ? query
+            : "WITH %s SELECT * FROM (%s)".formatted(String.join(", ", definitions), query));
   }
 
   @SuppressWarnings("deprecation") // Clients before 4.0 send a map.
@@ -266,7 +290,8 @@ final class RelationTranslator {
                 Lists.map(renames.getRenamesList(), WithColumnsRenamed.Rename::getNewColName)));
   }
 
-  private Step createJoin(Relation left, Relation right, Join.JoinType type, boolean isLateral, Expression condition) {
+  private Step createJoin(
+      Relation left, Relation right, Join.JoinType type, boolean isLateral, Expression condition) {
     String typeName =
         switch (type) {
           case JOIN_TYPE_FULL_OUTER -> "'full'";
@@ -284,9 +309,17 @@ final class RelationTranslator {
   }
 
   private Step translateSetOperation(SetOperation operation) {
-    String kind = operation.getSetOpType().name().replace("SET_OP_TYPE_", "").toLowerCase(Locale.ROOT);
-    return new Step("set_operation", addRelation(operation.getLeftInput()), addRelation(operation.getRightInput()))
-        .addList(SqlText.quoteString(kind), operation.getIsAll(), operation.getByName(), operation.getAllowMissingColumns());
+    String kind =
+        operation.getSetOpType().name().replace("SET_OP_TYPE_", "").toLowerCase(Locale.ROOT);
+    return new Step(
+            "set_operation",
+            addRelation(operation.getLeftInput()),
+            addRelation(operation.getRightInput()))
+        .addList(
+            SqlText.quoteString(kind),
+            operation.getIsAll(),
+            operation.getByName(),
+            operation.getAllowMissingColumns());
   }
 
   private Step translateAggregate(Aggregate aggregate) {
@@ -304,7 +337,9 @@ final class RelationTranslator {
                 })
             .addAll(expressions.translateItems(aggregate.getGroupingExpressionsList()))
             .addAll(expressions.translateItems(aggregate.getAggregateExpressionsList()));
-    aggregate.getGroupingSetsList().forEach(set -> step.addAll(expressions.translateAll(set.getGroupingSetList())));
+    aggregate
+        .getGroupingSetsList()
+        .forEach(set -> step.addAll(expressions.translateAll(set.getGroupingSetList())));
     return step;
   }
 
@@ -313,7 +348,9 @@ final class RelationTranslator {
         createUnary("unpivot", unpivot.getInput())
             .addStrings(List.of(unpivot.getVariableColumnName(), unpivot.getValueColumnName()))
             .addAll(expressions.translateItems(unpivot.getIdsList()));
-    return unpivot.hasValues() ? step.addAll(expressions.translateItems(unpivot.getValues().getValuesList())) : step;
+    return unpivot.hasValues()
+        ? step.addAll(expressions.translateItems(unpivot.getValues().getValuesList()))
+        : step;
   }
 
   /** A sort partitions by range, into as many partitions as the data needs. */
@@ -324,7 +361,8 @@ final class RelationTranslator {
           .addList(expressions.translateOrder(Lists.map(keys, Expression::getSortOrder)));
     }
     return createUnary("repartition", repartition.getInput())
-        .addAll(repartition.hasNumPartitions() ? List.of(repartition.getNumPartitions()) : List.of())
+        .addAll(
+            repartition.hasNumPartitions() ? List.of(repartition.getNumPartitions()) : List.of())
         .addAll(expressions.translateAll(keys));
   }
 
@@ -332,7 +370,8 @@ final class RelationTranslator {
   private Step translateHint(Hint hint) {
     String input = addRelation(hint.getInput());
     List<Expression> parameters = hint.getParametersList();
-    int countLength = !parameters.isEmpty() && parameters.getFirst().getLiteral().hasInteger() ? 1 : 0;
+    int countLength =
+        !parameters.isEmpty() && parameters.getFirst().getLiteral().hasInteger() ? 1 : 0;
     return switch (hint.getName().toLowerCase(Locale.ROOT)) {
       case "broadcast", "broadcastjoin", "mapjoin" -> new Step("broadcast", input);
       case "coalesce" -> new Step("coalesce", input).addAll(expressions.translateAll(parameters));
@@ -342,8 +381,12 @@ final class RelationTranslator {
               .addAll(
                   Lists.map(
                       parameters.subList(countLength, parameters.size()),
-                      key -> key.getLiteral().hasString() ? Names.quotePath(key.getLiteral().getString()) : expressions.translateExpression(key)));
-      case "repartition_by_range" -> throw Refusals.createUnsupported("The hint repartition_by_range");
+                      key ->
+                          key.getLiteral().hasString()
+                              ? Names.quotePath(key.getLiteral().getString())
+                              : expressions.translateExpression(key)));
+      case "repartition_by_range" ->
+          throw Refusals.createUnsupported("The hint repartition_by_range");
       default -> Step.createIdentity(input);
     };
   }
@@ -353,8 +396,12 @@ final class RelationTranslator {
     String input = addRelation(metrics.getInput());
     String checked = addStep(new Step("repeatable", input).addList("'observe'"));
     Step aggregation =
-        new Step("aggregate", checked).addList("'keys'").addList().addAll(expressions.translateItems(metrics.getMetricsList()));
-    observations.add(new Observation(metrics.getName(), relation.getCommon().getPlanId(), addStep(aggregation)));
+        new Step("aggregate", checked)
+            .addList("'keys'")
+            .addList()
+            .addAll(expressions.translateItems(metrics.getMetricsList()));
+    observations.add(
+        new Observation(metrics.getName(), relation.getCommon().getPlanId(), addStep(aggregation)));
     return Step.createIdentity(checked);
   }
 

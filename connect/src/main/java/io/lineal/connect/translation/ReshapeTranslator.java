@@ -1,16 +1,17 @@
 package io.lineal.connect.translation;
 
-import java.util.ArrayList;
 import io.lineal.core.table.ColumnDescription;
 import io.lineal.core.type.DataType;
-import java.util.List;
 import io.lineal.planner.logical.Lists;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.apache.spark.connect.proto.Aggregate;
+import org.apache.spark.connect.proto.StatCrosstab;
 import org.apache.spark.connect.proto.Tail;
 import org.apache.spark.connect.proto.Transpose;
-import org.apache.spark.connect.proto.StatCrosstab;
+import org.jspecify.annotations.Nullable;
+
 /** Translates the relations whose plan depends on the data, which a job therefore reads first. */
 record ReshapeTranslator(RelationTranslator relations) {
   /** Spark's defaults of {@code spark.sql.pivotMaxValues} and {@code transposeMaxValues}. */
@@ -21,10 +22,13 @@ record ReshapeTranslator(RelationTranslator relations) {
   Step translatePivot(Aggregate aggregate) {
     ExpressionTranslator expressions = relations.getExpressions();
     String input = relations.addRelation(aggregate.getInput());
-    List<String> values = Lists.map(aggregate.getPivot().getValuesList(), Literals::translateLiteral);
+    List<String> values =
+        Lists.map(aggregate.getPivot().getValuesList(), Literals::translateLiteral);
     String column = expressions.translateExpression(aggregate.getPivot().getCol());
     if (values.isEmpty()) {
-      input = relations.addStep(new Step("repeatable", input).addList("'pivot without a list of values'", column));
+      input =
+          relations.addStep(
+              new Step("repeatable", input).addList("'pivot without a list of values'", column));
       values = findValues(input, column);
     }
     return new Step("pivot", input)
@@ -36,16 +40,22 @@ record ReshapeTranslator(RelationTranslator relations) {
 
   /** Returns the distinct values of {@code column} in ascending order, as constants. */
   private List<String> findValues(String input, String column) {
-    String distinct = relations.addStep(new Step("aggregate", input).addList("'keys'").addList(column + " AS value"));
+    String distinct =
+        relations.addStep(
+            new Step("aggregate", input).addList("'keys'").addList(column + " AS value"));
     String sorted = relations.addStep(new Step("sort", distinct).addList("ORDER BY value"));
     DataType type = relations.describeStep(sorted).getFirst().type();
     return Lists.map(
-        collectLimited(sorted, MAX_PIVOT_VALUE_COUNT, "The pivot column has over %d distinct values; list the expected ones"),
+        collectLimited(
+            sorted,
+            MAX_PIVOT_VALUE_COUNT,
+            "The pivot column has over %d distinct values; list the expected ones"),
         row -> Literals.formatValue(type, row.getFirst()));
   }
 
   private List<List<@Nullable Object>> collectLimited(String input, int maxCount, String error) {
-    List<List<@Nullable Object>> rows = relations.collectRows(new Step("limit", input).addList(0, maxCount + 1));
+    List<List<@Nullable Object>> rows =
+        relations.collectRows(new Step("limit", input).addList(0, maxCount + 1));
     if (rows.size() > maxCount) {
       throw Refusals.createInvalid(error.formatted(maxCount));
     }
@@ -55,8 +65,11 @@ record ReshapeTranslator(RelationTranslator relations) {
   Step translateCrosstab(StatCrosstab crosstab) {
     String input = relations.addRelation(crosstab.getInput());
     String keyName = crosstab.getCol1() + "_" + crosstab.getCol2();
-    String key = "coalesce(CAST(%s AS STRING), 'null')".formatted(Names.quotePath(crosstab.getCol1()));
-    String column = "replace(coalesce(CAST(%s AS STRING), 'null'), '`', '')".formatted(Names.quotePath(crosstab.getCol2()));
+    String key =
+        "coalesce(CAST(%s AS STRING), 'null')".formatted(Names.quotePath(crosstab.getCol1()));
+    String column =
+        "replace(coalesce(CAST(%s AS STRING), 'null'), '`', '')"
+            .formatted(Names.quotePath(crosstab.getCol2()));
     input = relations.addStep(new Step("repeatable", input).addList("'crosstab'", column));
     Step counts =
         new Step("pivot", input)
@@ -71,9 +84,12 @@ record ReshapeTranslator(RelationTranslator relations) {
   Step translateTail(Tail tail) {
     String input = relations.addRelation(tail.getInput());
     input = relations.addStep(new Step("repeatable", input).addList("'tail'", "NULL"));
-    Object rowCount = relations.collectRows(new Step("project", input).addList("count(*)")).getFirst().getFirst();
+    Object rowCount =
+        relations.collectRows(new Step("project", input).addList("count(*)")).getFirst().getFirst();
     return new Step("limit", input)
-        .addList(Math.max(0, (Long) Objects.requireNonNull(rowCount) - tail.getLimit()), tail.getLimit());
+        .addList(
+            Math.max(0, (Long) Objects.requireNonNull(rowCount) - tail.getLimit()),
+            tail.getLimit());
   }
 
   Step translateTranspose(Transpose transpose) {
@@ -90,17 +106,28 @@ record ReshapeTranslator(RelationTranslator relations) {
     String indexed = relations.addStep(new Step("filter", input).addList(index + " IS NOT NULL"));
     String sorted = relations.addStep(new Step("sort", indexed).addList("ORDER BY " + index));
     List<String> names =
-        Lists.map(relations.describeStep(relations.addStep(new Step("drop", input).addList().addList(index))), ColumnDescription::name);
+        Lists.map(
+            relations.describeStep(
+                relations.addStep(new Step("drop", input).addList().addList(index))),
+            ColumnDescription::name);
     String values = "array(" + String.join(", ", Lists.map(names, Names::quoteName)) + ")";
-    String pairs = relations.addStep(new Step("project", sorted).addList("CAST(" + index + " AS STRING)", values));
+    String pairs =
+        relations.addStep(
+            new Step("project", sorted).addList("CAST(" + index + " AS STRING)", values));
     DataType type = relations.describeStep(pairs).getLast().type().getElementType();
-    List<List<@Nullable Object>> rows = collectLimited(pairs, MAX_TRANSPOSED_ROW_COUNT, "transpose takes at most %d rows");
-    List<ColumnDescription> outputColumns = new ArrayList<>(List.of(new ColumnDescription("key", DataType.STRING, true, null)));
-    rows.forEach(row -> outputColumns.add(LocalRows.createColumn(String.valueOf(row.getFirst()), type)));
+    List<List<@Nullable Object>> rows =
+        collectLimited(pairs, MAX_TRANSPOSED_ROW_COUNT, "transpose takes at most %d rows");
+    List<ColumnDescription> outputColumns =
+        new ArrayList<>(List.of(new ColumnDescription("key", DataType.STRING, true, null)));
+    rows.forEach(
+        row -> outputColumns.add(LocalRows.createColumn(String.valueOf(row.getFirst()), type)));
     List<List<@Nullable Object>> outputRows = new ArrayList<>();
     for (String name : names) {
       List<@Nullable Object> outputRow = new ArrayList<>(List.of(name));
-      rows.forEach(row -> outputRow.add(((List<?>) Objects.requireNonNull(row.getLast())).get(outputRows.size())));
+      rows.forEach(
+          row ->
+              outputRow.add(
+                  ((List<?>) Objects.requireNonNull(row.getLast())).get(outputRows.size())));
       outputRows.add(outputRow);
     }
     return LocalRows.createStep(outputColumns, outputRows);

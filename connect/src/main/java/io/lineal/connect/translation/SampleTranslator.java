@@ -1,10 +1,11 @@
 package io.lineal.connect.translation;
 
-import java.util.ArrayList;
 import io.lineal.core.type.DataType;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.spark.connect.proto.Sample;
 import org.apache.spark.connect.proto.StatSampleBy;
+
 /**
  * Translates samples to seeded draws, which are equal in every job that reads the same rows. The
  * parts of {@code randomSplit} are therefore disjoint and complete, and other inputs are refused.
@@ -22,13 +23,16 @@ record SampleTranslator(RelationTranslator relations) {
     if (sample.getWithReplacement()) {
       return repeatRows(input, draw, upperBound - sample.getLowerBound());
     }
-    if (!(sample.getLowerBound() >= 0 && sample.getLowerBound() <= upperBound && upperBound <= 1 + ROUNDING_ERROR)) {
+    if (!(sample.getLowerBound() >= 0
+        && sample.getLowerBound() <= upperBound
+        && upperBound <= 1 + ROUNDING_ERROR)) {
       throw Refusals.createInvalid("The fraction of a sample must be 0 to 1, not " + upperBound);
     }
     if (sample.getDeterministicOrder()) {
       input = relations.addStep(new Step("repeatable", input).addList("'randomSplit'"));
     }
-    return new Step("sample", input).addList(draw, formatBound(sample.getLowerBound()), formatBound(upperBound));
+    return new Step("sample", input)
+        .addList(draw, formatBound(sample.getLowerBound()), formatBound(upperBound));
   }
 
   private static String formatBound(double bound) {
@@ -43,7 +47,8 @@ record SampleTranslator(RelationTranslator relations) {
   private Step repeatRows(String input, String draw, double mean) {
     if (!(mean >= 0 && mean <= MAX_MEAN_COPY_COUNT)) {
       throw Refusals.createInvalid(
-          "The fraction of a sample with replacement must be 0 to %s, not %s".formatted(MAX_MEAN_COPY_COUNT, mean));
+          "The fraction of a sample with replacement must be 0 to %s, not %s"
+              .formatted(MAX_MEAN_COPY_COUNT, mean));
     }
     List<String> quantiles = new ArrayList<>();
     double probability = Math.exp(-mean);
@@ -52,9 +57,13 @@ record SampleTranslator(RelationTranslator relations) {
       probability *= mean / quantiles.size();
     }
     quantiles.add(formatBound(1));
-    String drawn = relations.addStep(new Step("with_columns", input).addList(draw + " AS `(draw)`"));
-    String copies = "explode(filter(array(%s), `(quantile)` -> `(quantile)` <= `(draw)`)) AS `(draw)`".formatted(String.join(", ", quantiles));
-    return new Step("drop", relations.addStep(new Step("with_columns", drawn).addList(copies))).addList("'(draw)'");
+    String drawn =
+        relations.addStep(new Step("with_columns", input).addList(draw + " AS `(draw)`"));
+    String copies =
+        "explode(filter(array(%s), `(quantile)` -> `(quantile)` <= `(draw)`)) AS `(draw)`"
+            .formatted(String.join(", ", quantiles));
+    return new Step("drop", relations.addStep(new Step("with_columns", drawn).addList(copies)))
+        .addList("'(draw)'");
   }
 
   Step translateStrata(StatSampleBy sample) {
@@ -63,12 +72,17 @@ record SampleTranslator(RelationTranslator relations) {
     StringBuilder fraction = new StringBuilder("CASE WHEN false THEN 0D");
     for (StatSampleBy.Fraction stratum : sample.getFractionsList()) {
       if (!(stratum.getFraction() >= 0 && stratum.getFraction() <= 1)) {
-        throw Refusals.createInvalid("The fraction of a stratum must be 0 to 1, not " + stratum.getFraction());
+        throw Refusals.createInvalid(
+            "The fraction of a stratum must be 0 to 1, not " + stratum.getFraction());
       }
       fraction.append(
           " WHEN %s <=> %s THEN %s"
-              .formatted(column, Literals.translateLiteral(stratum.getStratum()), formatBound(stratum.getFraction())));
+              .formatted(
+                  column,
+                  Literals.translateLiteral(stratum.getStratum()),
+                  formatBound(stratum.getFraction())));
     }
-    return new Step("sample", input).addList(formatDraw(sample.hasSeed(), sample.getSeed()), "0D", fraction + " ELSE 0D END");
+    return new Step("sample", input)
+        .addList(formatDraw(sample.hasSeed(), sample.getSeed()), "0D", fraction + " ELSE 0D END");
   }
 }

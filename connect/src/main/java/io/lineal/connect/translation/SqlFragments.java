@@ -1,16 +1,17 @@
 package io.lineal.connect.translation;
 
+import io.lineal.planner.parser.ScriptParser;
+import io.lineal.planner.parser.Statement;
+import io.lineal.planner.parser.Syntax;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
 import java.util.regex.Pattern;
-import io.lineal.planner.parser.ScriptParser;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlSelect;
-import io.lineal.planner.parser.Statement;
-import io.lineal.planner.parser.Syntax;
+import org.jspecify.annotations.Nullable;
+
 /** Prepares SQL that a client has written for use inside a DataFrame plan. */
 final class SqlFragments {
   /** Strings, quoted names and hints, which are kept; then comments, markers and separators. */
@@ -76,7 +77,9 @@ final class SqlFragments {
     String expression = text;
     if (!item.aliases().isEmpty()) {
       String uncommented =
-          TOKEN.matcher(text).replaceAll(token -> token.group().matches("(?s)(--|/\\*).*") ? " " : "$0");
+          TOKEN
+              .matcher(text)
+              .replaceAll(token -> token.group().matches("(?s)(--|/\\*).*") ? " " : "$0");
       expression = ALIAS.matcher(uncommented).replaceFirst("");
     }
     return new Fragment("(" + endComment(expression.strip()) + ")", item.aliases());

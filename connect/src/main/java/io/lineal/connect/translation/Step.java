@@ -1,10 +1,11 @@
 package io.lineal.connect.translation;
 
-import java.util.Arrays;
-import java.util.stream.Collectors;
-import java.util.List;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.SqlText;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+
 /** The text of one step of a DataFrame plan: an operator, its inputs and lists of arguments. */
 final class Step {
   private final StringBuilder text;

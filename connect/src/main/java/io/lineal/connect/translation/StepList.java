@@ -8,8 +8,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import java.util.Set;
+import java.util.regex.Pattern;
+
 /** Numbers the steps of one request, and formats the query that ends with one of them. */
 final class StepList {
   /** A match in a string only adds a step that nothing reads. */

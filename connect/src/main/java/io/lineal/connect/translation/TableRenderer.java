@@ -1,44 +1,50 @@
 package io.lineal.connect.translation;
 
-import java.util.stream.Collectors;
+import com.google.common.html.HtmlEscapers;
 import io.lineal.core.table.ColumnDescription;
 import io.lineal.core.type.DataType;
-import java.util.HexFormat;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.lineal.planner.logical.Lists;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import java.util.StringJoiner;
 import io.lineal.core.type.TypeKind;
+import io.lineal.planner.logical.Lists;
 import java.time.ZoneId;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.spark.connect.proto.HtmlString;
 import org.apache.spark.connect.proto.Relation;
 import org.apache.spark.connect.proto.ShowString;
-import org.apache.spark.connect.proto.HtmlString;
-import com.google.common.html.HtmlEscapers;
+import org.jspecify.annotations.Nullable;
+
 /** Renders the first rows of a relation as {@code show} prints them, or as HTML for a notebook. */
 record TableRenderer(RelationTranslator relations) {
   private static final int MIN_COLUMN_WIDTH = 3;
 
   /** The characters that a terminal prints in two cells. */
   private static final Pattern WIDE =
-      Pattern.compile("[\\u1100-\\u115F\\u2E80-\\uA4CF\\uAC00-\\uD7A3\\uF900-\\uFAFF\\uFE10-\\uFE19\\uFE30-\\uFE6F\\uFF00-\\uFF60\\uFFE0-\\uFFE6]");
+      Pattern.compile(
+          "[\\u1100-\\u115F\\u2E80-\\uA4CF\\uAC00-\\uD7A3\\uF900-\\uFAFF\\uFE10-\\uFE19\\uFE30-\\uFE6F\\uFF00-\\uFF60\\uFFE0-\\uFFE6]");
 
   /** The cells of the header and of the rows, and the remark on the omitted ones. */
   private record Cells(List<String> header, List<List<String>> rows, String footer) {}
 
   Step renderText(ShowString show) {
     Cells cells = collectCells(show.getInput(), show.getNumRows(), show.getTruncate());
-    String table = show.getVertical() ? formatRecords(cells) : formatTable(cells, show.getTruncate() > 0);
+    String table =
+        show.getVertical() ? formatRecords(cells) : formatTable(cells, show.getTruncate() > 0);
     return createResult("show_string", table + cells.footer());
   }
 
   Step renderHtml(HtmlString html) {
     Cells cells = collectCells(html.getInput(), html.getNumRows(), html.getTruncate());
-    StringBuilder text = new StringBuilder("<table border='1'>\n" + formatHtmlRow(cells.header(), "th"));
+    StringBuilder text =
+        new StringBuilder("<table border='1'>\n" + formatHtmlRow(cells.header(), "th"));
     cells.rows().forEach(row -> text.append(formatHtmlRow(row, "td")));
-    return createResult("html_string", text + "</table>\n" + (cells.footer().isEmpty() ? "" : cells.footer() + "\n"));
+    return createResult(
+        "html_string",
+        text + "</table>\n" + (cells.footer().isEmpty() ? "" : cells.footer() + "\n"));
   }
 
   private static String formatHtmlRow(List<String> cells, String tag) {
@@ -48,24 +54,33 @@ record TableRenderer(RelationTranslator relations) {
   }
 
   private static Step createResult(String name, String text) {
-    return LocalRows.createStep(List.of(LocalRows.createColumn(name, DataType.STRING)), List.of(List.of(text)));
+    return LocalRows.createStep(
+        List.of(LocalRows.createColumn(name, DataType.STRING)), List.of(List.of(text)));
   }
 
   private Cells collectCells(Relation relation, int requestedCount, int maxLength) {
     int rowCount = Math.max(requestedCount, 0);
     String input = relations.addRelation(relation);
     List<ColumnDescription> columns = relations.describeStep(input);
-    List<List<@Nullable Object>> rows = relations.collectRows(new Step("limit", input).addList(0, rowCount + 1L));
+    List<List<@Nullable Object>> rows =
+        relations.collectRows(new Step("limit", input).addList(0, rowCount + 1L));
     ZoneId zone = relations.getTimeZone();
     List<List<String>> cells =
         Lists.map(
             rows.subList(0, Math.min(rowCount, rows.size())),
             row ->
                 IntStream.range(0, columns.size())
-                    .mapToObj(i -> truncateText(escapeText(formatValue(columns.get(i).type(), row.get(i), zone)), maxLength))
+                    .mapToObj(
+                        i ->
+                            truncateText(
+                                escapeText(formatValue(columns.get(i).type(), row.get(i), zone)),
+                                maxLength))
                     .toList());
     String footer = "only showing top %d %s".formatted(rowCount, rowCount == 1 ? "row" : "rows");
-    return new Cells(Lists.map(columns, column -> escapeText(column.name())), cells, rows.size() > rowCount ? footer : "");
+    return new Cells(
+        Lists.map(columns, column -> escapeText(column.name())),
+        cells,
+        rows.size() > rowCount ? footer : "");
   }
 
   private static String formatValue(DataType type, @Nullable Object value, ZoneId zone) {
@@ -75,7 +90,10 @@ record TableRenderer(RelationTranslator relations) {
     if (!(value instanceof List<?> values)) {
       return value == null ? "NULL" : Literals.castToString(type, value, zone);
     }
-    StringJoiner text = type.kind() == TypeKind.ARRAY ? new StringJoiner(", ", "[", "]") : new StringJoiner(", ", "{", "}");
+    StringJoiner text =
+        type.kind() == TypeKind.ARRAY
+            ? new StringJoiner(", ", "[", "]")
+            : new StringJoiner(", ", "{", "}");
     for (int i = 0; i < values.size(); i++) {
       Object child = values.get(i);
       text.add(
@@ -92,8 +110,13 @@ record TableRenderer(RelationTranslator relations) {
   }
 
   private static String escapeText(String text) {
-    return text.replace("\n", "\\n").replace("\r", "\\r").replace("\t", "\\t").replace("\f", "\\f")
-        .replace("\b", "\\b").replace("\013", "\\v").replace("\007", "\\a");
+    return text.replace("\n", "\\n")
+        .replace("\r", "\\r")
+        .replace("\t", "\\t")
+        .replace("\f", "\\f")
+        .replace("\b", "\\b")
+        .replace("\013", "\\v")
+        .replace("\007", "\\a");
   }
 
   private static String truncateText(String text, int maxLength) {
@@ -119,7 +142,9 @@ record TableRenderer(RelationTranslator relations) {
   private static String formatTable(Cells cells, boolean alignsRight) {
     List<List<String>> rows = Lists.concat(List.of(cells.header()), cells.rows());
     List<Integer> widths =
-        IntStream.range(0, cells.header().size()).mapToObj(i -> measureColumn(rows.stream().map(row -> row.get(i)))).toList();
+        IntStream.range(0, cells.header().size())
+            .mapToObj(i -> measureColumn(rows.stream().map(row -> row.get(i))))
+            .toList();
     String rule = widths.stream().map("-"::repeat).collect(Collectors.joining("+", "+", "+\n"));
     List<String> lines =
         Lists.map(
@@ -140,11 +165,15 @@ record TableRenderer(RelationTranslator relations) {
     StringBuilder text = new StringBuilder();
     for (int index = 0; index < cells.rows().size(); index++) {
       String title = "-RECORD " + index;
-      text.append(title).repeat('-', Math.max(0, nameWidth + valueWidth + 5 - title.length())).append('\n');
+      text.append(title)
+          .repeat('-', Math.max(0, nameWidth + valueWidth + 5 - title.length()))
+          .append('\n');
       for (int i = 0; i < cells.header().size(); i++) {
         text.append(
             " %s | %s \n"
-                .formatted(padText(cells.header().get(i), nameWidth, false), padText(cells.rows().get(index).get(i), valueWidth, false)));
+                .formatted(
+                    padText(cells.header().get(i), nameWidth, false),
+                    padText(cells.rows().get(index).get(i), valueWidth, false)));
       }
     }
     return text.toString();

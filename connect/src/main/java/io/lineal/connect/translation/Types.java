@@ -1,26 +1,26 @@
 package io.lineal.connect.translation;
 
-import java.util.ArrayList;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.table.ColumnDescription;
+import io.lineal.core.text.TypeParser;
+import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.IntervalField;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import io.lineal.core.error.LinealException;
-import java.util.List;
-import io.lineal.planner.logical.Lists;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.util.regex.Pattern;
 import io.lineal.core.type.TypeKind;
-import io.lineal.core.text.TypeParser;
-
-import io.lineal.core.type.DataType;
+import io.lineal.planner.logical.Lists;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
 
 /** Converts the types that clients send: as messages, in DDL syntax or in Spark's JSON form. */
 final class Types {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Pattern NOT_NULL = Pattern.compile("(?i)\\s+NOT\\s+NULL\\b");
-  private static final Pattern COMMENT = Pattern.compile("(?i)\\s+COMMENT\\s+'(?:[^'\\\\]|\\\\.)*'");
+  private static final Pattern COMMENT =
+      Pattern.compile("(?i)\\s+COMMENT\\s+'(?:[^'\\\\]|\\\\.)*'");
   private static final List<IntervalField> INTERVAL_FIELDS = List.of(IntervalField.values());
 
   private Types() {}
@@ -28,7 +28,17 @@ final class Types {
   static DataType convertType(org.apache.spark.connect.proto.DataType type) {
     return switch (type.getKindCase()) {
       case NULL -> DataType.NULL;
-      case BINARY, BOOLEAN, BYTE, SHORT, INTEGER, LONG, FLOAT, DOUBLE, DATE, TIMESTAMP, TIMESTAMP_NTZ ->
+      case BINARY,
+          BOOLEAN,
+          BYTE,
+          SHORT,
+          INTEGER,
+          LONG,
+          FLOAT,
+          DOUBLE,
+          DATE,
+          TIMESTAMP,
+          TIMESTAMP_NTZ ->
           TypeParser.parseType(type.getKindCase().name());
       case STRING -> {
         String collation = type.getString().getCollation();
@@ -65,7 +75,8 @@ final class Types {
 
   private static DataType createInterval(int first, int last) {
     if (first < 0 || first > last || last >= INTERVAL_FIELDS.size()) {
-      throw Refusals.createInvalid("An interval type has the invalid fields %d to %d".formatted(first, last));
+      throw Refusals.createInvalid(
+          "An interval type has the invalid fields %d to %d".formatted(first, last));
     }
     return IntervalField.createType(INTERVAL_FIELDS.get(first), INTERVAL_FIELDS.get(last));
   }
@@ -128,12 +139,13 @@ final class Types {
 
   private static DataType convertJson(JsonNode node) {
     if (node.isTextual()) {
-      return TypeParser.parseType(node.asText());
+      return node.asText().equals("void") ? DataType.NULL : TypeParser.parseType(node.asText());
     }
     return switch (node.path("type").asText()) {
       case "array" -> DataType.createArray(convertJson(node.path("elementType")));
       case "map" ->
-          DataType.createMap(convertJson(node.path("keyType")), convertJson(node.path("valueType")));
+          DataType.createMap(
+              convertJson(node.path("keyType")), convertJson(node.path("valueType")));
       case "struct" -> {
         List<Field> fields = new ArrayList<>();
         for (JsonNode field : node.path("fields")) {
@@ -152,7 +164,8 @@ final class Types {
       case NULL -> "VOID";
       case INTERVAL_DAY_TIME, INTERVAL_YEAR_MONTH -> "INTERVAL " + IntervalField.formatRange(type);
       case ARRAY -> "ARRAY<" + formatType(type.getElementType()) + ">";
-      case MAP -> "MAP<%s, %s>".formatted(formatType(type.getKeyType()), formatType(type.getValueType()));
+      case MAP ->
+          "MAP<%s, %s>".formatted(formatType(type.getKeyType()), formatType(type.getValueType()));
       case STRUCT -> "STRUCT<" + formatFields(type.children()) + ">";
       default -> type.toString();
     };
@@ -160,7 +173,8 @@ final class Types {
 
   static String formatFields(List<Field> fields) {
     return String.join(
-        ", ", Lists.map(fields, field -> Names.quoteName(field.name()) + " " + formatType(field.type())));
+        ", ",
+        Lists.map(fields, field -> Names.quoteName(field.name()) + " " + formatType(field.type())));
   }
 
   static String formatCast(String expression, DataType type) {

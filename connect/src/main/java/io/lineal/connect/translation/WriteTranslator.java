@@ -1,43 +1,49 @@
 package io.lineal.connect.translation;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.lineal.planner.logical.Lists;
+import io.lineal.planner.parser.SqlText;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.lineal.planner.parser.SqlText;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.spark.connect.proto.Expression;
+import org.apache.spark.connect.proto.MergeAction;
+import org.apache.spark.connect.proto.MergeIntoTableCommand;
+import org.apache.spark.connect.proto.Relation;
 import org.apache.spark.connect.proto.WriteOperation;
 import org.apache.spark.connect.proto.WriteOperationV2;
-import org.apache.spark.connect.proto.MergeIntoTableCommand;
-import org.apache.spark.connect.proto.MergeAction;
-import org.apache.spark.connect.proto.Relation;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Translates writers to statements. The text does not depend on whether the table exists, so a
  * request that is sent again has the digest of the first.
  */
 record WriteTranslator(RelationTranslator relations) {
-  private static final String OVERWRITE_MODE = "SET spark.sql.sources.partitionOverwriteMode = %s;\n";
+  private static final String OVERWRITE_MODE =
+      "SET spark.sql.sources.partitionOverwriteMode = %s;\n";
 
   String translateWrite(WriteOperation write) {
-    Refusals.refuseIf(write.hasBucketBy() || write.getSortColumnNamesCount() > 0, "bucketBy or sortBy, unlike partitionedBy(bucket(...)),");
+    Refusals.refuseIf(
+        write.hasBucketBy() || write.getSortColumnNamesCount() > 0,
+        "bucketBy or sortBy, unlike partitionedBy(bucket(...)),");
     checkLayout(write.getClusteringColumnsCount(), write.getWithSchemaEvolution());
     Options options = new Options(write.getOptionsMap(), "the writer");
     String query = translateQuery(write.getInput());
     List<String> partitions = Lists.map(write.getPartitioningColumnsList(), Names::quoteName);
     String format = write.getSource().toLowerCase(Locale.ROOT);
-    boolean namesTable = format.equals("iceberg") && write.hasPath() && !write.getPath().contains("/");
+    boolean namesTable =
+        format.equals("iceberg") && write.hasPath() && !write.getPath().contains("/");
     if (!write.hasTable() && !namesTable) {
       return writeDirectory(write, options, query);
     }
     checkTableFormat(format);
     String table = Names.quotePath(namesTable ? write.getPath() : write.getTable().getTableName());
     boolean overwrites = write.getMode() == WriteOperation.SaveMode.SAVE_MODE_OVERWRITE;
-    if (write.getTable().getSaveMethod() == WriteOperation.SaveTable.TableSaveMethod.TABLE_SAVE_METHOD_INSERT_INTO) {
+    if (write.getTable().getSaveMethod()
+        == WriteOperation.SaveTable.TableSaveMethod.TABLE_SAVE_METHOD_INSERT_INTO) {
       Refusals.refuseIf(!partitions.isEmpty(), "partitionBy with insertInto");
       return insertRows(table, overwrites, takeOverwriteMode(options), "", query, options);
     }
@@ -55,13 +61,15 @@ record WriteTranslator(RelationTranslator relations) {
       return createTable(verb, table, partitions, Map.of(), query, options);
     }
     options.checkAllTaken();
-    return "INSERT INTO %s%s BY NAME %s".formatted(table, formatClause(" PARTITION", partitions), query);
+    return "INSERT INTO %s%s BY NAME %s"
+        .formatted(table, formatClause(" PARTITION", partitions), query);
   }
 
   private static @Nullable String takeOverwriteMode(Options options) {
     String mode = options.takeValue("partitionOverwriteMode", "overwrite-mode");
     if (mode != null && !mode.matches("(?i)static|dynamic")) {
-      throw Refusals.createInvalid("partitionOverwriteMode must be static or dynamic, not '%s'".formatted(mode));
+      throw Refusals.createInvalid(
+          "partitionOverwriteMode must be static or dynamic, not '%s'".formatted(mode));
     }
     return mode;
   }
@@ -71,7 +79,9 @@ record WriteTranslator(RelationTranslator relations) {
     if (path == null) {
       throw Refusals.createInvalid("The writer needs a path or a table");
     }
-    Refusals.refuseIf(write.getMode() != WriteOperation.SaveMode.SAVE_MODE_OVERWRITE, "Writing a directory in a mode other than overwrite");
+    Refusals.refuseIf(
+        write.getMode() != WriteOperation.SaveMode.SAVE_MODE_OVERWRITE,
+        "Writing a directory in a mode other than overwrite");
     Refusals.refuseIf(write.getPartitioningColumnsCount() > 0, "partitionBy for a directory");
     return "INSERT OVERWRITE DIRECTORY %s USING %s%s %s"
         .formatted(
@@ -86,23 +96,32 @@ record WriteTranslator(RelationTranslator relations) {
     checkTableFormat(write.getProvider().toLowerCase(Locale.ROOT));
     Options options = new Options(write.getOptionsMap(), "writeTo");
     String table = Names.quotePath(write.getTableName());
-    List<String> partitions = Lists.map(write.getPartitioningColumnsList(), this::translatePartitionField);
-    if (write.getMode() == WriteOperationV2.Mode.MODE_OVERWRITE && !write.getOverwriteCondition().getLiteral().getBoolean()) {
+    List<String> partitions =
+        Lists.map(write.getPartitioningColumnsList(), this::translatePartitionField);
+    if (write.getMode() == WriteOperationV2.Mode.MODE_OVERWRITE
+        && !write.getOverwriteCondition().getLiteral().getBoolean()) {
       options.checkAllTaken();
-      String input = relations.addStep(new Step("unwritten", relations.addRelation(write.getInput())));
+      String input =
+          relations.addStep(new Step("unwritten", relations.addRelation(write.getInput())));
       return "DELETE FROM %1$s WHERE %2$s;\nINSERT INTO %1$s BY NAME %3$s"
-          .formatted(table, relations.getExpressions().translateExpression(write.getOverwriteCondition()), relations.formatQuery(input))
-          ;
+          .formatted(
+              table,
+              relations.getExpressions().translateExpression(write.getOverwriteCondition()),
+              relations.formatQuery(input));
     }
     String query = translateQuery(write.getInput());
     Map<String, String> properties = write.getTablePropertiesMap();
     return switch (write.getMode()) {
-      case MODE_CREATE -> createTable("CREATE TABLE", table, partitions, properties, query, options);
-      case MODE_REPLACE -> createTable("REPLACE TABLE", table, partitions, properties, query, options);
-      case MODE_CREATE_OR_REPLACE -> createTable("CREATE OR REPLACE TABLE", table, partitions, properties, query, options);
+      case MODE_CREATE ->
+          createTable("CREATE TABLE", table, partitions, properties, query, options);
+      case MODE_REPLACE ->
+          createTable("REPLACE TABLE", table, partitions, properties, query, options);
+      case MODE_CREATE_OR_REPLACE ->
+          createTable("CREATE OR REPLACE TABLE", table, partitions, properties, query, options);
       case MODE_APPEND -> insertRows(table, false, null, "BY NAME ", query, options);
       case MODE_OVERWRITE -> insertRows(table, true, "static", "BY NAME ", query, options);
-      case MODE_OVERWRITE_PARTITIONS -> insertRows(table, true, "dynamic", "BY NAME ", query, options);
+      case MODE_OVERWRITE_PARTITIONS ->
+          insertRows(table, true, "dynamic", "BY NAME ", query, options);
       default -> throw Refusals.createUnsupported("The write mode", write.getMode());
     };
   }
@@ -117,29 +136,61 @@ record WriteTranslator(RelationTranslator relations) {
     return "%s(%s)"
         .formatted(
             SqlText.quoteName(field.getUnresolvedFunction().getFunctionName()),
-            String.join(", ", Lists.map(field.getUnresolvedFunction().getArgumentsList(), this::translatePartitionField)));
+            String.join(
+                ", ",
+                Lists.map(
+                    field.getUnresolvedFunction().getArgumentsList(),
+                    this::translatePartitionField)));
   }
 
   /** REFRESH fails for a missing table, which INSERT would create. */
-  private static String insertRows(String table, boolean overwrites, @Nullable String overwriteMode, String matching, String query, Options options) {
+  private static String insertRows(
+      String table,
+      boolean overwrites,
+      @Nullable String overwriteMode,
+      String matching,
+      String query,
+      Options options) {
     options.checkAllTaken();
     return "%sREFRESH TABLE %s;\nINSERT %s %s %s%s"
-        .formatted(overwriteMode == null ? "" : OVERWRITE_MODE.formatted(overwriteMode), table, overwrites ? "OVERWRITE" : "INTO", table, matching, query);
+        .formatted(
+            overwriteMode == null ? "" : OVERWRITE_MODE.formatted(overwriteMode),
+            table,
+            overwrites ? "OVERWRITE" : "INTO",
+            table,
+            matching,
+            query);
   }
 
-  private static String createTable(String verb, String table, List<String> partitions, Map<String, String> givenProperties, String query, Options options) {
+  private static String createTable(
+      String verb,
+      String table,
+      List<String> partitions,
+      Map<String, String> givenProperties,
+      String query,
+      Options options) {
     Map<String, String> properties = new TreeMap<>(givenProperties);
     String codec = options.takeValue("compression", "compression-codec");
     if (codec != null) {
-      properties.put("write.parquet.compression-codec", codec.equalsIgnoreCase("none") ? "uncompressed" : codec);
+      properties.put(
+          "write.parquet.compression-codec",
+          codec.equalsIgnoreCase("none") ? "uncompressed" : codec);
     }
     options.checkAllTaken();
     return "%s %s%s%s AS %s"
-        .formatted(verb, table, formatClause(" PARTITIONED BY", partitions), formatClause(" TBLPROPERTIES", formatProperties(properties)), query);
+        .formatted(
+            verb,
+            table,
+            formatClause(" PARTITIONED BY", partitions),
+            formatClause(" TBLPROPERTIES", formatProperties(properties)),
+            query);
   }
 
   private static List<String> formatProperties(Map<String, String> properties) {
-    return Lists.map(properties.entrySet(), entry -> SqlText.quoteString(entry.getKey()) + " = " + SqlText.quoteString(entry.getValue()));
+    return Lists.map(
+        properties.entrySet(),
+        entry ->
+            SqlText.quoteString(entry.getKey()) + " = " + SqlText.quoteString(entry.getValue()));
   }
 
   private static String formatClause(String keyword, List<String> items) {
@@ -162,37 +213,54 @@ record WriteTranslator(RelationTranslator relations) {
   String translateMerge(MergeIntoTableCommand merge) {
     checkLayout(0, merge.getWithSchemaEvolution());
     StringJoiner text = new StringJoiner("\n");
-    text.add("MERGE INTO %s USING (%s)".formatted(Names.quotePath(merge.getTargetTableName()), translateQuery(merge.getSourceTablePlan())));
+    text.add(
+        "MERGE INTO %s USING (%s)"
+            .formatted(
+                Names.quotePath(merge.getTargetTableName()),
+                translateQuery(merge.getSourceTablePlan())));
     text.add("ON " + relations.getExpressions().translateExpression(merge.getMergeCondition()));
     merge.getMatchActionsList().forEach(action -> text.add(translateAction("MATCHED", action)));
-    merge.getNotMatchedActionsList().forEach(action -> text.add(translateAction("NOT MATCHED", action)));
-    merge.getNotMatchedBySourceActionsList().forEach(action -> text.add(translateAction("NOT MATCHED BY SOURCE", action)));
+    merge
+        .getNotMatchedActionsList()
+        .forEach(action -> text.add(translateAction("NOT MATCHED", action)));
+    merge
+        .getNotMatchedBySourceActionsList()
+        .forEach(action -> text.add(translateAction("NOT MATCHED BY SOURCE", action)));
     return text.toString();
   }
 
   private String translateAction(String match, Expression expression) {
     ExpressionTranslator expressions = relations.getExpressions();
     MergeAction action = expression.getMergeAction();
-    List<String> columns = Lists.map(action.getAssignmentsList(), item -> translateTarget(item.getKey()));
-    List<String> values = Lists.map(action.getAssignmentsList(), item -> expressions.translateExpression(item.getValue()));
+    List<String> columns =
+        Lists.map(action.getAssignmentsList(), item -> translateTarget(item.getKey()));
+    List<String> values =
+        Lists.map(
+            action.getAssignmentsList(), item -> expressions.translateExpression(item.getValue()));
     String effect =
         switch (action.getActionType()) {
           case ACTION_TYPE_DELETE -> "DELETE";
           case ACTION_TYPE_INSERT_STAR -> "INSERT *";
           case ACTION_TYPE_UPDATE_STAR -> "UPDATE SET *";
-          case ACTION_TYPE_INSERT -> formatClause("INSERT", columns) + formatClause(" VALUES", values);
+          case ACTION_TYPE_INSERT ->
+              formatClause("INSERT", columns) + formatClause(" VALUES", values);
           case ACTION_TYPE_UPDATE ->
               IntStream.range(0, columns.size())
                   .mapToObj(i -> columns.get(i) + " = " + values.get(i))
                   .collect(Collectors.joining(", ", "UPDATE SET ", ""));
           default -> throw Refusals.createUnsupported("The merge action", action.getActionType());
         };
-    String condition = action.hasCondition() ? " AND " + expressions.translateExpression(action.getCondition()) : "";
+    String condition =
+        action.hasCondition()
+            ? " AND " + expressions.translateExpression(action.getCondition())
+            : "";
     return "WHEN " + match + condition + " THEN " + effect;
   }
 
   private static String translateTarget(Expression key) {
     return Names.quotePath(
-        key.hasExpressionString() ? key.getExpressionString().getExpression().strip() : key.getUnresolvedAttribute().getUnparsedIdentifier());
+        key.hasExpressionString()
+            ? key.getExpressionString().getExpression().strip()
+            : key.getUnresolvedAttribute().getUnparsedIdentifier());
   }
 }

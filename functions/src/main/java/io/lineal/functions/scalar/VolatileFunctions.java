@@ -41,6 +41,16 @@ public final class VolatileFunctions {
         .implementKernel(
             Kernels.computeDouble(row -> new SplittableRandom(row.getLong(0)).nextGaussian()));
     family.define("uuid() -> STRING", VOLATILE).implementPerCall(_ -> createUuidKernel());
+    // The planner derives uuid(seed) from two seeded draws and a hash of the row.
+    family
+        .define("uuid(DOUBLE, DOUBLE, BIGINT) -> STRING", VOLATILE)
+        .implementKernel(
+            Kernels.computeBytes(
+                (row, output) ->
+                    output.appendString(
+                        formatUuid(
+                            mixBits(row.getDouble(0), row.getLong(2)),
+                            mixBits(row.getDouble(1), ~row.getLong(2))))));
     family
         .define("stage_attempt_id() -> BIGINT", VOLATILE)
         .implementNode(
@@ -77,11 +87,14 @@ public final class VolatileFunctions {
     SplittableRandom high = new SplittableRandom(seed.getMostSignificantBits());
     SplittableRandom low = new SplittableRandom(seed.getLeastSignificantBits());
     return Kernels.computeBytes(
-        (_, output) ->
-            output.appendString(
-                new UUID(
-                        (high.nextLong() & ~0xf000L) | 0x4000,
-                        (low.nextLong() >>> 2) | Long.MIN_VALUE)
-                    .toString()));
+        (_, output) -> output.appendString(formatUuid(high.nextLong(), low.nextLong())));
+  }
+
+  private static long mixBits(double draw, long hash) {
+    return new SplittableRandom(Double.doubleToLongBits(draw) ^ hash).nextLong();
+  }
+
+  private static String formatUuid(long high, long low) {
+    return new UUID((high & ~0xf000L) | 0x4000, (low >>> 2) | Long.MIN_VALUE).toString();
   }
 }

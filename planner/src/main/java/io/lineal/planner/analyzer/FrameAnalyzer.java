@@ -130,6 +130,7 @@ final class FrameAnalyzer {
       case "limit" -> FrameRowOperators.limitRows(step);
       case "sample" -> FrameRowOperators.sampleRows(step);
       case "repeatable" -> FrameRowOperators.checkRepeatable(step);
+      case "unwritten" -> FrameRowOperators.checkUnwritten(step);
       case "deduplicate" -> FrameRowOperators.removeDuplicates(step);
       case "repartition" -> FrameRowOperators.repartitionRows(step);
       case "coalesce" -> FrameRowOperators.coalesceRows(step);

@@ -1,18 +1,23 @@
 package io.lineal.planner.analyzer;
 
+import io.lineal.core.column.JavaValues;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Expression.Literal;
 import io.lineal.functions.Functions;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.Ordering;
 import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.SeededCalls;
 import io.lineal.planner.logical.WindowFunction;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Syntax;
 import java.util.List;
+import java.util.Set;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
@@ -102,16 +107,39 @@ final class FrameRowOperators {
     return input.withPlan(analyzer.builder().getPlan());
   }
 
-  /** Analyzes {@code repeatable(input)(purpose)}, whose input several jobs must read alike. */
+  /** Analyzes {@code unwritten(input)}, whose input must not see the script's earlier writes. */
+  static FrameRows checkUnwritten(FrameStep step) {
+    FrameRows input = step.readInput();
+    if (Plans.listSharedPlans(List.of(input.getPlan())).stream()
+        .anyMatch(shared -> shared.getWrite() != null)) {
+      throw SqlErrors.createUnsupported(
+          step.getNode(),
+          "overwrite(condition) with a DataFrame that reads the same table, unlike overwritePartitions and mergeInto,");
+    }
+    return input;
+  }
+
+  /**
+   * Analyzes {@code repeatable(input)(purpose [, value])}, whose input several jobs must read
+   * alike. With a value, only the set of those values and the number of rows must be equal.
+   */
   static FrameRows checkRepeatable(FrameStep step) {
     FrameRows input = step.readInput();
-    String origin = RepeatableRows.findOrigin(input.getPlan());
+    Set<ColumnReference> observed = step.getItems(1).size() > 1 ? findSources(step, input) : null;
+    String origin = RepeatableRows.findOrigin(input.getPlan(), observed);
     if (origin != null) {
       throw SqlErrors.create(
           ErrorCode.SQL_UNSUPPORTED,
           SqlErrors.getPosition(step.getNode()),
           "%s needs the same rows in several jobs, but its input depends on %s. Write the input to a table first"
               .formatted(step.getString(1, 0), origin));
+    }
+    List<LogicalNode> nodes = Plans.listAllNodes(List.of(input.getPlan()));
+    for (Call call : SeededCalls.findCalls(Lists.flatMap(nodes, LogicalNode::getExpressions))) {
+      if (call.arguments().getFirst() instanceof Literal seed
+          && JavaValues.getValue(seed) instanceof Long value) {
+        step.context().namespace().getSeeds().requireSeed(value);
+      }
     }
     return input;
   }
@@ -187,5 +215,12 @@ final class FrameRowOperators {
               .formatted(LogicalNode.Repartition.MAX_PARTITION_COUNT, count));
     }
     return (int) count;
+  }
+
+  private static Set<ColumnReference> findSources(FrameStep step, FrameRows input) {
+    ExpressionAnalyzer analyzer = input.createAnalyzer("repeatable", step.context());
+    return analyzer
+        .builder()
+        .findSourceColumns(analyzer.analyzeExpression(step.getExpression(1, 1)));
   }
 }

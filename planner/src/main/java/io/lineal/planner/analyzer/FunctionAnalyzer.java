@@ -110,6 +110,11 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
       case "decode" -> call.arguments().size() > 2 ? analyzeDecode() : analyzeScalar();
       case "arrays_zip" -> nameZippedFields(analyzeScalar());
       case "with_field", "drop_field" -> StructUpdates.analyzeCall(this);
+      case "generated_seed" -> new SeededFunctions(analyzer, call, node).analyzeGeneratedSeed();
+      case "uuid" ->
+          call.arguments().size() == 1
+              ? new SeededFunctions(analyzer, call, node).analyzeUuid()
+              : analyzeScalar();
       case "struct" -> analyzeStruct(node, call.arguments(), analyzer);
       default ->
           LambdaAnalyzer.hasLambda(call)

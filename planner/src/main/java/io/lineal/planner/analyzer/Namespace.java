@@ -78,6 +78,7 @@ final class Namespace {
   /** The columns of local data whose schema permits NULL, whatever values they have. */
   private final Set<ColumnReference> nullableValues = new HashSet<>();
 
+  private final GeneratedSeeds seeds = new GeneratedSeeds();
   private final JsonHashCheck jsonHashCheck = new JsonHashCheck();
 
   private final Consumer<String> readListener;
@@ -121,6 +122,10 @@ final class Namespace {
 
   Set<Expression> getJsonOrderedStructs() {
     return jsonOrderedStructs;
+  }
+
+  GeneratedSeeds getSeeds() {
+    return seeds;
   }
 
   Set<ColumnReference> getNullableValues() {

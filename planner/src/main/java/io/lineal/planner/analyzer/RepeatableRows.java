@@ -1,34 +1,96 @@
 package io.lineal.planner.analyzer;
 
+import io.lineal.core.plan.Determinism;
+import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.planner.logical.Aggregation;
 import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.SeededCalls;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether two jobs get the same rows from a plan, if its tables do not change. */
 final class RepeatableRows {
+  private static final Set<String> ROW_PICKERS = Set.of("first", "last", "min_by", "max_by");
+
   private RepeatableRows() {}
 
-  /** Returns a description of what can make the rows differ, or null. */
-  static @Nullable String findOrigin(LogicalNode plan) {
+  /**
+   * Returns a description of what can make the rows differ, or null.
+   *
+   * @param observed the only columns whose values matter; null if the rows' identities do too
+   */
+  static @Nullable String findOrigin(LogicalNode plan, @Nullable Set<ColumnReference> observed) {
+    Set<ColumnReference> needed = new HashSet<>(observed == null ? plan.getColumns() : observed);
+    // Each node follows all of its readers, which have added the columns that they need.
     for (LogicalNode node : Plans.listAllNodes(List.of(plan))) {
-      for (Call call : Expressions.findVolatileCalls(node.getExpressions())) {
-        if (!SeededCalls.isSeeded(call)) {
+      List<Expression> inputs = listNeededInputs(node, needed);
+      needed.addAll(Expressions.getColumns(inputs));
+      for (Call call : Expressions.findVolatileCalls(inputs)) {
+        if (!SeededCalls.isSeeded(call) && !isDerived(call)) {
           return call.function() + "()";
         }
       }
-      // Which of several tied rows survives depends on the columns that each job reads.
-      if (!Plans.isRepeatable(node) && !Plans.hasVolatileCall(node)) {
-        return switch (node) {
-          case LogicalNode.Limit _ -> "a limit";
-          case LogicalNode.Aggregate _ -> "an order-sensitive aggregate";
-          default -> "the order of tied rows in a window or in dropDuplicates";
-        };
+      String origin = findOrderDependence(node, needed, observed == null);
+      if (origin != null) {
+        return origin;
       }
     }
     return null;
+  }
+
+  private static List<Expression> listNeededInputs(LogicalNode node, Set<ColumnReference> needed) {
+    return switch (node) {
+      case LogicalNode.Project project ->
+          Lists.select(
+              project.getExpressions(), Lists.findIndexes(project.getColumns(), needed::contains));
+      case LogicalNode.SharedRead read ->
+          List.copyOf(
+              Lists.select(
+                  read.sourceColumns(), Lists.findIndexes(read.columns(), needed::contains)));
+      default -> node.getExpressions();
+    };
+  }
+
+  /** Which of several tied rows comes first depends on the columns that each job reads. */
+  private static @Nullable String findOrderDependence(
+      LogicalNode node, Set<ColumnReference> needed, boolean needsIdentity) {
+    return switch (node) {
+      case LogicalNode.Limit _
+          when needsIdentity || !Collections.disjoint(node.getColumns(), needed) ->
+          "a limit";
+      case LogicalNode.Aggregate aggregate ->
+          aggregate.aggregations().stream()
+              .filter(call -> needed.contains(call.column()) && isOrderSensitive(call))
+              .map(call -> "the order of the rows in " + call.signature().name())
+              .findFirst()
+              .orElse(null);
+      case LogicalNode.Window window ->
+          window.functions().stream()
+                  .anyMatch(call -> needed.contains(call.column()) && call.dependsOnTieOrder())
+              ? "the order of tied rows in a window or in dropDuplicates"
+              : null;
+      default -> null;
+    };
+  }
+
+  /** The rounding of a floating-point sum does not count. */
+  private static boolean isOrderSensitive(Aggregation call) {
+    return call.signature().determinism() != Determinism.DETERMINISTIC
+        && (!call.column().type().isFloatingPoint()
+            || ROW_PICKERS.contains(call.signature().name()));
+  }
+
+  /** These calls are volatile, but their arguments decide their results. */
+  private static boolean isDerived(Call call) {
+    return !call.arguments().isEmpty()
+        && Set.of("uuid", "assert_true", "raise_error").contains(call.function());
   }
 }

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlNode;
@@ -113,6 +114,13 @@ public final class ScriptAnalyzer {
     return resultRows == null
         ? List.of()
         : Nullability.describeColumns(resultRows, context.namespace().getNullableValues());
+  }
+
+  /**
+   * Returns the seeds that a client has inserted where its user gave none, and that may be removed.
+   */
+  public Set<Long> getGeneratedSeeds() {
+    return context.namespace().getSeeds().listRemovableSeeds();
   }
 
   /** Returns the state after the statements so far. */

@@ -10,10 +10,12 @@ import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.SeededCalls;
 import io.lineal.planner.parser.SqlErrors;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 
 /** The calls of one function with one seed, which Spark serves from equal generators. */
 record DrawSequence(String function, long seed) {
@@ -27,10 +29,12 @@ record DrawSequence(String function, long seed) {
   }
 
   static LinealException createError(Call call, String problem) {
-    return SqlErrors.create(
-        ErrorCode.SQL_UNSUPPORTED,
-        Objects.requireNonNull(call.callId()).position(),
-        "%s(%d) %s".formatted(call.function(), create(call).seed(), problem));
+    return new SeedConflict(
+        create(call),
+        SqlErrors.create(
+            ErrorCode.SQL_UNSUPPORTED,
+            Objects.requireNonNull(call.callId()).position(),
+            "%s(%d) %s".formatted(call.function(), create(call).seed(), problem)));
   }
 
   /** Returns whether {@code expression} is a call of this sequence that still has its seed. */
@@ -60,5 +64,28 @@ record DrawSequence(String function, long seed) {
     return Expressions.mapArguments(
         expression,
         argument -> Lambdas.isLambda(argument) && !isLet ? argument : bindCalls(argument, rowKey));
+  }
+
+  /** Turns the calls of this sequence in {@code node} into unseeded ones. */
+  LogicalNode removeSeed(LogicalNode node) {
+    UnaryOperator<List<Expression>> removal = values -> Lists.map(values, this::removeSeed);
+    return switch (node) {
+      case LogicalNode.Filter filter ->
+          new LogicalNode.Filter(filter.input(), removal.apply(filter.conjuncts()));
+      case LogicalNode.Project project ->
+          Plans.renameColumns(
+              project.input(), removal.apply(project.getExpressions()), project.getColumns());
+      case LogicalNode.Join join ->
+          join.with(join.left(), join.right(), removal.apply(join.conditions()));
+      case LogicalNode.Values values ->
+          new LogicalNode.Values(Lists.map(values.rows(), removal), values.columns());
+      default -> node;
+    };
+  }
+
+  private Expression removeSeed(Expression expression) {
+    return expression instanceof Call call && containsCall(call)
+        ? new Call(function, List.of(), call.type(), call.callId())
+        : Expressions.mapArguments(expression, this::removeSeed);
   }
 }

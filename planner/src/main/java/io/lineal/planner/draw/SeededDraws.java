@@ -9,8 +9,10 @@ import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.logical.SeededCalls;
 import io.lineal.planner.logical.SharedPlan;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -23,8 +25,40 @@ import java.util.function.Predicate;
 public final class SeededDraws {
   private SeededDraws() {}
 
-  /** Rewrites {@code outputs}, and changes their shared plans. */
+  /**
+   * Rewrites {@code outputs}, and changes their shared plans. The user has not asked for one of
+   * {@code generatedSeeds}, so where it would be refused, its calls become unseeded.
+   */
   public static List<QueryOutput> bindCalls(
+      List<QueryOutput> outputs,
+      Set<Long> generatedSeeds,
+      ColumnRegistry registry,
+      ExpressionFactory factory) {
+    List<SharedPlan> sharedPlans = Plans.listSharedPlans(Lists.map(outputs, QueryOutput::plan));
+    Map<SharedPlan, LogicalNode> originals =
+        Lists.zipToMap(sharedPlans, Lists.map(sharedPlans, SharedPlan::getPlan));
+    Set<DrawSequence> removed = new HashSet<>();
+    List<QueryOutput> remaining = outputs;
+    while (true) {
+      try {
+        return bindAllCalls(remaining, registry, factory);
+      } catch (SeedConflict conflict) {
+        DrawSequence sequence = conflict.getSequence();
+        if (!generatedSeeds.contains(sequence.seed()) || !removed.add(sequence)) {
+          throw conflict;
+        }
+        originals.replaceAll((_, plan) -> Plans.rewriteBottomUp(plan, sequence::removeSeed));
+        originals.forEach(SharedPlan::setPlan);
+        remaining =
+            Lists.map(
+                remaining,
+                output ->
+                    output.withPlan(Plans.rewriteBottomUp(output.plan(), sequence::removeSeed)));
+      }
+    }
+  }
+
+  private static List<QueryOutput> bindAllCalls(
       List<QueryOutput> outputs, ColumnRegistry registry, ExpressionFactory factory) {
     List<Call> calls = findUnboundCalls(outputs);
     List<QueryOutput> result = outputs;

@@ -141,6 +141,7 @@ final class Literals {
       return simpleType;
     }
     return switch (name.image.toLowerCase(Locale.ROOT)) {
+      case "void" -> DataType.NULL;
       case "decimal", "dec", "numeric" -> parseDecimalType(name, parameters);
       case "string", "varchar", "char", "character" -> {
         // As in Spark, a cast neither pads nor truncates a string.
