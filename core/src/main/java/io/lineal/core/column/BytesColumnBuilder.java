@@ -60,6 +60,10 @@ public final class BytesColumnBuilder extends ColumnBuilder {
   @Override
   void writeRows(FlatColumn source, int[] rows, int offset, int count) {
     BytesColumn column = (BytesColumn) source;
+    if (!column.hasText() && count < column.rowCount() / 2) {
+      writeRange(column.gatherRows(rows, offset, count), 0, count);
+      return;
+    }
     BytesGather.computeOffsets(column, rows, offset, count, offsets, rowCount);
     reserveBytes(offsets[rowCount + count] - offsets[rowCount]);
     BytesGather.copyValues(column, rows, offset, count, bytes, offsets, rowCount);

@@ -27,12 +27,17 @@ final class BytesGather {
       end += offsets[row + 1] - offsets[row];
       target[start + i + 1] = (int) end;
     }
-    if (end > Integer.MAX_VALUE) {
+    checkByteCount(end, start + count);
+  }
+
+  static int checkByteCount(long byteCount, int rowCount) {
+    if (byteCount > Integer.MAX_VALUE) {
       throw new LinealException(
           ErrorCode.OUT_OF_MEMORY,
           "%d strings take %d bytes, and a column holds at most 2 GiB"
-              .formatted(start + count, end));
+              .formatted(rowCount, byteCount));
     }
+    return (int) byteCount;
   }
 
   /** Copies the rows to their {@code targetOffsets}, and may overwrite the bytes after them. */

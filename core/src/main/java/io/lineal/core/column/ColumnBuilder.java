@@ -2,6 +2,7 @@ package io.lineal.core.column;
 
 import io.lineal.core.Heap;
 import io.lineal.core.type.DataType;
+import io.lineal.core.type.Layout;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ public abstract sealed class ColumnBuilder
     permits LongColumnBuilder,
         Int128ColumnBuilder,
         BytesColumnBuilder,
+        PackingColumnBuilder,
         ArrayColumnBuilder,
         StructColumnBuilder {
   int rowCount;
@@ -26,6 +28,11 @@ public abstract sealed class ColumnBuilder
           new StructColumnBuilder(
               type.children().stream().map(field -> create(field.type())).toList());
     };
+  }
+
+  /** Like {@link #create}, but strings stay packed; see {@link PackingColumnBuilder}. */
+  static ColumnBuilder createPacking(DataType type) {
+    return type.getLayout() == Layout.BYTES ? new PackingColumnBuilder() : create(type);
   }
 
   public final int getRowCount() {

@@ -86,6 +86,8 @@ public final class JavaValues {
             value instanceof String text ? text.getBytes(StandardCharsets.UTF_8) : (byte[]) value;
         bytes.appendBytes(encoded, 0, encoded.length);
       }
+      case PackingColumnBuilder _ ->
+          throw new IllegalArgumentException("A packing builder takes only rows of columns");
       case ArrayColumnBuilder array -> {
         ((List<?>) value)
             .forEach(

@@ -8,11 +8,24 @@ public record LongColumn(int rowCount, long[] values, boolean @Nullable [] nulls
     implements FlatColumn {
   @Override
   public LongColumn gatherRows(int[] rows, int offset, int count) {
+    return new LongColumn(
+        count,
+        gatherValues(values, rows, offset, count),
+        NullFlags.gatherFlags(nulls, rows, offset, count));
+  }
+
+  static long[] gatherValues(long[] source, int[] rows, int offset, int count) {
     long[] result = Heap.allocateLongs(count);
+    gatherValues(source, rows, offset, count, result, 0);
+    return result;
+  }
+
+  /** Sets {@code target[start + i]} to {@code source[rows[offset + i]]}. */
+  public static void gatherValues(
+      long[] source, int[] rows, int offset, int count, long[] target, int start) {
     for (int i = 0; i < count; i++) {
-      result[i] = values[rows[offset + i]];
+      target[start + i] = source[rows[offset + i]];
     }
-    return new LongColumn(count, result, NullFlags.gatherFlags(nulls, rows, offset, count));
   }
 
   @Override

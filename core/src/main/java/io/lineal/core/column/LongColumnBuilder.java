@@ -33,11 +33,6 @@ public final class LongColumnBuilder extends ColumnBuilder {
 
   @Override
   void writeRows(FlatColumn source, int[] rows, int offset, int count) {
-    long[] sourceValues = ((LongColumn) source).values();
-    long[] target = values;
-    int start = rowCount;
-    for (int i = 0; i < count; i++) {
-      target[start + i] = sourceValues[rows[offset + i]];
-    }
+    LongColumn.gatherValues(((LongColumn) source).values(), rows, offset, count, values, rowCount);
   }
 }

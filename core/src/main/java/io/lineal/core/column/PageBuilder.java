@@ -3,6 +3,7 @@ package io.lineal.core.column;
 import io.lineal.core.Heap;
 import io.lineal.core.type.DataType;
 import java.util.List;
+import java.util.function.Function;
 
 /** Appends rows and builds a page of flat columns. Not thread-safe. */
 public final class PageBuilder {
@@ -11,9 +12,21 @@ public final class PageBuilder {
   private int rowCount;
 
   public PageBuilder(List<DataType> types) {
+    this(types, ColumnBuilder::create);
+  }
+
+  private PageBuilder(List<DataType> types, Function<DataType, ColumnBuilder> createBuilder) {
     Heap.checkColumns(types.size());
     this.types = types;
-    builders = types.stream().map(ColumnBuilder::create).toArray(ColumnBuilder[]::new);
+    builders = types.stream().map(createBuilder).toArray(ColumnBuilder[]::new);
+  }
+
+  /**
+   * Returns a builder in which packed strings stay packed. Each page from {@link #build} formats
+   * them separately, so an owner that builds after every append must not read their text.
+   */
+  public static PageBuilder createPacking(List<DataType> types) {
+    return new PageBuilder(types, ColumnBuilder::createPacking);
   }
 
   public List<DataType> getTypes() {

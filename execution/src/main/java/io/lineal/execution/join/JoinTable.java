@@ -41,7 +41,7 @@ final class JoinTable {
   boolean loadRows(PeekingSource pages, MemoryReservation reservation) {
     releaseRows();
     // Output pages keep views of the rows, so their arrays cannot be reused.
-    PageBuilder builder = new PageBuilder(layout.buildTypes);
+    PageBuilder builder = PageBuilder.createPacking(layout.buildTypes);
     boolean hasRoom = true;
     while (hasRoom && pages.hasNextPage()) {
       builder.appendPage(pages.takePage());

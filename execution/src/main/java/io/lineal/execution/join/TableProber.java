@@ -46,7 +46,7 @@ final class TableProber {
     this.layout = layout;
     output = new JoinOutput(layout);
     pairs = new PairCursor(resources, layout);
-    lookup = new KeyLookup(layout.keyTypes);
+    lookup = KeyLookup.createForProbe(layout.keyTypes);
     candidateLookup = new KeyLookup(layout.keyTypes.subList(0, layout.partitionKeyCount));
   }
 

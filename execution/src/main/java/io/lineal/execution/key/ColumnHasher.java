@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Hashes the values of one column, with the same result in every encoding. Not thread-safe. */
 final class ColumnHasher {
   private final ColumnHasher[] childHashers;
+  private final boolean cachesStringHashes;
   private long[] hashes = new long[0];
   private @Nullable Column lastColumn;
   private long[] lastHashes = hashes;
@@ -25,6 +26,14 @@ final class ColumnHasher {
   private long @Nullable [] dictionaryHashes;
 
   ColumnHasher(DataType type) {
+    this(type, false);
+  }
+
+  /**
+   * @param cachesStringHashes whether to leave the hashes of strings in their column
+   */
+  ColumnHasher(DataType type, boolean cachesStringHashes) {
+    this.cachesStringHashes = cachesStringHashes;
     childHashers =
         type.children().stream()
             .map(child -> new ColumnHasher(child.type()))
@@ -64,7 +73,9 @@ final class ColumnHasher {
         }
         System.arraycopy(longs.values(), 0, hashes, 0, column.rowCount());
       }
-      case BytesColumn strings -> hashStrings(strings, hashes);
+      case BytesColumn strings -> {
+        return hashStrings(strings);
+      }
       case Int128Column decimals -> hashDecimals(decimals);
       case ArrayColumn arrays -> hashArrays(arrays);
       case StructColumn structs -> hashStructs(structs);
@@ -78,6 +89,12 @@ final class ColumnHasher {
   /** Hashes all entries only once the rows that used the dictionary outnumber its entries. */
   private long[] hashEncoded(DictionaryColumn column) {
     FlatColumn entries = column.dictionary();
+    if (entries instanceof BytesColumn strings
+        && (strings.getCachedHashes() != null
+            || (cachesStringHashes && 2L * column.rowCount() > entries.rowCount()))) {
+      gatherHashes(hashStrings(strings), column.ids(), hashes, column.rowCount());
+      return hashes;
+    }
     if (!Identity.isSame(entries, dictionary)) {
       dictionary = entries;
       dictionaryUseCount = 0;
@@ -89,8 +106,8 @@ final class ColumnHasher {
     }
     if (dictionaryHashes != null) {
       gatherHashes(dictionaryHashes, column.ids(), hashes, column.rowCount());
-    } else if (entries instanceof BytesColumn strings) {
-      hashSelectedStrings(strings, column.ids(), hashes, column.rowCount());
+    } else if (entries instanceof BytesColumn strings && strings.hasText()) {
+      StringHasher.hashSelectedStrings(strings, column.ids(), hashes, column.rowCount());
     } else {
       return hashFlat(column.flatten());
     }
@@ -110,24 +127,21 @@ final class ColumnHasher {
     }
   }
 
-  private static void hashStrings(BytesColumn column, long[] target) {
-    byte[] bytes = column.bytes();
-    int[] offsets = column.offsets();
-    for (int i = 0; i < column.rowCount(); i++) {
-      target[i] = Hashes.hashBytes(bytes, offsets[i], offsets[i + 1]);
+  private long[] hashStrings(BytesColumn column) {
+    long[] result = column.getCachedHashes();
+    if (result != null) {
+      return result;
     }
-  }
-
-  private static void hashSelectedStrings(
-      BytesColumn column, int[] rows, long[] target, int count) {
-    byte[] bytes = column.bytes();
-    int[] offsets = column.offsets();
+    result = cachesStringHashes ? Heap.allocateLongs(column.rowCount()) : hashes;
+    StringHasher.hashStrings(column, result);
     boolean[] nulls = column.nulls();
-    for (int i = 0; i < count; i++) {
-      int row = rows[i];
-      long hash = Hashes.hashBytes(bytes, offsets[row], offsets[row + 1]);
-      target[i] = nulls != null && nulls[row] ? Hashes.NULL_HASH : hash;
+    if (nulls != null) {
+      replaceNulls(nulls, result, column.rowCount());
     }
+    if (cachesStringHashes) {
+      column.cacheHashes(result);
+    }
+    return result;
   }
 
   private void hashDecimals(Int128Column column) {

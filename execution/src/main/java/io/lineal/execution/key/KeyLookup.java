@@ -24,8 +24,17 @@ public final class KeyLookup {
   private int[] pendingRows = new int[0];
 
   public KeyLookup(List<DataType> keyTypes) {
+    this(keyTypes, new RowHasher(keyTypes));
+  }
+
+  /** Returns a lookup for a join's probe rows, whose keys later operators may hash again. */
+  public static KeyLookup createForProbe(List<DataType> keyTypes) {
+    return new KeyLookup(keyTypes, RowHasher.createCaching(keyTypes));
+  }
+
+  private KeyLookup(List<DataType> keyTypes, RowHasher hasher) {
     normalizer = FloatNormalizer.createForKeys(keyTypes);
-    hasher = new RowHasher(keyTypes);
+    this.hasher = hasher;
     matcher = new KeyMatcher(keyTypes);
     findCache = new KeyCodeCache(keyTypes.size(), this::findByHash);
     addCache = new KeyCodeCache(keyTypes.size(), this::addByHash);
@@ -78,9 +87,8 @@ public final class KeyLookup {
           groupIds);
     }
     int newCount = table.getGroupCount() - firstNewGroup;
-    if (newCount > 0) {
-      table.appendKeys(normalized, pendingRows, newCount);
-    }
+    // Even without a new key, this turns the stored keys into text if the page's are.
+    table.appendKeys(normalized, pendingRows, newCount);
     // Comparing a few new keys with themselves costs less than excluding them.
     int mismatchCount =
         newCount < rowCount / 8

@@ -6,11 +6,15 @@ import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.LongColumn;
+import io.lineal.core.column.PackedStrings;
 import io.lineal.core.column.Page;
 import io.lineal.core.column.ValueOrder;
 import io.lineal.core.type.DataType;
+import io.lineal.functions.expression.Selections;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Compares rows with the stored keys of their candidate groups, a column at a time. */
 final class KeyMatcher {
@@ -18,6 +22,7 @@ final class KeyMatcher {
   private int[] mismatches = new int[16];
   private int mismatchCount;
   private int[] storageIndexes = new int[0];
+  private long[] differences = new long[0];
   private int[] longPositions = new int[0];
 
   KeyMatcher(List<DataType> keyTypes) {
@@ -34,7 +39,10 @@ final class KeyMatcher {
     for (int i = 0; i < keyTypes.size() && count > 0; i++) {
       Column column = keys.getColumn(i);
       FlatColumn stored = (FlatColumn) storedKeys.getColumn(i);
-      if (stored instanceof LongColumn storedLongs) {
+      if (column instanceof ConstantColumn(_, LongColumn value)
+          && stored instanceof LongColumn storedLongs) {
+        matchConstant(value, storedLongs, rows, count, groupIds);
+      } else if (stored instanceof LongColumn storedLongs) {
         matchLongs((LongColumn) column.flatten(), storedLongs, rows, count, groupIds);
       } else if (stored instanceof BytesColumn storedStrings) {
         matchStrings(column, storedStrings, rows, count, groupIds);
@@ -51,13 +59,37 @@ final class KeyMatcher {
 
   boolean isEqual(Page keys, int row, Page storedKeys, int groupId) {
     for (int i = 0; i < keyTypes.size(); i++) {
-      if (ValueOrder.compareValues(
-              keyTypes.get(i), keys.getColumn(i), row, storedKeys.getColumn(i), groupId)
-          != 0) {
+      if (!isEqual(keyTypes.get(i), keys.getColumn(i), row, storedKeys.getColumn(i), groupId)) {
         return false;
       }
     }
     return true;
+  }
+
+  static boolean isEqual(DataType type, Column left, int leftRow, Column right, int rightRow) {
+    if (Column.getBase(left) instanceof BytesColumn first
+        && Column.getBase(right) instanceof BytesColumn second
+        && haveOnePattern(first, second)) {
+      return arePackedRowsEqual(
+          first, Column.getBaseRow(left, leftRow), second, Column.getBaseRow(right, rightRow));
+    }
+    return ValueOrder.compareValues(type, left, leftRow, right, rightRow) == 0;
+  }
+
+  private static boolean haveOnePattern(BytesColumn left, BytesColumn right) {
+    PackedStrings first = left.getPacked();
+    PackedStrings second = right.getPacked();
+    return first != null && second != null && first.pattern().equals(second.pattern());
+  }
+
+  private static boolean arePackedRowsEqual(
+      BytesColumn left, int leftRow, BytesColumn right, int rightRow) {
+    return left.isNull(leftRow) == right.isNull(rightRow)
+        && getPacked(left).isEqual(leftRow, getPacked(right), rightRow);
+  }
+
+  private static PackedStrings getPacked(BytesColumn column) {
+    return Objects.requireNonNull(column.getPacked());
   }
 
   private void matchLongs(
@@ -77,10 +109,92 @@ final class KeyMatcher {
     }
   }
 
+  private void matchConstant(
+      LongColumn constant, LongColumn stored, int[] rows, int count, int[] groupIds) {
+    long value = constant.values()[0];
+    boolean isNull = constant.isNull(0);
+    long[] storedValues = stored.values();
+    for (int i = 0; i < count; i++) {
+      int groupId = groupIds[rows[i]];
+      if (value != storedValues[groupId] || isNull != stored.isNull(groupId)) {
+        addMismatch(rows[i]);
+      }
+    }
+  }
+
   private void matchStrings(
       Column column, BytesColumn stored, int[] rows, int count, int[] groupIds) {
     BytesColumn strings = (BytesColumn) Column.getBase(column);
     int[] indexes = getStorageIndexes(column, rows, count);
+    if (haveOnePattern(strings, stored)) {
+      matchPacked(strings, indexes, stored, rows, count, groupIds);
+    } else if (!strings.hasText() && count < strings.rowCount() / 2) {
+      BytesColumn selected = strings.gatherRows(indexes, 0, count);
+      matchText(selected, Selections.selectAll(count), stored, rows, count, groupIds);
+    } else {
+      matchText(strings, indexes, stored, rows, count, groupIds);
+    }
+  }
+
+  /** NULL has fields of zeros, and an outlier's are no value, so such rows are compared singly. */
+  private void matchPacked(
+      BytesColumn strings,
+      int[] indexes,
+      BytesColumn stored,
+      int[] rows,
+      int count,
+      int[] groupIds) {
+    PackedStrings values = getPacked(strings);
+    PackedStrings storedValues = getPacked(stored);
+    if (differences.length < count) {
+      differences = new long[rows.length];
+    }
+    Arrays.fill(differences, 0, count, 0);
+    for (int field = 0; field < values.fields().length; field++) {
+      addDifferences(
+          values.fields()[field], indexes, storedValues.fields()[field], rows, count, groupIds);
+    }
+    addFlags(strings.nulls(), indexes, count);
+    addFlags(values.outlierFlags(), indexes, count);
+    addStoredFlags(stored.nulls(), rows, count, groupIds);
+    addStoredFlags(storedValues.outlierFlags(), rows, count, groupIds);
+    for (int i = 0; i < count; i++) {
+      if (differences[i] != 0
+          && !arePackedRowsEqual(strings, indexes[i], stored, groupIds[rows[i]])) {
+        addMismatch(rows[i]);
+      }
+    }
+  }
+
+  private void addDifferences(
+      long[] values, int[] indexes, long[] storedValues, int[] rows, int count, int[] groupIds) {
+    long[] target = differences;
+    for (int i = 0; i < count; i++) {
+      target[i] |= values[indexes[i]] ^ storedValues[groupIds[rows[i]]];
+    }
+  }
+
+  private void addFlags(boolean @Nullable [] flags, int[] indexes, int count) {
+    long[] target = differences;
+    for (int i = 0; flags != null && i < count; i++) {
+      target[i] |= flags[indexes[i]] ? 1 : 0;
+    }
+  }
+
+  private void addStoredFlags(boolean @Nullable [] flags, int[] rows, int count, int[] groupIds) {
+    long[] target = differences;
+    for (int i = 0; flags != null && i < count; i++) {
+      target[i] |= flags[groupIds[rows[i]]] ? 1 : 0;
+    }
+  }
+
+  private void matchText(
+      BytesColumn strings,
+      int[] indexes,
+      BytesColumn stored,
+      int[] rows,
+      int count,
+      int[] groupIds) {
     int longCount = matchStringHeads(strings, indexes, stored, rows, count, groupIds);
     int[] offsets = strings.offsets();
     int[] storedOffsets = stored.offsets();

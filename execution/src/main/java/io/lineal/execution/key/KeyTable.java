@@ -16,7 +16,7 @@ public final class KeyTable {
   private Object version = new Object();
 
   public KeyTable(List<DataType> keyTypes) {
-    keyBuilder = new PageBuilder(keyTypes);
+    keyBuilder = PageBuilder.createPacking(keyTypes);
     keys = keyBuilder.build();
   }
 

@@ -2,7 +2,6 @@ package io.lineal.execution.key;
 
 import io.lineal.core.column.Column;
 import io.lineal.core.column.Page;
-import io.lineal.core.column.ValueOrder;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Layout;
 import java.util.ArrayList;
@@ -151,9 +150,8 @@ public final class RetainedRowSet {
       if (groupId >= 0) {
         RetainedPage stored = pages.get(groupPages[groupId]);
         Column storedValues = stored.page().getColumn(column);
-        if (ValueOrder.compareValues(
-                type, values, candidateRows[i], storedValues, groupId - stored.firstGroup())
-            != 0) {
+        if (!KeyMatcher.isEqual(
+            type, values, candidateRows[i], storedValues, groupId - stored.firstGroup())) {
           candidateGroups[i] = -1;
         }
       }

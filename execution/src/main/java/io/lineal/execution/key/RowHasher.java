@@ -17,6 +17,12 @@ public final class RowHasher {
     this(types, types.stream().map(ColumnHasher::new).toArray(ColumnHasher[]::new));
   }
 
+  /** Returns a hasher that leaves the hashes of strings in their column, for later operators. */
+  static RowHasher createCaching(List<DataType> types) {
+    return new RowHasher(
+        types, types.stream().map(t -> new ColumnHasher(t, true)).toArray(ColumnHasher[]::new));
+  }
+
   RowHasher(List<DataType> types, ColumnHasher[] columnHashers) {
     this.columnHashers = columnHashers;
     normalizer = FloatNormalizer.createForKeys(types);

@@ -81,7 +81,7 @@ public final class RowSizes {
     return switch (column) {
       case LongColumn _ -> rowCount * Long.BYTES;
       case Int128Column _ -> rowCount * 2 * Long.BYTES;
-      case BytesColumn bytes -> bytes.offsets()[end] - bytes.offsets()[start];
+      case BytesColumn bytes -> bytes.estimateLength(start, end);
       case ArrayColumn array ->
           sumBytes(array.elements(), array.offsets()[start], array.offsets()[end]);
       case ConstantColumn constant -> rowCount * sumBytes(constant.value(), 0, 1);
@@ -107,11 +107,7 @@ public final class RowSizes {
       return sumBytes(column, 0, 1);
     }
     if (column instanceof BytesColumn bytes) {
-      int maxLength = 0;
-      for (int row = 0; row < bytes.rowCount(); row++) {
-        maxLength = Math.max(maxLength, bytes.getLength(row));
-      }
-      return maxLength;
+      return bytes.getMaxLength();
     }
     long maxBytes = 0;
     for (int row = 0; row < column.rowCount(); row++) {

@@ -1,11 +1,15 @@
 package io.lineal.execution.support;
 
+import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.JavaValues;
+import io.lineal.core.column.PackedStrings;
 import io.lineal.core.column.Page;
+import io.lineal.core.pattern.PatternPart;
+import io.lineal.core.pattern.StringPattern;
 import io.lineal.core.plan.SortKey;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
@@ -49,10 +53,25 @@ public final class RandomRows {
   private static final long[] SPECIAL_LONGS = {0, Long.MIN_VALUE, Long.MAX_VALUE, -1};
   private static final String[] STRING_PREFIXES = {"", "é\0", "https://shop.example/products/"};
 
+  /** The first matches the strings of up to 16 bytes, and the second those with a short suffix. */
+  private static final List<StringPattern> PATTERNS =
+      List.of(
+          new StringPattern(
+              List.of(
+                  new PatternPart.Text(8, true, 0, -1, 0),
+                  new PatternPart.Text(8, true, 0, -1, 0))),
+          new StringPattern(
+              List.of(
+                  new PatternPart.Digits(2), new PatternPart.Text(2, true, 0, 0x7F7FL << 48, 0))));
+
   private final Random random;
+
+  /** Separate, so that the forms of strings do not change a seed's rows and pages. */
+  private final Random formRandom;
 
   public RandomRows(long seed) {
     random = new Random(new SplittableRandom(seed).nextLong());
+    formRandom = new Random(new SplittableRandom(~seed).nextLong());
   }
 
   public Random getRandom() {
@@ -148,24 +167,40 @@ public final class RandomRows {
     private final List<Object> entries;
     private final Map<Object, Integer> entryIds = new HashMap<>();
     private final FlatColumn sharedDictionary;
-    private final int preferredEncoding = random.nextInt(3);
+    private final int preferredEncoding;
+    private final int preferredForm;
 
     ColumnEncoder(DataType type, List<Object> values) {
+      preferredEncoding = random.nextInt(3);
+      preferredForm = formRandom.nextInt(PATTERNS.size() + 1);
       this.type = type;
       this.values = values;
       entries = new ArrayList<>(new LinkedHashSet<>(values));
       Collections.shuffle(entries, random);
       entries.forEach(entry -> entryIds.put(entry, entryIds.size()));
-      sharedDictionary = JavaValues.createColumn(type, entries);
+      sharedDictionary = createColumn(entries);
+    }
+
+    /** Strings are plain or packed, in most columns with one form throughout. */
+    private FlatColumn createColumn(List<Object> rows) {
+      FlatColumn column = JavaValues.createColumn(type, rows);
+      int form =
+          preferredEncoding == 2 && formRandom.nextInt(4) == 0
+              ? formRandom.nextInt(PATTERNS.size() + 1)
+              : preferredForm;
+      return column instanceof BytesColumn text && form < PATTERNS.size()
+          ? new BytesColumn(
+              rows.size(), PackedStrings.packStrings(PATTERNS.get(form), text), text.nulls())
+          : column;
     }
 
     Column encodeRange(int start, int end) {
       List<Object> range = values.subList(start, end);
       if (new HashSet<>(range).size() == 1 && random.nextBoolean()) {
-        return new ConstantColumn(range.size(), JavaValues.createColumn(type, range.subList(0, 1)));
+        return new ConstantColumn(range.size(), createColumn(range.subList(0, 1)));
       }
       return switch (random.nextInt(4) == 0 ? random.nextInt(3) : preferredEncoding) {
-        case 0 -> JavaValues.createColumn(type, range);
+        case 0 -> createColumn(range);
         case 1 ->
             new DictionaryColumn(
                 range.size(), range.stream().mapToInt(entryIds::get).toArray(), sharedDictionary);
@@ -173,7 +208,7 @@ public final class RandomRows {
             new DictionaryColumn(
                 range.size(),
                 IntStream.range(0, range.size()).map(i -> range.size() - 1 - i).toArray(),
-                JavaValues.createColumn(type, range.reversed()));
+                createColumn(range.reversed()));
       };
     }
   }

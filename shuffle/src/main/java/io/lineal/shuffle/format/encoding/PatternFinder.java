@@ -1,8 +1,10 @@
 package io.lineal.shuffle.format.encoding;
 
 import io.lineal.core.column.BytesColumn;
-import io.lineal.shuffle.format.encoding.PatternPart.Digits;
-import io.lineal.shuffle.format.encoding.PatternPart.Text;
+import io.lineal.core.pattern.PatternPart;
+import io.lineal.core.pattern.PatternPart.Digits;
+import io.lineal.core.pattern.PatternPart.Text;
+import io.lineal.core.pattern.StringPattern;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,6 +1,8 @@
 package io.lineal.shuffle.format.encoding;
 
 import io.lineal.core.Heap;
+import io.lineal.core.pattern.StringBlock;
+import io.lineal.core.pattern.StringPattern;
 
 /**
  * Writes the strings of an output page that match their run's pattern. Only they have fields, so
@@ -21,7 +23,8 @@ final class PatternFormatter {
       matchLengths = Heap.allocateInts(codes.length);
       matchOffsets = Heap.allocateInts(codes.length);
     }
-    pattern.computeLengths(fields, range.firstMatch(), range.endMatch(), matchLengths);
+    int first = range.firstMatch();
+    pattern.computeLengths(fields, first, range.endMatch() - first, matchLengths, first);
     sumLengths(codes, range.start(), range.end(), range.firstMatch(), offsets);
   }
 
@@ -31,12 +34,11 @@ final class PatternFormatter {
    * @param target is zero where the strings go, and is padded by the pattern's readable bytes
    */
   void writeStrings(StringPattern pattern, long[][] fields, Range range, byte[] target) {
-    block.bytes = target;
+    addInts(matchOffsets, matchLengths, range.firstMatch(), range.endMatch());
+    int[] matchEnds = matchLengths;
     for (int first = range.firstMatch(); first < range.endMatch(); first += StringBlock.CAPACITY) {
-      block.count = Math.min(range.endMatch() - first, StringBlock.CAPACITY);
-      System.arraycopy(matchOffsets, first, block.positions, 0, block.count);
-      System.arraycopy(matchLengths, first, block.ends, 0, block.count);
-      addInts(block.positions, block.ends, block.count);
+      int count = Math.min(range.endMatch() - first, StringBlock.CAPACITY);
+      block.setTarget(target, matchOffsets, first, matchEnds, first, count);
       pattern.formatStrings(fields, first, block);
     }
   }
@@ -56,8 +58,8 @@ final class PatternFormatter {
     offsets[end] = Math.toIntExact(offset);
   }
 
-  private static void addInts(int[] source, int[] target, int count) {
-    for (int i = 0; i < count; i++) {
+  private static void addInts(int[] source, int[] target, int start, int end) {
+    for (int i = start; i < end; i++) {
       target[i] += source[i];
     }
   }

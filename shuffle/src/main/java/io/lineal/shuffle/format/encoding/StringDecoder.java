@@ -2,12 +2,11 @@ package io.lineal.shuffle.format.encoding;
 
 import io.lineal.core.Heap;
 import io.lineal.core.codec.ByteReader;
-import io.lineal.core.codec.ByteWriter;
-import io.lineal.core.codec.PackedLongReader;
 import io.lineal.core.codec.Prefetcher;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.DictionaryColumn;
+import io.lineal.core.pattern.StringPattern;
 import io.lineal.shuffle.format.memory.ByteRange;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -20,29 +19,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes the output of {@link StringEncoder}. The dictionaries of all runs are merged, so if every
- * run has one, all output pages are dictionary columns that share one dictionary.
+ * run has one, all output pages are dictionary columns that share one dictionary. If most runs have
+ * one pattern, the pages are packed.
  */
 final class StringDecoder implements ColumnDecoder {
   /** Adjacent output rows whose runs have equal headers. */
   private record Span(StringHeader header, PatternFormatter.Range rows) {}
 
   private final StringDictionary dictionary = new StringDictionary();
-  private final StringHeader[] headers;
+  private final StringCursor[] cursors;
   private final boolean hasOnlyDictionaries;
-
-  /** The cursors of each run: in the ids or lengths, and in the bytes after them. */
-  private final PackedLongReader[] numberReaders;
-
-  private final ByteReader[] byteReaders;
-
-  /** Indexed by run, then by the field of its pattern. */
-  private final PackedLongReader[][] fieldReaders;
-
-  /** Whether every row of each run's page matches its pattern. */
-  private final boolean[] hasOnlyMatches;
-
-  private final ByteWriter[] decompressedPages;
-
+  private final @Nullable PackedStringReader packedReader;
   private long[] numbers = new long[0];
   private final long[][] fields;
   private final int paddingBytes;
@@ -50,87 +37,57 @@ final class StringDecoder implements ColumnDecoder {
 
   StringDecoder(List<ByteRange> headerChunks) {
     Map<ByteBuffer, StringHeader> distinctHeaders = new HashMap<>();
-    headers = new StringHeader[headerChunks.size()];
-    for (int run = 0; run < headers.length; run++) {
+    cursors = new StringCursor[headerChunks.size()];
+    for (int run = 0; run < cursors.length; run++) {
       ByteRange chunk = headerChunks.get(run);
-      headers[run] =
-          distinctHeaders.computeIfAbsent(
-              ByteBuffer.wrap(chunk.bytes(), chunk.offset(), chunk.length()),
-              _ -> StringHeader.readHeader(chunk, dictionary));
+      cursors[run] =
+          new StringCursor(
+              distinctHeaders.computeIfAbsent(
+                  ByteBuffer.wrap(chunk.bytes(), chunk.offset(), chunk.length()),
+                  _ -> StringHeader.readHeader(chunk, dictionary)));
     }
     hasOnlyDictionaries =
         distinctHeaders.values().stream().allMatch(header -> header.mergedIds() != null);
-    numberReaders = new PackedLongReader[headers.length];
-    Arrays.setAll(numberReaders, _ -> new PackedLongReader());
-    fieldReaders = new PackedLongReader[headers.length][];
-    int maxFieldCount = 0;
-    for (int run = 0; run < headers.length; run++) {
-      fieldReaders[run] = new PackedLongReader[headers[run].getFieldCount()];
-      Arrays.setAll(fieldReaders[run], _ -> new PackedLongReader());
-      maxFieldCount = Math.max(maxFieldCount, fieldReaders[run].length);
-    }
+    int maxFieldCount =
+        distinctHeaders.values().stream().mapToInt(StringHeader::getFieldCount).max().orElse(0);
     fields = new long[maxFieldCount][0];
     paddingBytes =
         distinctHeaders.values().stream().mapToInt(StringHeader::getPaddingBytes).max().orElse(0);
-    hasOnlyMatches = new boolean[headers.length];
-    byteReaders = new ByteReader[headers.length];
-    decompressedPages = new ByteWriter[headers.length];
-    Arrays.setAll(decompressedPages, _ -> new ByteWriter());
+    packedReader = PackedStringReader.createReader(cursors);
   }
 
   @Override
   public long openPage(int run, ByteReader chunk, int rowCount) {
-    ByteReader input = chunk;
-    if (headers[run].usesZstd()) {
-      input = ChunkCompressor.decompressChunk(chunk, decompressedPages[run]);
-    }
-    int matchCount = headers[run].pattern() == null ? 0 : input.readVarInt();
-    hasOnlyMatches[run] = matchCount == rowCount;
-    for (PackedLongReader reader : fieldReaders[run]) {
-      reader.openValues(input, matchCount);
-    }
-    numberReaders[run].openValues(input, rowCount);
-    byteReaders[run] = input;
-    return decompressedPages[run].getSize();
+    return cursors[run].openPage(chunk, rowCount);
   }
 
   @Override
   public void closePage(int run) {
-    numberReaders[run] = new PackedLongReader();
-    Arrays.setAll(fieldReaders[run], _ -> new PackedLongReader());
-    byteReaders[run] = new ByteReader(new byte[0], 0);
-    decompressedPages[run] = new ByteWriter();
+    cursors[run].closePage();
   }
 
   @Override
   public void skipRows(int run, int rowCount) {
-    if (headers[run].mergedIds() != null) {
-      numberReaders[run].skipValues(rowCount);
-    } else {
-      reserveNumbers(rowCount);
-      numberReaders[run].readLongs(numbers, 0, rowCount);
-      byteReaders[run].skipBytes(sumLengths(0, rowCount));
-      int matchCount = countMatches(run, 0, rowCount);
-      for (PackedLongReader reader : fieldReaders[run]) {
-        reader.skipValues(matchCount);
-      }
-    }
+    reserveNumbers(rowCount);
+    cursors[run].skipRows(rowCount, numbers);
   }
 
   @Override
   public void prefetchRows(RowSelection selection, Prefetcher prefetcher) {
-    selection.prefetchValues(numberReaders, prefetcher);
     for (int i = 0; i < selection.getSize(); i++) {
-      for (PackedLongReader reader : fieldReaders[selection.getRun(i)]) {
-        reader.prefetchValues(selection.getRowCount(i), prefetcher);
-      }
+      cursors[selection.getRun(i)].prefetchRows(selection.getRowCount(i), prefetcher);
     }
   }
 
   @Override
   public Column readRows(RowSelection selection) {
     reserveNumbers(selection.getTotalRowCount());
-    return hasOnlyDictionaries ? readIds(selection) : readStrings(selection);
+    if (hasOnlyDictionaries) {
+      return readIds(selection);
+    }
+    BytesColumn packed =
+        packedReader == null ? null : packedReader.readRows(selection, numbers, this::readStrings);
+    return packed != null ? packed : readStrings(selection);
   }
 
   private DictionaryColumn readIds(RowSelection selection) {
@@ -138,9 +95,9 @@ final class StringDecoder implements ColumnDecoder {
     int start = 0;
     for (int i = 0; i < selection.getSize(); i++) {
       int run = selection.getRun(i);
-      int[] mergedIds = Objects.requireNonNull(headers[run].mergedIds());
+      int[] mergedIds = Objects.requireNonNull(cursors[run].header.mergedIds());
       int end = start + selection.getRowCount(i);
-      numberReaders[run].readLongs(numbers, 0, end - start);
+      cursors[run].readRows(end - start, numbers, 0, fields, 0);
       translateIds(mergedIds, ids, start, end);
       start = end;
     }
@@ -169,7 +126,7 @@ final class StringDecoder implements ColumnDecoder {
     }
     boolean[] nulls = null;
     for (int i = 0, start = 0; i < selection.getSize(); start += selection.getRowCount(i++)) {
-      if (!hasOnlyMatches[selection.getRun(i)]) {
+      if (!cursors[selection.getRun(i)].hasOnlyMatches()) {
         int end = start + selection.getRowCount(i);
         copyStrings(selection.getRun(i), start, end, bytes, offsets);
         nulls = markNulls(start, end, nulls, rowCount);
@@ -201,15 +158,15 @@ final class StringDecoder implements ColumnDecoder {
 
   /** Writes the strings that the run stores in its dictionary or plain. */
   private void copyStrings(int run, int start, int end, byte[] target, int[] offsets) {
-    int[] mergedIds = headers[run].mergedIds();
+    int[] mergedIds = cursors[run].header.mergedIds();
     if (mergedIds != null) {
       copyEntries(mergedIds, start, end, target, offsets);
-    } else if (headers[run].pattern() == null) {
-      copyPlain(byteReaders[run], start, end, target, offsets);
+    } else if (cursors[run].header.pattern() == null) {
+      copyPlain(cursors[run].getByteReader(), start, end, target, offsets);
     } else {
       for (int row = start; row < end; row++) {
         if (numbers[row] > StringEncoding.EMPTY_CODE) {
-          copyPlain(byteReaders[run], row, row + 1, target, offsets);
+          copyPlain(cursors[run].getByteReader(), row, row + 1, target, offsets);
         }
       }
     }
@@ -236,39 +193,24 @@ final class StringDecoder implements ColumnDecoder {
    */
   @SuppressWarnings("ReferenceEquality") // Equal headers are one object.
   private List<Span> readNumbers(RowSelection selection) {
+    if (fields.length > 0 && fields[0].length < numbers.length) {
+      Arrays.setAll(fields, _ -> new long[numbers.length]);
+    }
     List<Span> spans = new ArrayList<>();
     PatternFormatter.Range previous = new PatternFormatter.Range(0, 0, 0, 0);
     int row = 0;
     int match = 0;
     for (int i = 0; i < selection.getSize(); i++) {
       int run = selection.getRun(i);
-      numberReaders[run].readLongs(numbers, row, selection.getRowCount(i));
-      int matchCount = countMatches(run, row, selection.getRowCount(i));
-      for (int field = 0; field < fieldReaders[run].length; field++) {
-        fieldReaders[run][field].readLongs(fields[field], match, matchCount);
-      }
+      match += cursors[run].readRows(selection.getRowCount(i), numbers, row, fields, match);
       row += selection.getRowCount(i);
-      match += matchCount;
-      if (i + 1 == selection.getSize() || headers[selection.getRun(i + 1)] != headers[run]) {
+      if (i + 1 == selection.getSize()
+          || cursors[selection.getRun(i + 1)].header != cursors[run].header) {
         previous = new PatternFormatter.Range(previous.end(), row, previous.endMatch(), match);
-        spans.add(new Span(headers[run], previous));
+        spans.add(new Span(cursors[run].header, previous));
       }
     }
     return spans;
-  }
-
-  private int countMatches(int run, int start, int count) {
-    if (hasOnlyMatches[run]) {
-      return count;
-    }
-    if (headers[run].pattern() == null) {
-      return 0;
-    }
-    int matchCount = 0;
-    for (int row = start; row < start + count; row++) {
-      matchCount += numbers[row] == StringEncoding.MATCH_CODE ? 1 : 0;
-    }
-    return matchCount;
   }
 
   /**
@@ -293,18 +235,9 @@ final class StringDecoder implements ColumnDecoder {
     return StringEncoding.getLength(numbers[row]);
   }
 
-  private int sumLengths(int start, int end) {
-    int length = 0;
-    for (int row = start; row < end; row++) {
-      length += getLength(row);
-    }
-    return length;
-  }
-
   private void reserveNumbers(int count) {
     if (numbers.length < count) {
       numbers = new long[Math.max(count, 2 * numbers.length)];
-      Arrays.setAll(fields, _ -> new long[numbers.length]);
     }
   }
 }

@@ -8,6 +8,8 @@ import io.lineal.core.column.Column;
 import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.FlatColumn;
+import io.lineal.core.column.PackedStrings;
+import io.lineal.core.pattern.StringPattern;
 import io.lineal.shuffle.format.memory.BlockArena;
 import org.jspecify.annotations.Nullable;
 
@@ -102,6 +104,11 @@ final class StringEncoder implements ColumnEncoder {
   }
 
   private void appendRows(BytesColumn source, int[] rows, PageBuckets buckets) {
+    // Packed strings have already overflowed the dictionary of an earlier shuffle.
+    PackedStrings packed = source.getPacked();
+    if (strings == null && packed != null && fitsScratchArrays(packed.pattern())) {
+      convertDictionary(packed.pattern());
+    }
     if (strings != null) {
       strings.appendRows(source, rows, buckets);
       return;
@@ -161,11 +168,16 @@ final class StringEncoder implements ColumnEncoder {
   private void abandonDictionary() {
     BytesColumn entries = dictionary.getEntries();
     boolean hasSample = dictionary.getByteCount() >= MIN_SAMPLE_BYTES;
-    StringPattern pattern = hasSample ? findPattern(entries) : null;
+    convertDictionary(hasSample ? findPattern(entries) : null);
+  }
+
+  private void convertDictionary(@Nullable StringPattern pattern) {
     StringSequence sequence = new StringSequence(arena, bucketCount, pattern, mayCompress);
-    long[][] words = sequence.storeEntries(entries);
+    long[][] words = sequence.storeEntries(dictionary.getEntries());
     for (int bucket = 0; bucket < bucketCount; bucket++) {
-      sequence.appendEntries(words, ids.readInts(bucket), bucket);
+      if (ids.getCount(bucket) > 0) {
+        sequence.appendEntries(words, ids.readInts(bucket), bucket);
+      }
     }
     strings = sequence;
   }
@@ -174,10 +186,13 @@ final class StringEncoder implements ColumnEncoder {
     PatternFinder.Result result = PatternFinder.findPattern(entries);
     return result != null
             && !(mayCompress && compressesFarBetter(entries, result.bitCount()))
-            && (long) result.pattern().getFieldCount() * ids.getMaxCount()
-                <= MAX_CONVERTED_FIELDS_PER_BUCKET
+            && fitsScratchArrays(result.pattern())
         ? result.pattern()
         : null;
+  }
+
+  private boolean fitsScratchArrays(StringPattern pattern) {
+    return (long) pattern.getFieldCount() * ids.getMaxCount() <= MAX_CONVERTED_FIELDS_PER_BUCKET;
   }
 
   /** Text that shifts behind a word of varying length has many variable bits, yet compresses. */

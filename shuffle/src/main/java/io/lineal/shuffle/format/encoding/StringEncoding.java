@@ -9,8 +9,8 @@ final class StringEncoding {
   static final int PLAIN = 1;
 
   /**
-   * The header holds a {@link StringPattern}, and a page the number of strings that match, their
-   * packed values of each field, and a PLAIN page with the other strings.
+   * The header holds a pattern, and a page the number of strings that match, their packed values of
+   * each field, and a PLAIN page with the other strings.
    */
   static final int PATTERN = 2;
 
@@ -31,5 +31,10 @@ final class StringEncoding {
   /** Returns the number of stored bytes. */
   static int getLength(long lengthCode) {
     return Math.max(0, (int) lengthCode - EMPTY_CODE);
+  }
+
+  /** Returns 1 for {@link #MATCH_CODE} and otherwise 0, without a branch. */
+  static int isMatch(long lengthCode) {
+    return (int) (((lengthCode ^ MATCH_CODE) - 1) >>> 63);
   }
 }

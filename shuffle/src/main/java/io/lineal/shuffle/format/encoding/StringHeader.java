@@ -3,6 +3,7 @@ package io.lineal.shuffle.format.encoding;
 import io.lineal.core.codec.ByteReader;
 import io.lineal.core.codec.ColumnCodec;
 import io.lineal.core.column.BytesColumn;
+import io.lineal.core.pattern.StringPattern;
 import io.lineal.shuffle.format.memory.ByteRange;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,7 @@ record StringHeader(int @Nullable [] mergedIds, @Nullable StringPattern pattern,
         yield new StringHeader(mergedIds, null, usesZstd);
       }
       case StringEncoding.PATTERN ->
-          new StringHeader(null, StringPattern.readPattern(input), usesZstd);
+          new StringHeader(null, PatternCodec.readPattern(input), usesZstd);
       default -> new StringHeader(null, null, usesZstd);
     };
   }

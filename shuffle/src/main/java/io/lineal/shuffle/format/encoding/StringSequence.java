@@ -2,6 +2,7 @@ package io.lineal.shuffle.format.encoding;
 
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.column.BytesColumn;
+import io.lineal.core.pattern.StringPattern;
 import io.lineal.shuffle.format.memory.BlockArena;
 import java.util.Arrays;
 import java.util.function.IntFunction;
@@ -101,7 +102,7 @@ final class StringSequence {
     int zstdFlag = usesZstd() ? StringEncoding.ZSTD_FLAG : 0;
     if (pattern != null) {
       output.writeByte(StringEncoding.PATTERN | zstdFlag);
-      pattern.writePattern(output);
+      PatternCodec.writePattern(pattern, output);
     } else {
       output.writeByte(StringEncoding.PLAIN | zstdFlag);
     }

@@ -4,6 +4,10 @@ import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.codec.LittleEndian;
 import io.lineal.core.codec.PackedLongWriter;
 import io.lineal.core.column.BytesColumn;
+import io.lineal.core.column.LongColumn;
+import io.lineal.core.column.PackedStrings;
+import io.lineal.core.pattern.StringBlock;
+import io.lineal.core.pattern.StringPattern;
 import io.lineal.shuffle.format.memory.BlockArena;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -53,10 +57,20 @@ final class StringWords {
 
   /** Converts the rows {@code rows[0 .. count)} of {@code source}, ignoring their null flags. */
   void storeRows(BytesColumn source, int[] rows, int count, long[][] target) {
+    PackedStrings packed = source.getPacked();
+    if (packed != null && packed.pattern().equals(pattern)) {
+      storePackedRows(packed, rows, count, target);
+      return;
+    }
     int readableBytes = Math.max(2 * Long.BYTES, pattern == null ? 0 : pattern.getReadableBytes());
     for (int offset = 0; offset < count; offset += StringBlock.CAPACITY) {
       block.loadRows(
-          source, rows, offset, Math.min(count - offset, StringBlock.CAPACITY), readableBytes);
+          source.bytes(),
+          source.offsets(),
+          rows,
+          offset,
+          Math.min(count - offset, StringBlock.CAPACITY),
+          readableBytes);
       if (pattern != null) {
         parseBlock(pattern, target, offset);
       } else {
@@ -98,11 +112,29 @@ final class StringWords {
     output.setSize(copyStrings(sorted[0], sorted[1], start, end, target, output.getSize()));
   }
 
+  private void storePackedRows(PackedStrings source, int[] rows, int count, long[][] target) {
+    for (int word = FIRST_FIELD_WORD; word < target.length; word++) {
+      LongColumn.gatherValues(
+          source.fields()[word - FIRST_FIELD_WORD], rows, 0, count, target[word], 0);
+    }
+    Arrays.fill(target[0], 0, count, 0);
+    Arrays.fill(target[1], 0, count, StringEncoding.MATCH_CODE);
+    BytesColumn outliers = source.outliers();
+    int[] outlierRow = new int[1];
+    for (int i = 0; source.outlierFlags() != null && i < count; i++) {
+      if (source.isOutlier(rows[i])) {
+        outlierRow[0] = source.getOutlierRow(rows[i]);
+        block.loadRows(outliers.bytes(), outliers.offsets(), outlierRow, 0, 1, 2 * Long.BYTES);
+        storeString(0, target[0], target[1], i);
+      }
+    }
+  }
+
   private void parseBlock(StringPattern parser, long[][] target, int offset) {
     long[][] fields = Arrays.copyOfRange(target, FIRST_FIELD_WORD, target.length);
     int mismatchCount = parser.parseStrings(block, fields, offset, mismatches);
-    Arrays.fill(target[0], offset, offset + block.count, 0);
-    Arrays.fill(target[1], offset, offset + block.count, StringEncoding.MATCH_CODE);
+    Arrays.fill(target[0], offset, offset + block.getCount(), 0);
+    Arrays.fill(target[1], offset, offset + block.getCount(), StringEncoding.MATCH_CODE);
     for (int i = 0; i < mismatchCount; i++) {
       storeString(mismatches[i], target[0], target[1], offset);
     }
@@ -139,14 +171,14 @@ final class StringWords {
   }
 
   private void storeBlock(long[] lows, long[] highs, int offset) {
-    for (int i = 0; i < block.count; i++) {
+    for (int i = 0; i < block.getCount(); i++) {
       storeString(i, lows, highs, offset);
     }
   }
 
   private void storeString(int index, long[] lows, long[] highs, int offset) {
-    int start = block.starts[index];
-    int length = block.ends[index] - start;
+    int start = block.getStarts()[index];
+    int length = block.getEnds()[index] - start;
     if (length <= MAX_INLINE_LENGTH) {
       lows[offset + index] = readInlineWord(start, length);
       highs[offset + index] =
@@ -158,12 +190,12 @@ final class StringWords {
   }
 
   private long readInlineWord(int start, int byteCount) {
-    return LittleEndian.getLong(block.bytes, start) & StringBlock.getMask(byteCount);
+    return LittleEndian.getLong(block.getBytes(), start) & StringBlock.getMask(byteCount);
   }
 
   /** Sets the first word of {@code row}, and returns the second. */
   private long storeExternal(int start, int length, long[] lows, int row) {
-    lows[row] = arena.storeBytes(block.bytes, start, length);
+    lows[row] = arena.storeBytes(block.getBytes(), start, length);
     externalByteCount += length;
     return (long) length << Byte.SIZE | EXTERNAL;
   }

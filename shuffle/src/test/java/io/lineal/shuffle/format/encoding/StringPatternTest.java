@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.JavaValues;
+import io.lineal.core.pattern.StringBlock;
+import io.lineal.core.pattern.StringPattern;
 import io.lineal.core.type.DataType;
 import java.util.Arrays;
 import java.util.List;
@@ -114,7 +116,12 @@ class StringPatternTest {
   private static int countRestoredRows(StringPattern pattern, BytesColumn column) {
     StringBlock block = new StringBlock();
     block.loadRows(
-        column, IntStream.range(0, ROW_COUNT).toArray(), 0, ROW_COUNT, pattern.getReadableBytes());
+        column.bytes(),
+        column.offsets(),
+        IntStream.range(0, ROW_COUNT).toArray(),
+        0,
+        ROW_COUNT,
+        pattern.getReadableBytes());
     long[][] fields = new long[pattern.getFieldCount()][ROW_COUNT];
     int[] mismatches = new int[ROW_COUNT];
     int mismatchCount = pattern.parseStrings(block, fields, 0, mismatches);

@@ -1,24 +1,20 @@
-package io.lineal.shuffle.format.encoding;
+package io.lineal.core.pattern;
 
-import io.lineal.core.codec.ByteReader;
-import io.lineal.core.codec.ByteWriter;
-import io.lineal.shuffle.format.encoding.PatternPart.Digits;
-import io.lineal.shuffle.format.encoding.PatternPart.Text;
-import java.util.ArrayList;
+import io.lineal.core.pattern.PatternPart.Digits;
+import io.lineal.core.pattern.PatternPart.Text;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says which bits of a column's strings vary, as in UUIDs, digests and text around numbers. A
  * string that matches is stored as numbers, called fields. Optional parts come last; with them, the
  * first field is the number of their bytes that the string lacks. Immutable.
  */
-final class StringPattern {
+public final class StringPattern {
   private static final int MISSING_BYTES_FIELD = 0;
-  private static final int OPTIONAL_FLAG = 0x10;
-  private static final int DIGITS_FLAG = 0x20;
 
   /**
    * Where a part is in the string, and where its bits are in the fields.
@@ -27,13 +23,15 @@ final class StringPattern {
    */
   private record Placement(PatternPart part, int offset, int field, int shift) {}
 
+  private final List<PatternPart> parts;
   private final Placement[] placements;
   private final int fieldCount;
   private final int textLength;
   private final int optionalLength;
   private final int readableBytes;
 
-  StringPattern(List<PatternPart> parts) {
+  public StringPattern(List<PatternPart> parts) {
+    this.parts = List.copyOf(parts);
     optionalLength =
         parts.stream()
             .mapToInt(part -> part instanceof Text text && text.isOptional() ? text.length() : 0)
@@ -58,44 +56,21 @@ final class StringPattern {
     readableBytes = textLength + digitBytes + Long.BYTES;
   }
 
-  static StringPattern readPattern(ByteReader input) {
-    List<PatternPart> parts = new ArrayList<>();
-    for (int count = input.readVarInt(); count > 0; count--) {
-      int tag = input.readByte();
-      parts.add(
-          (tag & DIGITS_FLAG) != 0
-              ? new Digits(tag & ~DIGITS_FLAG)
-              : new Text(
-                  tag & ~OPTIONAL_FLAG,
-                  (tag & OPTIONAL_FLAG) != 0,
-                  input.readVarLong(),
-                  input.readVarLong(),
-                  input.readVarLong()));
-    }
-    return new StringPattern(parts);
+  public List<PatternPart> getParts() {
+    return parts;
   }
 
-  void writePattern(ByteWriter output) {
-    output.writeVarLong(placements.length);
-    for (Placement placement : placements) {
-      switch (placement.part()) {
-        case Digits digits -> output.writeByte(DIGITS_FLAG | digits.wordCount());
-        case Text text -> {
-          output.writeByte(text.length() | (text.isOptional() ? OPTIONAL_FLAG : 0));
-          output.writeVarLong(text.constantBits());
-          output.writeVarLong(text.variableBits());
-          output.writeVarLong(text.letterOffsets());
-        }
-      }
-    }
+  /** Returns an upper bound of the length of a string that matches. */
+  public int getMaxLength() {
+    return readableBytes - Long.BYTES;
   }
 
-  int getFieldCount() {
+  public int getFieldCount() {
     return fieldCount;
   }
 
   /** Returns the number of bytes from a string's start that parsing and formatting may access. */
-  int getReadableBytes() {
+  public int getReadableBytes() {
     return readableBytes;
   }
 
@@ -106,7 +81,7 @@ final class StringPattern {
    *
    * @return the number of {@code mismatches}
    */
-  int parseStrings(StringBlock block, long[][] fields, int offset, int[] mismatches) {
+  public int parseStrings(StringBlock block, long[][] fields, int offset, int[] mismatches) {
     for (int field = 0; field < fieldCount; field++) {
       Arrays.fill(fields[field], offset, offset + block.count, 0);
     }
@@ -123,26 +98,51 @@ final class StringPattern {
     return listMismatches(block, mismatches);
   }
 
-  /** Sets {@code lengths[row]} for the rows {@code start .. end)}. */
-  void computeLengths(long[][] fields, int start, int end, int[] lengths) {
-    Arrays.fill(lengths, start, end, textLength);
+  /** Sets {@code lengths[lengthOffset + i]} to the length of string {@code offset + i}. */
+  public void computeLengths(
+      long[][] fields, int offset, int count, int[] lengths, int lengthOffset) {
+    Arrays.fill(lengths, lengthOffset, lengthOffset + count, textLength);
     for (Placement placement : placements) {
       if (placement.part() instanceof Digits) {
-        Digits.addLengths(fields[placement.field()], start, lengths, start, end - start);
+        Digits.addLengths(fields[placement.field()], offset, lengths, lengthOffset, count);
       }
     }
     if (optionalLength > 0) {
-      for (int row = start; row < end; row++) {
-        lengths[row] -= (int) fields[MISSING_BYTES_FIELD][row];
+      long[] missingByteCounts = fields[MISSING_BYTES_FIELD];
+      for (int i = 0; i < count; i++) {
+        lengths[lengthOffset + i] -= (int) missingByteCounts[offset + i];
       }
     }
+  }
+
+  /**
+   * Writes {@code count} strings into the block's own buffer, where each has room for whole words.
+   * Fields that are zero but for a small first one give an arbitrary string within that room.
+   */
+  public void formatIntoBlock(long[][] fields, int offset, int count, StringBlock block) {
+    block.allocateRows(count, readableBytes);
+    for (Placement placement : placements) {
+      long[] field = fields[placement.field()];
+      if (placement.part() instanceof Text text) {
+        text.unpackWords(field, offset, placement.shift(), block);
+        block.storeWords(placement.offset());
+      } else {
+        for (int word = 0; word < ((Digits) placement.part()).wordCount(); word++) {
+          Digits.unpackWords(field, offset, word, block);
+          block.storeWords(placement.offset() + Long.BYTES * word);
+        }
+        Digits.addLengths(field, offset, block.positions, 0, count);
+      }
+    }
+    computeLengths(fields, offset, count, block.ends, 0);
+    block.addStartsToEnds();
   }
 
   /**
    * Writes the strings whose fields start at {@code offset} to the positions of {@code block}. Its
    * bytes must be zero there, and it needs its ends only if a part is optional.
    */
-  void formatStrings(long[][] fields, int offset, StringBlock block) {
+  public void formatStrings(long[][] fields, int offset, StringBlock block) {
     for (Placement placement : placements) {
       long[] field = fields[placement.field()];
       if (placement.part() instanceof Text text) {
@@ -163,6 +163,17 @@ final class StringPattern {
         Digits.addLengths(field, offset, block.positions, 0, block.count);
       }
     }
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // The pages of one input share their pattern.
+  public boolean equals(@Nullable Object other) {
+    return this == other || (other instanceof StringPattern pattern && parts.equals(pattern.parts));
+  }
+
+  @Override
+  public int hashCode() {
+    return parts.hashCode();
   }
 
   private static void parsePart(Placement placement, StringBlock block, long[] field, int offset) {

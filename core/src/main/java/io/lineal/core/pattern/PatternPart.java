@@ -1,4 +1,4 @@
-package io.lineal.shuffle.format.encoding;
+package io.lineal.core.pattern;
 
 import java.util.Arrays;
 
@@ -9,7 +9,7 @@ import java.util.Arrays;
  * <p>Arithmetic is kept in loops of its own, because the compiler vectorizes only those. That is
  * over four times as fast as one loop per part (journal/shuffle-vector-loops.md).
  */
-sealed interface PatternPart {
+public sealed interface PatternPart {
   long LOWEST_BITS = 0x0101010101010101L;
 
   /**
@@ -23,7 +23,7 @@ sealed interface PatternPart {
       int length, boolean isOptional, long constantBits, long variableBits, long letterOffsets)
       implements PatternPart {
     /** Returns this part followed by {@code next}. Together they have at most eight bytes. */
-    Text appendText(Text next) {
+    public Text appendText(Text next) {
       int shift = Byte.SIZE * length;
       return new Text(
           length + next.length,
@@ -33,7 +33,7 @@ sealed interface PatternPart {
           letterOffsets | next.letterOffsets >>> shift);
     }
 
-    int getBitCount() {
+    public int getBitCount() {
       return Long.bitCount(variableBits);
     }
 

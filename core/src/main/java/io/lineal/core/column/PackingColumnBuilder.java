@@ -1,0 +1,87 @@
+package io.lineal.core.column;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds a {@link BytesColumn} that stays packed while all appended values are packed with one
+ * pattern, and is text from the first other value. Each column from {@link #build} formats itself
+ * separately, so an owner that builds after every append must not read their text.
+ */
+final class PackingColumnBuilder extends ColumnBuilder {
+  private BytesColumnBuilder text = new BytesColumnBuilder();
+  private @Nullable PackedStringsBuilder packed;
+
+  @Override
+  public BytesColumn build() {
+    if (packed != null) {
+      return new BytesColumn(rowCount, packed.build(), nulls);
+    }
+    return text.build();
+  }
+
+  @Override
+  public void clear() {
+    super.clear();
+    text.clear();
+    if (packed != null) {
+      packed.clearOutliers();
+    }
+  }
+
+  @Override
+  void resizeValues(int newCapacity) {
+    if (packed != null) {
+      packed.resizeArrays(newCapacity);
+    }
+  }
+
+  @Override
+  void writeEmptyValue() {
+    if (packed != null) {
+      packed.writeNull(rowCount);
+    } else {
+      text.appendNull();
+    }
+  }
+
+  @Override
+  void writeRange(FlatColumn source, int start, int count) {
+    PackedStrings values = ((BytesColumn) source).getPacked();
+    PackedStringsBuilder target = chooseForm(values);
+    if (target != null && values != null) {
+      target.writeRange(rowCount, values, start, count);
+    } else {
+      text.appendRange(source, start, count);
+    }
+  }
+
+  @Override
+  void writeRows(FlatColumn source, int[] rows, int offset, int count) {
+    PackedStrings values = ((BytesColumn) source).getPacked();
+    PackedStringsBuilder target = chooseForm(values);
+    if (target != null && values != null) {
+      target.writeRows(rowCount, values, rows, offset, count);
+    } else {
+      text.appendRows(source, rows, offset, count);
+    }
+  }
+
+  /** Returns the builder that takes {@code values}, or null once the earlier rows are text. */
+  private @Nullable PackedStringsBuilder chooseForm(@Nullable PackedStrings values) {
+    if (values != null && packed != null && packed.getPattern().equals(values.pattern())) {
+      return packed;
+    }
+    if (values != null && rowCount == 0) {
+      packed = new PackedStringsBuilder(values.pattern(), capacity);
+      text = new BytesColumnBuilder();
+      return packed;
+    }
+    if (packed != null) {
+      BytesColumn earlierRows = build();
+      packed = null;
+      text.appendRange(earlierRows, 0, rowCount);
+    }
+    text.reserveRows(capacity - rowCount);
+    return null;
+  }
+}
