@@ -61,7 +61,7 @@ final class BatchRunner {
       buckets.flushBuckets();
     }
     resources.finishInputs();
-    return fingerprints.getResults();
+    return fingerprints.getResults(resources.getDuplicateSum());
   }
 
   /**
@@ -96,7 +96,7 @@ final class BatchRunner {
       }
     }
     resources.finishInputs();
-    return fingerprints.getResults();
+    return fingerprints.getResults(resources.getDuplicateSum());
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.lineal.execution;
 
+import io.lineal.execution.lookup.DuplicateCheckOperator;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.task.BatchContext;
 import io.lineal.core.task.TaskInput;
@@ -133,6 +134,9 @@ final class OperatorFactory {
               node);
       case PlanNode.FirstRowMark node ->
           new FirstRowMarkOperator(resources, createInput(node), node);
+      case PlanNode.Speculation node -> createOperator(node.selectInput(resources.getAttemptNumber()));
+      case PlanNode.DuplicateCheck node ->
+          new DuplicateCheckOperator(resources, createInput(node), createOperator(node.pairs()), node);
       case PlanNode.DefaultRow node -> new DefaultRowOperator(node);
       case PlanNode.Buffer node -> createBuffer(node);
       case PlanNode.BufferRead _ -> {

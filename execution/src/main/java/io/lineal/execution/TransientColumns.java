@@ -56,6 +56,11 @@ final class TransientColumns {
                 .map(column -> column - inputCount)
                 .collect(Collectors.toSet()));
       }
+      case PlanNode.Speculation _ -> node.getInputs().forEach(input -> addNode(input, columns));
+      case PlanNode.DuplicateCheck check -> {
+        addNode(check.input(), columns);
+        addNode(check.pairs(), Set.of());
+      }
       default -> node.getInputs().forEach(input -> addNode(input, Set.of()));
     }
   }

@@ -386,6 +386,11 @@ final class BatchExecution {
     }
 
     @Override
+    public int getAttemptNumber() {
+      return getId().stage().attempt();
+    }
+
+    @Override
     public TaskInput openScan(TableScan scan) {
       return inputs.openScan(scan);
     }

@@ -135,7 +135,11 @@ final class BatchInputs implements AutoCloseable {
     } else if (node instanceof PlanNode.Scan scan) {
       prefetchedScans.computeIfAbsent(scan.scan(), this::startScan);
     }
-    node.getInputs().forEach(this::prefetchNode);
+    if (node instanceof PlanNode.Speculation speculation) {
+      prefetchNode(speculation.selectInput(command.batch().stage().attempt()));
+    } else {
+      node.getInputs().forEach(this::prefetchNode);
+    }
   }
 
   private TaskInput startScan(TableScan scan) {

@@ -31,6 +31,9 @@ final class InMemoryBatch implements BatchContext {
   }
 
   @Override
+ public int getAttemptNumber() { return 1; }
+
+@Override
   public long getStageAttemptId() {
     return 1;
   }

@@ -123,7 +123,33 @@ public sealed interface PlanNode {
       List<DataType> outputTypes)
       implements PlanNode {}
 
-  /** Appends a BOOLEAN: whether the row has the least id among those with equal keys. */
+  /**
+   * Two inputs with equal columns. A stage's first attempt reads {@code optimistic}, which omits
+   * the values that a {@link DuplicateCheck} compares later. All other attempts read {@code exact}.
+   */
+  record Speculation(PlanNode optimistic, PlanNode exact, List<DataType> outputTypes)
+      implements PlanNode {
+    public static final int OPTIMISTIC_ATTEMPT = 1;
+
+    public PlanNode selectInput(int attemptNumber) {
+      return attemptNumber == OPTIMISTIC_ATTEMPT ? optimistic : exact;
+    }
+  }
+
+  /**
+   * Emits its input, and checks that each dropped duplicate equals its survivor in {@code digest}.
+   * The two may be in different tasks, so one adds a hash to the stage's sum, and the other
+   * subtracts it. If the sum of a sealed attempt is not zero, the {@link Speculation} was wrong.
+   *
+   * @param input ends with its row id, in ascending order
+   * @param pairs a row id of the input and the id of the duplicate; one row for each of the two
+   * @param digest BIGINT expressions over the input
+   */
+  record DuplicateCheck(
+      PlanNode input, PlanNode pairs, List<Expression> digest, List<DataType> outputTypes)
+      implements PlanNode {}
+
+  /** Appends a BIGINT: the least row id among the rows with equal keys. */
   record FirstRowMark(
       PlanNode input, List<Integer> keyColumns, int rowIdColumn, List<DataType> outputTypes)
       implements PlanNode {}
@@ -193,11 +219,17 @@ public sealed interface PlanNode {
   /** Emits the input columns, followed by the INT index of the task. */
   record TaskIndex(PlanNode input, List<DataType> outputTypes) implements PlanNode {}
 
+  default boolean containsSpeculation() {
+    return this instanceof Speculation || getInputs().stream().anyMatch(PlanNode::containsSpeculation);
+  }
+
   default List<PlanNode> getInputs() {
     return switch (this) {
       case Scan _, Values _, Range _, ShuffleRead _, BroadcastRead _, DefaultRow _, BufferRead _ ->
           List.of();
       case FirstRowMark node -> List.of(node.input());
+      case Speculation node -> List.of(node.optimistic(), node.exact());
+      case DuplicateCheck node -> List.of(node.input(), node.pairs());
       case Buffer node -> List.of(node.input(), node.body());
       case ExceptionMerge node -> List.of(node.input(), node.exceptionIds(), node.rows());
       case Filter node -> List.of(node.input());

@@ -10,6 +10,12 @@ public final class PlannerSettings {
     NEVER
   }
 
+  public enum SpeculationMode {
+    AUTO,
+    ALWAYS,
+    NEVER
+  }
+
   public enum LateMaterialization {
     AUTO,
     ALWAYS,
@@ -49,8 +55,15 @@ public final class PlannerSettings {
           SettingParsers.createEnumParser(LateMaterialization.class),
           "Where stages read Parquet columns from the table again, so that shuffles do not carry them: never, output (in the last stage), always (also after an aggregation), exceptions (like output, but only dropped, drawn and matched rows are sent to that stage), or auto, by estimated cost.");
 
+  public static final SettingKey<SpeculationMode> DISTINCT_SPECULATION =
+      new SettingKey<>(
+          "distinct.speculation",
+          "auto",
+          SettingParsers.createEnumParser(SpeculationMode.class),
+          "Whether DISTINCT first omits wide text columns, which the last stage then compares; if they differ, the job repeats its stages with all columns: always, never, or auto, if the other columns seem to identify a row and the script's recent runs found no difference.");
+
   static final List<SettingKey<?>> KEYS =
-      List.of(SCAN_TASKS, BROADCAST_THRESHOLD, SHARED_FILTER, LATE_MATERIALIZATION);
+      List.of(SCAN_TASKS, BROADCAST_THRESHOLD, SHARED_FILTER, LATE_MATERIALIZATION, DISTINCT_SPECULATION);
 
   private PlannerSettings() {}
 }

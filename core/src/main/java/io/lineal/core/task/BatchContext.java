@@ -19,6 +19,9 @@ public interface BatchContext {
   /** Returns the value of STAGE_ATTEMPT_ID(). */
   long getStageAttemptId();
 
+  /** Counts the attempts of the stage from 1. */
+  int getAttemptNumber();
+
   TaskInput openScan(TableScan scan);
 
   TaskInput openShuffle(PlanNode.ShuffleRead read);

@@ -109,10 +109,9 @@ public final class FirstRowMarkOperator implements Operator {
 
   private Page markRows(GroupedPage grouped) {
     Page page = grouped.page();
-    long[] rowIds = getRowIds(page);
     long[] marks = Heap.allocateLongs(page.rowCount());
     for (int row = 0; row < page.rowCount(); row++) {
-      marks[row] = leastRowIds[grouped.groupIds()[row]] == rowIds[row] ? 1 : 0;
+      marks[row] = leastRowIds[grouped.groupIds()[row]];
     }
     return page.appendColumns(new LongColumn(page.rowCount(), marks, null));
   }

@@ -33,6 +33,11 @@ final class RowIdCursor {
     return rowIds[row];
   }
 
+  /** Returns the current row's value in a flat BIGINT column. */
+  long getLong(int column) {
+    return getRowIds(Objects.requireNonNull(page), column)[row];
+  }
+
   /** Moves to the next row. {@code copies} has the passed row after {@link #flushCopies}. */
   void advanceRow(@Nullable PageBuilder copies) {
     if (++row == Objects.requireNonNull(page).rowCount()) {

@@ -1,5 +1,6 @@
 package io.lineal.execution.output;
 
+import io.lineal.core.task.HashSum;
 import io.lineal.core.column.Page;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
@@ -49,7 +50,7 @@ public final class TaskFingerprints {
     rowCounts[taskIndex - firstTask] += rowCount;
   }
 
-  public TaskResults getResults() {
-    return new TaskResults(rowCounts, fingerprints);
+  public TaskResults getResults(HashSum duplicateSum) {
+    return new TaskResults(rowCounts, fingerprints, duplicateSum);
   }
 }

@@ -1,5 +1,6 @@
 package io.lineal.execution.runtime;
 
+import io.lineal.core.task.HashSum;
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.Expression;
@@ -34,6 +35,7 @@ public final class BatchResources implements AutoCloseable {
   private final ByteWriter spillBuffer = new ByteWriter();
   private long spillFileCount;
   private long inputBytes;
+  private HashSum duplicateSum = HashSum.ZERO;
 
   public BatchResources(BatchContext context, Functions functions, Environment environment) {
     this.context = context;
@@ -79,6 +81,18 @@ public final class BatchResources implements AutoCloseable {
         new MemoryReservation(budget, () -> budget.getLimitBytes() / (4L * reservations.size()));
     reservations.add(reservation);
     return reservation;
+  }
+
+  public int getAttemptNumber() {
+    return context.getAttemptNumber();
+  }
+
+  public void addToDuplicateSum(HashSum hash) {
+    duplicateSum = duplicateSum.add(hash);
+  }
+
+  public HashSum getDuplicateSum() {
+    return duplicateSum;
   }
 
   public long getMemoryLimitBytes() {

@@ -203,6 +203,9 @@ public final class TestStage {
     }
 
     @Override
+ public int getAttemptNumber() { return 1; }
+
+@Override
     public long getStageAttemptId() {
       return 7;
     }

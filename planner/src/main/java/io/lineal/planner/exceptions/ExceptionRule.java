@@ -56,31 +56,33 @@ public record ExceptionRule(
     for (QueryOutput output : outputs) {
       List<LogicalNode> otherRoots = Lists.map(outputs, QueryOutput::plan);
       otherRoots.remove(result.size());
+      boolean readsAllRows =
+ Plans.listNodes(output.plan()).stream().noneMatch(node -> node instanceof LogicalNode.Limit || node instanceof LogicalNode.TopN top && top.limit() == 0);
       result.add(
           output.withPlan(
               Plans.rewriteBottomUp(
                   output.plan(),
                   node ->
                       node instanceof RowLookup lookup
-                          ? rewriteLookup(lookup, otherRoots)
+                          ? rewriteLookup(lookup, otherRoots, readsAllRows)
                           : node)));
     }
     return result;
   }
 
-  private LogicalNode rewriteLookup(RowLookup lookup, List<LogicalNode> otherRoots) {
+  private LogicalNode rewriteLookup(RowLookup lookup, List<LogicalNode> otherRoots, boolean readsAllRows) {
     // Each node precedes its inputs, so the first match has the most operators.
     for (LogicalNode table : Plans.listAllNodes(List.of(lookup.input()))) {
       TableRows rows = matchRows(table, lookup.sourceRowId());
       if (rows != null) {
-        return rewriteLookup(lookup, otherRoots, table, rows);
+        return rewriteLookup(lookup, otherRoots, table, rows, readsAllRows);
       }
     }
     return lookup;
   }
 
   private LogicalNode rewriteLookup(
-      RowLookup lookup, List<LogicalNode> otherRoots, LogicalNode table, TableRows rows) {
+      RowLookup lookup, List<LogicalNode> otherRoots, LogicalNode table, TableRows rows, boolean readsAllRows) {
     DefaultValues values = new DefaultValues(factory, table.getColumns());
     FlowAnalysis analysis = new FlowAnalysis(table, values);
     if (!(analysis.findFlow(lookup.input()) instanceof RowFlow.Carried flow)
@@ -110,16 +112,13 @@ public record ExceptionRule(
       others.add(copy.plan());
       matches.add(match.replaceColumns(copy.columnMapping()));
     }
-    Aggregate groups =
-        digestKeys.apply(
-            new Aggregate(
-                rows.createPlan(),
-                table instanceof Aggregate aggregate ? aggregate.keys() : List.of(),
-                List.of()));
+    List<ColumnReference> distinctKeys = table instanceof Aggregate aggregate ? aggregate.keys() : List.of();
+    Aggregate groups = digestKeys.apply(new Aggregate(rows.createPlan(), distinctKeys, List.of()));
     ExceptionCriteria criteria =
         new ExceptionCriteria(
             rows,
             groups.keys(),
+            readsAllRows ? distinctKeys : List.of(),
             values.getConditions(),
             matches,
             analysis.getClosureKeys(),

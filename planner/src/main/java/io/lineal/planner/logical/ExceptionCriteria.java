@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param duplicateKeys of the rows that are equal in these columns, all but the one with the least
  *     row id are dropped; empty to drop none
+ * @param speculableKeys the columns behind {@code duplicateKeys}, which may be their digests; empty
+ *     if the lookup may end before it has seen every row
  * @param conditions a row for which one of them is true is an exception
  * @param closureKeys a row that equals an exception in these columns is an exception too
  * @param partitionKeys the columns and literals by which the rows meet the inputs of the matches
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record ExceptionCriteria(
     TableRows rows,
     List<ColumnReference> duplicateKeys,
+    List<ColumnReference> speculableKeys,
     List<Expression> conditions,
     List<Match> matches,
     List<ColumnReference> closureKeys,
@@ -67,10 +70,14 @@ public record ExceptionCriteria(
   }
 
   public List<Expression> getExpressions() {
+    return Lists.concat(duplicateKeys, getSelectionExpressions());
+  }
+
+  /** Returns all expressions but the duplicate keys. */
+  public List<Expression> getSelectionExpressions() {
     return Lists.flatMap(
         List.of(
             List.of(rows.getRowId()),
-            duplicateKeys,
             conditions,
             closureKeys,
             partitionKeys,

@@ -1,5 +1,8 @@
 package io.lineal.planner.logical;
 
+import java.math.BigInteger;
+import io.lineal.core.type.Field;
+import java.security.SecureRandom;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
@@ -43,6 +46,16 @@ public final class Expressions {
   /** Returns {@code value} where {@code condition} is true, and NULL elsewhere. */
   public static Call createIf(Expression condition, Expression value) {
     return createCall("case", value.type(), condition, value, createNull(value.type()));
+  }
+
+  /** Returns two BIGINT hashes of {@code values}, under a new random key. */
+  public static List<Expression> createDigest(List<? extends Expression> values) {
+    Expression key = new Literal(new BigInteger(128, new SecureRandom()).toString(16), DataType.STRING);
+    DataType type =
+        DataType.createStruct(
+            List.of(new Field("first", DataType.BIGINT), new Field("second", DataType.BIGINT)));
+    Call digest = new Call("keyed_hash", Lists.concat(List.of(key), values), type, null);
+    return Lists.map(List.of(0, 1), field -> createCall("get_field", DataType.BIGINT, digest, createInt(field)));
   }
 
   public static Literal createInt(int value) {

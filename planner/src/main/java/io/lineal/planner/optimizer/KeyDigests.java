@@ -51,10 +51,6 @@ record KeyDigests(
 
   private static final int MIN_HASH_COUNT = 2;
 
-  private static final DataType DIGEST_TYPE =
-      DataType.createStruct(
-          List.of(new Field("first", DataType.BIGINT), new Field("second", DataType.BIGINT)));
-
   /**
    * The table rows behind an aggregation's groups.
    *
@@ -115,18 +111,12 @@ record KeyDigests(
     if (input.getRowWidth(unreadKeys) <= hashCount * Long.BYTES) {
       return aggregate;
     }
-    SecureRandom random = new SecureRandom();
     List<ColumnReference> keys = Lists.filter(aggregate.keys(), key -> !unreadKeys.contains(key));
     List<Assignment> hashes = new ArrayList<>();
     for (int first = 0; first < hashCount; first += HASHES_PER_CALL) {
-      Expression key = new Literal(new BigInteger(128, random).toString(16), DataType.STRING);
-      Call digest =
-          new Call("keyed_hash", Lists.concat(List.of(key), unreadKeys), DIGEST_TYPE, null);
-      for (int field = 0; field < Math.min(HASHES_PER_CALL, hashCount - first); field++) {
-        List<Expression> arguments = List.of(digest, Expressions.createInt(field));
-        keys.add(
-            registry.assignColumn(new Call("get_field", arguments, DataType.BIGINT, null), hashes));
-      }
+      Expressions.createDigest(unreadKeys).stream()
+          .limit(hashCount - first)
+          .forEach(hash -> keys.add(registry.assignColumn(hash, hashes)));
     }
     return new Aggregate(
         Plans.addColumns(aggregate.input(), hashes), keys, aggregate.aggregations());

@@ -111,6 +111,8 @@ record DeterminismAnalysis(SourceText source, ColumnRegistry registry, Functions
           PlanNode.ExceptionMerge _,
           PlanNode.DefaultRow _,
           PlanNode.FirstRowMark _,
+          PlanNode.Speculation _,
+          PlanNode.DuplicateCheck _,
           PlanNode.Buffer _,
           PlanNode.BufferRead _,
           PlanNode.DrawKey _,

@@ -29,6 +29,7 @@ final class ExceptionPlanner {
   private final ExceptionCriteria criteria;
   private final ColumnReference rowId;
   private final ColumnReference isKept;
+  private final ColumnReference survivorId;
 
   /** Predicates that are never NULL. A row is an exception if one of them is true. */
   private final List<Expression> marks = new ArrayList<>();
@@ -36,16 +37,22 @@ final class ExceptionPlanner {
   /** The marks that can differ between rows with equal closure keys. */
   private final List<Expression> unclosedMarks = new ArrayList<>();
 
-  ExceptionPlanner(StageContext context, LogicalNode.Exceptions node, ColumnReference isKept) {
-    this.isKept = isKept;
+  ExceptionPlanner(StageContext context, LogicalNode.Exceptions node) {
     this.context = context;
     this.node = node;
     criteria = node.criteria();
     rowId = criteria.rows().getRowId();
+    isKept = createMark();
+    survivorId = context.registry().createAlias(rowId);
   }
 
-  /** Returns the exceptions and the dropped duplicates, in which {@code isKept} is false. */
-  Fragment findExceptions() {
+  /**
+   * Returns the exceptions, in which {@code duplicateId} is NULL, and the dropped duplicates, in
+   * which it is their row id.
+   *
+   * @param listsSurvivors whether each dropped duplicate is emitted again, under its survivor's id
+   */
+  Fragment findExceptions(ColumnReference duplicateId, boolean listsSurvivors) {
     Fragment rows = markSurvivors(shuffleKeys(context.planInput(node.input(), List.of())));
     for (Expression condition : criteria.conditions()) {
       addMark(Expressions.createPredicate("<=>", condition, Expressions.TRUE), List.of(condition));
@@ -58,9 +65,29 @@ final class ExceptionPlanner {
     if (!listNearestMatches().isEmpty() || !unclosedMarks.isEmpty()) {
       rows = rows.bufferRows(this::markClosure);
     }
-    return rows.addFilter(Expressions.combineDisjuncts(marks))
-        .selectColumns(Lists.append(node.columns(), isKept))
-        .addStep("find exceptions");
+    Fragment found = rows.addFilter(Expressions.combineDisjuncts(marks)).addStep("find exceptions");
+    Expression droppedId = Expressions.createIf(Expressions.createPredicate("not", isKept), rowId);
+    if (!listsSurvivors) {
+      return found.addProject(
+          Lists.append(Assignment.createIdentities(node.columns()), new Assignment(duplicateId, droppedId)));
+    }
+    Expression listedId = Expressions.createIf(Expressions.createPredicate("not", isKept), survivorId);
+    List<List<Expression>> projections =
+        List.of(
+            Lists.append(node.columns(), droppedId),
+            Lists.append(
+                Lists.map(node.columns(), column -> column.equals(rowId) ? listedId : Expressions.createNull(column.type())),
+                droppedId));
+    List<ColumnReference> columns = Lists.append(node.columns(), duplicateId);
+    return found
+        .withRoot(
+            new PlanNode.Expand(
+                found.root(),
+                Lists.map(projections, row -> Lists.map(row, value -> Fragment.bindExpression(value, found.columns()))),
+                Fragment.getTypes(columns)),
+            columns)
+        .withDistribution(Distribution.ARBITRARY)
+        .addFilter(Expressions.createPredicate("is_not_null", rowId));
   }
 
   private Fragment shuffleKeys(Fragment input) {
@@ -131,7 +158,7 @@ final class ExceptionPlanner {
       return input.addColumns(List.of(new Assignment(isKept, Expressions.TRUE)));
     }
     marks.add(Expressions.createPredicate("not", isKept));
-    List<ColumnReference> columns = Lists.append(input.columns(), isKept);
+    List<ColumnReference> columns = Lists.append(input.columns(), survivorId);
     return input
         .withRoot(
             new PlanNode.FirstRowMark(
@@ -140,6 +167,7 @@ final class ExceptionPlanner {
                 Fragment.getIndex(rowId, input.columns()),
                 Fragment.getTypes(columns)),
             columns)
+        .addColumns(List.of(new Assignment(isKept, Expressions.createPredicate("=", rowId, survivorId))))
         .addStep("deduplicate");
   }
 

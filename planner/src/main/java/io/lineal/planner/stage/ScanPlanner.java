@@ -1,5 +1,6 @@
 package io.lineal.planner.stage;
 
+import io.lineal.core.settings.PlannerSettings;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Partitioning;
@@ -34,13 +35,16 @@ final class ScanPlanner {
   /** Row ids are valid only for the same files, divided among the same number of tasks. */
   private record IdentifiedScan(TableScan scan, TaskCount taskCount) {}
 
-  /** {@code ids} reads the ids of the {@code rows} that no default row stands for. */
-  private record ExceptionIds(TableRows rows, Fragment ids) {}
-
+  private final PlannerSettings.SpeculationMode speculationMode;
+  private final Map<ColumnReference, DistinctSpeculation> speculationsByRowId = new HashMap<>();
   private final Map<ColumnReference, IdentifiedScan> scansByRowId = new HashMap<>();
 
   private final Map<ColumnReference, ExceptionIds> exceptionsByRowId = new HashMap<>();
   private final Set<Scan> interleavedScans = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  ScanPlanner(PlannerSettings.SpeculationMode speculationMode) {
+    this.speculationMode = speculationMode;
+  }
 
   /**
    * Interleaves the files of the scans that a join below {@code aggregate} may prune at run time.
@@ -103,9 +107,10 @@ final class ScanPlanner {
       tableScan = tableScan.withRowIds(tableScan.columns(), List.of());
       scansByRowId.put(scan.columns().getLast(), new IdentifiedScan(tableScan, taskCount));
     }
+    PlanNode.Scan node = new PlanNode.Scan(tableScan, Fragment.getTypes(scan.columns()));
+    DistinctSpeculation speculation = scan.hasRowId() ? speculationsByRowId.get(scan.columns().getLast()) : null;
     return context
-        .createSource(
-            new PlanNode.Scan(tableScan, Fragment.getTypes(scan.columns())), scan, taskCount)
+        .createSource(speculation == null ? node : speculation.addOptimisticScan(scan, node), scan, taskCount)
         .addStep("scan " + scan.name());
   }
 
@@ -113,12 +118,16 @@ final class ScanPlanner {
   Fragment planExceptions(StageContext context, LogicalNode.Exceptions node) {
     TableRows rows = node.criteria().rows();
     ColumnReference rowId = rows.getRowId();
-    ColumnReference isKept = context.registry().createColumn("", DataType.BOOLEAN, List.of());
-    Fragment found = new ExceptionPlanner(context, node, isKept).findExceptions();
+    DistinctSpeculation speculation = DistinctSpeculation.create(context, node, speculationMode);
+    if (speculation != null) {
+      speculationsByRowId.put(rowId, speculation);
+    }
+    ColumnReference duplicateId = context.registry().createAlias(rowId);
+    Fragment found = new ExceptionPlanner(context, node).findExceptions(duplicateId, speculation != null);
     Fragment stored =
         shuffleByRowId(context, found, rowId, getScan(rowId), context.estimateSize(node));
-    exceptionsByRowId.put(rowId, new ExceptionIds(rows, stored.selectColumns(List.of(rowId))));
-    Fragment kept = stored.addFilter(isKept).selectColumns(node.columns());
+    exceptionsByRowId.put(rowId, new ExceptionIds(rows, stored.selectColumns(List.of(rowId, duplicateId)), speculation));
+    Fragment kept = stored.addFilter(Expressions.createPredicate("is_null", duplicateId)).selectColumns(node.columns());
     List<DataType> types = Fragment.getTypes(node.columns());
     PlanNode defaultRow = new PlanNode.DefaultRow(Fragment.getIndex(rowId, node.columns()), types);
     return kept.withRoot(
@@ -136,12 +145,7 @@ final class ScanPlanner {
             ? narrow
             : shuffleByRowId(context, narrow, lookup.rowId(), first, size);
     context.graph().addSortCost(input, size);
-    Scan scan =
-        exceptions == null
-            ? lookup.scan()
-            : exceptions
-                .rows()
-                .extendScan(lookup.scan(), exceptions.rows().conjuncts(), context.registry());
+    Scan scan = exceptions == null ? lookup.scan() : exceptions.extendScan(lookup.scan(), context.registry());
     List<ColumnReference> scanned =
         Lists.append(
             scan.columns(), context.registry().createColumn("", DataType.BIGINT, List.of()));
@@ -156,25 +160,13 @@ final class ScanPlanner {
         exceptions == null
             ? new PlanNode.RowLookup(input.root(), rowIdIndex, secondScan, types)
             : new PlanNode.ExceptionMerge(
-                input.root(),
-                rowIdIndex,
-                exceptions.ids().root(),
-                repeatFilter(exceptions.rows(), scan, secondScan),
-                types);
+                input.root(), rowIdIndex, exceptions.readExceptionIds(), exceptions.repeatRows(scan, secondScan), types);
     return input
         .withRoot(node, columns)
         .withDistribution(Distribution.ARBITRARY)
         .addTraits(StageTraits.createForInput(List.of(), context.estimateSize(scan).getByteCount()))
         .addStep("look up " + scan.name())
         .selectColumns(lookup.columns());
-  }
-
-  private static PlanNode repeatFilter(TableRows rows, Scan scan, PlanNode input) {
-    Expression predicate = rows.bindToScan(Expressions.combineConjuncts(rows.conjuncts()), scan);
-    return rows.conjuncts().isEmpty()
-        ? input
-        : new PlanNode.Filter(
-            input, Fragment.bindExpression(predicate, scan.columns()), input.outputTypes());
   }
 
   private IdentifiedScan getScan(ColumnReference rowId) {

@@ -54,7 +54,7 @@ public final class StagePlanner {
   private final Estimator estimator = new Estimator();
   private final Map<SharedPlan, Fragment> sharedStages = new HashMap<>();
   private final SharedKeys sharedKeys = new SharedKeys();
-  private final ScanPlanner scans = new ScanPlanner();
+  private final ScanPlanner scans;
 
   public StagePlanner(
       SourceText source,
@@ -66,6 +66,7 @@ public final class StagePlanner {
     this.registry = registry;
     this.factory = factory;
     this.settings = settings;
+    scans = new ScanPlanner(settings.getValue(PlannerSettings.DISTINCT_SPECULATION));
     sizing = new TaskSizing(Math.max(planningContext.slotCount(), 1));
     laterKeys = new LaterKeys(settings, planningContext.hasRemoteWorkers());
     graph = new StageGraph(settings, sizing);

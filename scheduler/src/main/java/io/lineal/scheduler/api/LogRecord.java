@@ -66,7 +66,8 @@ public sealed interface LogRecord {
       String jobId,
       List<Integer> stageIds,
       List<Integer> chargedStageIds,
-      @Nullable Integer reclassifiedStageId)
+      @Nullable Integer reclassifiedStageId,
+      boolean refutesSpeculation)
       implements LogRecord {}
 
   /** Freezes the outputs of the current commit group, whose transaction may then start. */

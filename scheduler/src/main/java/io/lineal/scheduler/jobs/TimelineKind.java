@@ -17,6 +17,7 @@ public enum TimelineKind {
   CHECKPOINT,
   FAILOVER,
   ROLLBACK,
+  SPECULATION_REFUTED,
   COMMIT;
 
   /** Returns how many one leader records per job, so that per-batch entries hide no others. */

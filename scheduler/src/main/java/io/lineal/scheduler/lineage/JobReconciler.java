@@ -87,6 +87,12 @@ public final class JobReconciler {
   private void reconcileJob(JobRun job) {
     job.runnableStages.clear();
     job.blockedStages.clear();
+    for (StageRun run : job.getRuns()) {
+      if (run.attempt.refutesSpeculation()) {
+        rollbacks.rollBackSpeculation(run);
+        return;
+      }
+    }
     StageNeeds needs = new StageNeeds(job, replicas);
     if (!needs.rollbackRoots.isEmpty()) {
       rollbacks.rollBackLostStages(job, needs.rollbackRoots);

@@ -1,5 +1,8 @@
 package io.lineal.scheduler.lineage;
 
+import java.util.function.Function;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.settings.PlannerSettings;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.settings.RecoverySettings;
@@ -86,6 +89,32 @@ public final class Rollbacks {
             .formatted(stageId, taskIndex, lostWorkerId));
   }
 
+  /**
+   * Repeats the deduplication that {@code checkingRun} has refuted, now with all columns. That
+   * happens once per stage, and is no loss, so it counts against no limit.
+   */
+  void rollBackSpeculation(StageRun checkingRun) {
+    JobRun job = checkingRun.job;
+    BitSet rootIds = new BitSet();
+    for (StageState stage : job.state.getStages()) {
+      rootIds.set(
+          stage.getId(),
+          stage.getAttemptNumber() == PlanNode.Speculation.OPTIMISTIC_ATTEMPT
+              && stage.getPlan().root().containsSpeculation()
+              && job.state.getGraph().getDescendants(stage.getId()).get(checkingRun.stage.getId()));
+    }
+    if (rootIds.isEmpty()) {
+      throw new IllegalStateException(checkingRun.getId() + " found unequal duplicates after an exact deduplication");
+    }
+    restartStages(
+        job,
+        findAffectedRuns(job, rootIds),
+        TimelineKind.SPECULATION_REFUTED,
+        rootIds.nextSetBit(0),
+        "DISTINCT has rows that differ only in the wide columns that its first attempt omitted (see %s)".formatted(PlannerSettings.DISTINCT_SPECULATION.name()),
+        stageIds -> new LogRecord.RolledBack(job.getId(), stageIds, List.of(), null, true));
+  }
+
   private static String describeOrigins(StageState stage) {
     if (stage.getPlan().origins().isEmpty()) {
       return "found by a fingerprint mismatch";
@@ -109,10 +138,21 @@ public final class Rollbacks {
     if (charged) {
       job.markChargedRollback();
     }
+    restartStages(
+        job, runs, TimelineKind.ROLLBACK, rootIds.nextSetBit(0), cause,
+        stageIds -> new LogRecord.RolledBack(
+            job.getId(),
+            stageIds,
+            charged ? rootIds.stream().boxed().toList() : List.of(),
+            reclassifiedStageId, false));
+    scopes.recordRollback(job);
+  }
+
+  private void restartStages(JobRun job, List<StageRun> runs, TimelineKind kind, int rootId, String cause, Function<List<Integer>, LogRecord> createRecord) {
     List<Integer> stageIds = runs.stream().map(run -> run.stage.getId()).toList();
     job.addTimelineEvent(
-        TimelineKind.ROLLBACK,
-        rootIds.nextSetBit(0),
+        kind,
+        rootId,
         String.format(
             Locale.ROOT,
             "Rolled back stages %s because %s. Discarded %d tasks and %.1f CPU seconds.",
@@ -120,12 +160,7 @@ public final class Rollbacks {
             cause,
             runs.stream().mapToLong(run -> run.attempt.getAcceptedTaskCount()).sum(),
             runs.stream().mapToLong(run -> run.attempt.getMetrics().cpuNanos()).sum() / 1e9));
-    job.emitDecision(
-        new LogRecord.RolledBack(
-            job.getId(),
-            stageIds,
-            charged ? rootIds.stream().boxed().toList() : List.of(),
-            reclassifiedStageId));
+    job.emitDecision(createRecord.apply(stageIds));
     for (StageRun run : runs) {
       lifecycle.discardRun(run);
       job.setRun(run.stage.getId(), null);
@@ -133,7 +168,6 @@ public final class Rollbacks {
           job.workers, new CoordinatorMessage.DropStageAttempt(run.getId()));
     }
     job.markLateWritesPossible();
-    scopes.recordRollback(job);
   }
 
   /** A consumer that has not started has read nothing, and keeps its attempt number. */

@@ -1,5 +1,6 @@
 package io.lineal.scheduler.state;
 
+import io.lineal.core.task.HashSum;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.SkewSplit;
 import io.lineal.core.message.StageAttempt;
@@ -37,6 +38,7 @@ public final class AttemptState {
   private int acceptedTaskCount;
   private int checkpointedTaskCount;
   private long rowCount;
+  private HashSum duplicateSum = HashSum.ZERO;
   private BatchMetrics metrics = BatchMetrics.ZERO;
 
   AttemptState(StageAttempt id, StagePlan plan, LogRecord.AttemptStarted record) {
@@ -92,6 +94,7 @@ public final class AttemptState {
     taskNanos.addValue(report.metrics().wallNanos() / taskCount, taskCount);
     partitionStatistics.addSizes(report.partitionSizes());
     metrics = metrics.add(report.metrics());
+    duplicateSum = duplicateSum.add(report.results().duplicateSum());
     acceptedTaskCount += taskCount;
   }
 
@@ -109,6 +112,11 @@ public final class AttemptState {
     Segment segment = Objects.requireNonNull(segments.get(tasks.start()));
     checkpointedTaskCount += readable ? tasks.getTaskCount() : -tasks.getTaskCount();
     segments.put(tasks.start(), segment.withCheckpoint(readable));
+  }
+
+  /** Returns whether the attempt has shown that an ancestor dropped rows that are no duplicates. */
+  public boolean refutesSpeculation() {
+    return isSealed() && !duplicateSum.equals(HashSum.ZERO);
   }
 
   /** Returns the segment that covers a task, or null if the task was never accepted. */

@@ -114,7 +114,7 @@ public final class DurableJob {
 
   private void rollBack(LogRecord.RolledBack record) {
     record.stageIds().forEach(stageId -> getStage(stageId).rollBack(record));
-    rollbackCount++;
+    rollbackCount += record.refutesSpeculation() ? 0 : 1;
     if (!record.chargedStageIds().isEmpty()) {
       chargedRollbackCount++;
     }

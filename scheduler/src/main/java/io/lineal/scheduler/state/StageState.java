@@ -39,9 +39,13 @@ public final class StageState {
     metrics = metrics.add(record.report().metrics());
   }
 
-  void rollBack(LogRecord.RolledBack record) {
+  void endAttempt() {
     attempt = null;
     attemptNumber++;
+  }
+
+  void rollBack(LogRecord.RolledBack record) {
+    endAttempt();
     if (record.chargedStageIds().contains(plan.id())) {
       chargedRollbackCount++;
     }

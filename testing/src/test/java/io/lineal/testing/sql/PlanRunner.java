@@ -1,5 +1,6 @@
 package io.lineal.testing.sql;
 
+import io.lineal.core.task.HashSum;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.column.JavaValues;
@@ -65,6 +66,8 @@ final class PlanRunner {
   private final Map<String, Long> scannedRows = new HashMap<>();
   private boolean splitsInputs;
   private int batchCount;
+  private int attemptNumber = PlanNode.Speculation.OPTIMISTIC_ATTEMPT;
+  private HashSum duplicateSum = HashSum.ZERO;
   private boolean mixesAttempts;
   private Functions functions = FUNCTIONS;
 
@@ -96,7 +99,7 @@ final class PlanRunner {
 
   static Outcome runPlan(JobPlan plan, long seed, long memoryBytes, Path spillDirectory) {
     PlanRunner runner = new PlanRunner(plan, seed, memoryBytes, spillDirectory);
-    return new Outcome(runner.rows, plan.stages().stream().map(runner::runStage).toList());
+    return new Outcome(runner.rows, runner.runStages());
   }
 
   static List<List<Object>> runPlan(JobPlan plan, Path spillDirectory) {
@@ -107,14 +110,14 @@ final class PlanRunner {
   static List<List<Object>> runPlanInTwoAttempts(JobPlan plan, Path spillDirectory) {
     PlanRunner runner = new PlanRunner(plan, 0, 1L << 30, spillDirectory);
     runner.mixesAttempts = true;
-    plan.stages().forEach(runner::runStage);
+    runner.runStages();
     return runner.rows;
   }
 
   /** Returns the number of rows that the scans of {@code tableNames} emit. */
   static long countScannedRows(JobPlan plan, List<String> tableNames, Path spillDirectory) {
     PlanRunner runner = new PlanRunner(plan, 0, 1L << 30, spillDirectory);
-    plan.stages().forEach(runner::runStage);
+    runner.runStages();
     return tableNames.stream().mapToLong(name -> runner.scannedRows.getOrDefault(name, 0L)).sum();
   }
 
@@ -145,7 +148,7 @@ final class PlanRunner {
     PlanRunner runner = new PlanRunner(plan, seed, 1L << 30, spillDirectory);
     runner.functions = functions;
     runner.splitsInputs = seed % 2 == 1;
-    plan.stages().forEach(runner::runStage);
+    runner.runStages();
     return runner.rows;
   }
 
@@ -156,8 +159,26 @@ final class PlanRunner {
   static List<List<Object>> runPlanWithSplits(JobPlan plan, long seed, Path spillDirectory) {
     PlanRunner runner = new PlanRunner(plan, seed, 1L << 30, spillDirectory);
     runner.splitsInputs = true;
-    plan.stages().forEach(runner::runStage);
+    runner.runStages();
     return runner.rows;
+  }
+
+  /** Repeats all stages after a refuted speculation, and returns the last fingerprints. */
+  private List<List<Long>> runStages() {
+    List<List<Long>> fingerprints = plan.stages().stream().map(this::runStage).toList();
+    if (duplicateSum.equals(HashSum.ZERO)) {
+      return fingerprints;
+    }
+    assertThat(attemptNumber++).isEqualTo(PlanNode.Speculation.OPTIMISTIC_ATTEMPT);
+    duplicateSum = HashSum.ZERO;
+    rows.clear();
+    return runStages();
+  }
+
+  private TaskResults runBatch(StageExecutor executor, Batch batch) {
+    TaskResults results = executor.executeBatch(batch);
+    duplicateSum = duplicateSum.add(results.duplicateSum());
+    return results;
   }
 
   private void runSplitStage(StagePlan stage, StageExecutor executor, int splitStageId) {
@@ -169,8 +190,7 @@ final class PlanRunner {
           pieces.stream()
               .map(pages -> pages.subList(pages.size() * part / 2, pages.size() * (part + 1) / 2))
               .toList();
-      executor.executeBatch(
-          new Batch(stage, new TaskRange(0, stage.taskCount()), Map.of(splitStageId, halves)));
+      runBatch(executor, new Batch(stage, new TaskRange(0, stage.taskCount()), Map.of(splitStageId, halves)));
     }
   }
 
@@ -197,7 +217,7 @@ final class PlanRunner {
       for (int start = 0; start < stage.taskCount(); ) {
         int end = mixesAttempts ? start + 1 : random.nextInt(start, stage.taskCount()) + 1;
         TaskResults results =
-            executor.executeBatch(new Batch(stage, new TaskRange(start, end), Map.of()));
+            runBatch(executor, new Batch(stage, new TaskRange(start, end), Map.of()));
         for (int i = 0; i < end - start; i++) {
           fingerprints.addAll(List.of(results.fingerprints()[i], results.rowCounts()[i]));
         }
@@ -265,6 +285,9 @@ final class PlanRunner {
     }
 
     @Override
+ public int getAttemptNumber() { return attemptNumber; }
+
+@Override
     public long getStageAttemptId() {
       return mixesAttempts ? 2L * stage.id() + tasks.start() % 2 : stage.id();
     }
