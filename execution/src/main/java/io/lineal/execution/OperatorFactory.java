@@ -1,6 +1,5 @@
 package io.lineal.execution;
 
-import io.lineal.execution.lookup.DuplicateCheckOperator;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.task.BatchContext;
 import io.lineal.core.task.TaskInput;
@@ -13,6 +12,7 @@ import io.lineal.execution.join.JoinOperator;
 import io.lineal.execution.join.RowLookupOperator;
 import io.lineal.execution.join.ScanPruning;
 import io.lineal.execution.lookup.DefaultRowOperator;
+import io.lineal.execution.lookup.DuplicateCheckOperator;
 import io.lineal.execution.lookup.ExceptionMergeOperator;
 import io.lineal.execution.partial.BypassPolicy;
 import io.lineal.execution.partial.PartialOperator;
@@ -134,9 +134,11 @@ final class OperatorFactory {
               node);
       case PlanNode.FirstRowMark node ->
           new FirstRowMarkOperator(resources, createInput(node), node);
-      case PlanNode.Speculation node -> createOperator(node.selectInput(resources.getAttemptNumber()));
+      case PlanNode.Speculation node ->
+          createOperator(node.selectInput(resources.getAttemptNumber()));
       case PlanNode.DuplicateCheck node ->
-          new DuplicateCheckOperator(resources, createInput(node), createOperator(node.pairs()), node);
+          new DuplicateCheckOperator(
+              resources, createInput(node), createOperator(node.pairs()), node);
       case PlanNode.DefaultRow node -> new DefaultRowOperator(node);
       case PlanNode.Buffer node -> createBuffer(node);
       case PlanNode.BufferRead _ -> {

@@ -31,9 +31,11 @@ final class InMemoryBatch implements BatchContext {
   }
 
   @Override
- public int getAttemptNumber() { return 1; }
+  public int getAttemptNumber() {
+    return 1;
+  }
 
-@Override
+  @Override
   public long getStageAttemptId() {
     return 1;
   }

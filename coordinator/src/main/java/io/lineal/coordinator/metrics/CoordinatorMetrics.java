@@ -124,7 +124,8 @@ public final class CoordinatorMetrics {
       case LogRecord.JobSubmitted _ -> submittedJobCount.increment();
       case LogRecord.BatchAccepted accepted ->
           acceptedTaskCount.add(accepted.report().batch().tasks().getTaskCount());
-      case LogRecord.RolledBack rollback when !rollback.refutesSpeculation() -> rollbackCount.increment();
+      case LogRecord.RolledBack rollback when !rollback.refutesSpeculation() ->
+          rollbackCount.increment();
       case LogRecord.TimelineExtended extended ->
           timelineEventCounts
               .computeIfAbsent(extended.event().kind(), _ -> new LongAdder())

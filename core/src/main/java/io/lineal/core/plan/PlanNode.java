@@ -220,7 +220,8 @@ public sealed interface PlanNode {
   record TaskIndex(PlanNode input, List<DataType> outputTypes) implements PlanNode {}
 
   default boolean containsSpeculation() {
-    return this instanceof Speculation || getInputs().stream().anyMatch(PlanNode::containsSpeculation);
+    return this instanceof Speculation
+        || getInputs().stream().anyMatch(PlanNode::containsSpeculation);
   }
 
   default List<PlanNode> getInputs() {

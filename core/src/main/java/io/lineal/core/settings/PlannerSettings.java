@@ -63,7 +63,12 @@ public final class PlannerSettings {
           "Whether DISTINCT first omits wide text columns, which the last stage then compares; if they differ, the job repeats its stages with all columns: always, never, or auto, if the other columns seem to identify a row and the script's recent runs found no difference.");
 
   static final List<SettingKey<?>> KEYS =
-      List.of(SCAN_TASKS, BROADCAST_THRESHOLD, SHARED_FILTER, LATE_MATERIALIZATION, DISTINCT_SPECULATION);
+      List.of(
+          SCAN_TASKS,
+          BROADCAST_THRESHOLD,
+          SHARED_FILTER,
+          LATE_MATERIALIZATION,
+          DISTINCT_SPECULATION);
 
   private PlannerSettings() {}
 }

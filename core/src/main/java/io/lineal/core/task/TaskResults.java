@@ -1,6 +1,7 @@
 package io.lineal.core.task;
 
-/** The row count and the order-independent fingerprint of each task of a batch, in task order.
+/**
+ * The row count and the order-independent fingerprint of each task of a batch, in task order.
  *
  * @param duplicateSum what the batch contributes to a {@code PlanNode.DuplicateCheck}
  */

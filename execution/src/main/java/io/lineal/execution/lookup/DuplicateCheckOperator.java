@@ -1,21 +1,22 @@
 package io.lineal.execution.lookup;
 
-import io.lineal.core.task.HashSum;
-import java.util.Arrays;
-import io.lineal.execution.runtime.BatchResources;
-import java.nio.ByteBuffer;
-import io.lineal.core.column.ColumnViews;
 import io.lineal.core.Digests;
-import io.lineal.execution.sort.ExternalSorter;
-import java.util.List;
-import java.security.MessageDigest;
-import io.lineal.execution.runtime.Operator;
+import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.Page;
-import io.lineal.functions.expression.PageProjector;
-import io.lineal.execution.runtime.PageSource;
 import io.lineal.core.plan.PlanNode;
-import io.lineal.execution.runtime.PrunedExpressions;
 import io.lineal.core.plan.SortKey;
+import io.lineal.core.task.HashSum;
+import io.lineal.execution.runtime.BatchResources;
+import io.lineal.execution.runtime.Operator;
+import io.lineal.execution.runtime.PageSource;
+import io.lineal.execution.runtime.PrunedExpressions;
+import io.lineal.execution.sort.ExternalSorter;
+import io.lineal.functions.expression.PageProjector;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.List;
+
 /** Evaluates a {@link PlanNode.DuplicateCheck}. It hashes only the rows that are in a pair. */
 public final class DuplicateCheckOperator implements Operator {
   private final BatchResources resources;
@@ -34,7 +35,8 @@ public final class DuplicateCheckOperator implements Operator {
     this.input = input;
     this.pairs = pairs;
     pairSorter =
-        new ExternalSorter(resources, node.pairs().outputTypes(), List.of(new SortKey(0, false, true)));
+        new ExternalSorter(
+            resources, node.pairs().outputTypes(), List.of(new SortKey(0, false, true)));
     digest = PrunedExpressions.pruneColumns(node.digest());
     projector = resources.compileProjection(digest.expressions());
   }
@@ -77,7 +79,8 @@ public final class DuplicateCheckOperator implements Operator {
   /** The digest is linear, so without SHA-256 two pairs that swap their values would cancel. */
   private void addHashes(Page page, long[] rowIds, int count) {
     Page digests =
-        projector.projectPage(ColumnViews.selectRows(page.selectColumns(digest.columns()), rows, count));
+        projector.projectPage(
+            ColumnViews.selectRows(page.selectColumns(digest.columns()), rows, count));
     long[][] words = new long[digests.columns().length][];
     Arrays.setAll(words, column -> RowIdCursor.getRowIds(digests, column));
     ByteBuffer message = ByteBuffer.allocate(Long.BYTES * (1 + words.length));

@@ -1,7 +1,7 @@
 package io.lineal.execution.output;
 
-import io.lineal.core.task.HashSum;
 import io.lineal.core.column.Page;
+import io.lineal.core.task.HashSum;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
 import io.lineal.execution.key.FingerprintHasher;

@@ -1,11 +1,11 @@
 package io.lineal.execution.runtime;
 
-import io.lineal.core.task.HashSum;
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.task.BatchContext;
+import io.lineal.core.task.HashSum;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.type.DataType;

@@ -203,9 +203,11 @@ public final class TestStage {
     }
 
     @Override
- public int getAttemptNumber() { return 1; }
+    public int getAttemptNumber() {
+      return 1;
+    }
 
-@Override
+    @Override
     public long getStageAttemptId() {
       return 7;
     }

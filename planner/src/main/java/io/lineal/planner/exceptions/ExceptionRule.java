@@ -57,7 +57,11 @@ public record ExceptionRule(
       List<LogicalNode> otherRoots = Lists.map(outputs, QueryOutput::plan);
       otherRoots.remove(result.size());
       boolean readsAllRows =
- Plans.listNodes(output.plan()).stream().noneMatch(node -> node instanceof LogicalNode.Limit || node instanceof LogicalNode.TopN top && top.limit() == 0);
+          Plans.listNodes(output.plan()).stream()
+              .noneMatch(
+                  node ->
+                      node instanceof LogicalNode.Limit
+                          || (node instanceof LogicalNode.TopN top && top.limit() == 0));
       result.add(
           output.withPlan(
               Plans.rewriteBottomUp(
@@ -70,7 +74,8 @@ public record ExceptionRule(
     return result;
   }
 
-  private LogicalNode rewriteLookup(RowLookup lookup, List<LogicalNode> otherRoots, boolean readsAllRows) {
+  private LogicalNode rewriteLookup(
+      RowLookup lookup, List<LogicalNode> otherRoots, boolean readsAllRows) {
     // Each node precedes its inputs, so the first match has the most operators.
     for (LogicalNode table : Plans.listAllNodes(List.of(lookup.input()))) {
       TableRows rows = matchRows(table, lookup.sourceRowId());
@@ -82,7 +87,11 @@ public record ExceptionRule(
   }
 
   private LogicalNode rewriteLookup(
-      RowLookup lookup, List<LogicalNode> otherRoots, LogicalNode table, TableRows rows, boolean readsAllRows) {
+      RowLookup lookup,
+      List<LogicalNode> otherRoots,
+      LogicalNode table,
+      TableRows rows,
+      boolean readsAllRows) {
     DefaultValues values = new DefaultValues(factory, table.getColumns());
     FlowAnalysis analysis = new FlowAnalysis(table, values);
     if (!(analysis.findFlow(lookup.input()) instanceof RowFlow.Carried flow)
@@ -112,7 +121,8 @@ public record ExceptionRule(
       others.add(copy.plan());
       matches.add(match.replaceColumns(copy.columnMapping()));
     }
-    List<ColumnReference> distinctKeys = table instanceof Aggregate aggregate ? aggregate.keys() : List.of();
+    List<ColumnReference> distinctKeys =
+        table instanceof Aggregate aggregate ? aggregate.keys() : List.of();
     Aggregate groups = digestKeys.apply(new Aggregate(rows.createPlan(), distinctKeys, List.of()));
     ExceptionCriteria criteria =
         new ExceptionCriteria(

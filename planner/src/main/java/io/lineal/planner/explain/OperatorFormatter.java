@@ -109,7 +109,8 @@ final class OperatorFormatter {
       case PlanNode.FirstRowMark node ->
           "FirstRowMark by %s order $%d"
               .formatted(formatColumns(node.keyColumns()), node.rowIdColumn());
-      case PlanNode.Speculation _ -> "Speculation: the first input, or the second once that is refuted";
+      case PlanNode.Speculation _ ->
+          "Speculation: the first input, or the second once that is refuted";
       case PlanNode.DuplicateCheck _ -> "DuplicateCheck";
       case PlanNode.DefaultRow node -> "DefaultRow with row id $" + node.rowIdColumn();
       case PlanNode.Buffer _ -> "Buffer the first input for the second";

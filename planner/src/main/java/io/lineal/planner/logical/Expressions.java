@@ -1,16 +1,16 @@
 package io.lineal.planner.logical;
 
-import java.math.BigInteger;
-import io.lineal.core.type.Field;
-import java.security.SecureRandom;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.task.Cancellation;
 import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
 import io.lineal.functions.FunctionRegistry;
 import io.lineal.functions.catalog.FunctionProperties.Trait;
+import java.math.BigInteger;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -50,12 +50,14 @@ public final class Expressions {
 
   /** Returns two BIGINT hashes of {@code values}, under a new random key. */
   public static List<Expression> createDigest(List<? extends Expression> values) {
-    Expression key = new Literal(new BigInteger(128, new SecureRandom()).toString(16), DataType.STRING);
+    Expression key =
+        new Literal(new BigInteger(128, new SecureRandom()).toString(16), DataType.STRING);
     DataType type =
         DataType.createStruct(
             List.of(new Field("first", DataType.BIGINT), new Field("second", DataType.BIGINT)));
     Call digest = new Call("keyed_hash", Lists.concat(List.of(key), values), type, null);
-    return Lists.map(List.of(0, 1), field -> createCall("get_field", DataType.BIGINT, digest, createInt(field)));
+    return Lists.map(
+        List.of(0, 1), field -> createCall("get_field", DataType.BIGINT, digest, createInt(field)));
   }
 
   public static Literal createInt(int value) {

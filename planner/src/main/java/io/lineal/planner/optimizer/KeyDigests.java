@@ -1,11 +1,6 @@
 package io.lineal.planner.optimizer;
 
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.Expression.Literal;
-import io.lineal.core.type.DataType;
-import io.lineal.core.type.Field;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.Expressions;
@@ -17,8 +12,6 @@ import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.statistics.Estimate;
 import io.lineal.planner.statistics.Estimator;
-import java.math.BigInteger;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

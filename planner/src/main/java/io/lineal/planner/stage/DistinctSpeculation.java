@@ -1,25 +1,26 @@
 package io.lineal.planner.stage;
 
-import java.util.ArrayList;
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.type.DataType;
-import io.lineal.planner.statistics.Estimate;
-import io.lineal.planner.logical.ExceptionCriteria;
 import io.lineal.core.plan.Expression;
-import io.lineal.planner.logical.Expressions;
-import java.util.List;
-import io.lineal.planner.logical.Lists;
-import io.lineal.planner.logical.LogicalNode;
-import org.jspecify.annotations.Nullable;
+import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.settings.PlannerSettings;
+import io.lineal.core.type.DataType;
+import io.lineal.planner.logical.ExceptionCriteria;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Scan;
-import java.util.Set;
 import io.lineal.planner.logical.TableRows;
+import io.lineal.planner.statistics.Estimate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
- * A deduplication that first assumes rows to be equal if they are equal in their narrow columns. The
- * first scan then need not read the wide ones, and the lookup, which reads them anyway, compares
- * each dropped row with its survivor. See journal/distinct-speculation.md.
+ * A deduplication that first assumes rows to be equal if they are equal in their narrow columns.
+ * The first scan then need not read the wide ones, and the lookup, which reads them anyway,
+ * compares each dropped row with its survivor. See journal/distinct-speculation.md.
  *
  * @param omittedColumns of the scan in {@code rows}
  */
@@ -62,7 +63,9 @@ record DistinctSpeculation(TableRows rows, List<ColumnReference> omittedColumns)
         : null;
   }
 
-  /** Returns {@code exact}, the read of {@code scan}, with an alternative that omits the columns. */
+  /**
+   * Returns {@code exact}, the read of {@code scan}, with an alternative that omits the columns.
+   */
   PlanNode addOptimisticScan(Scan scan, PlanNode.Scan exact) {
     List<Integer> readIndexes =
         Lists.findIndexes(scan.columns(), column -> !omittedColumns.contains(column));
@@ -71,7 +74,8 @@ record DistinctSpeculation(TableRows rows, List<ColumnReference> omittedColumns)
         Lists.filter(Lists.select(scan.fields(), readIndexes), field -> field != Scan.ROW_ID_FIELD);
     PlanNode optimistic =
         new PlanNode.Project(
-            new PlanNode.Scan(exact.scan().withRowIds(fields, List.of()), Fragment.getTypes(readColumns)),
+            new PlanNode.Scan(
+                exact.scan().withRowIds(fields, List.of()), Fragment.getTypes(readColumns)),
             Lists.map(
                 scan.columns(),
                 column ->
@@ -88,6 +92,7 @@ record DistinctSpeculation(TableRows rows, List<ColumnReference> omittedColumns)
         Lists.map(
             omittedColumns,
             column -> Fragment.bindExpression(rows.bindToScan(column, second), second.columns()));
-    return new PlanNode.DuplicateCheck(input, pairs, Expressions.createDigest(values), input.outputTypes());
+    return new PlanNode.DuplicateCheck(
+        input, pairs, Expressions.createDigest(values), input.outputTypes());
   }
 }

@@ -1,15 +1,16 @@
 package io.lineal.planner.stage;
 
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.core.plan.Expression;
-import io.lineal.planner.logical.Expressions;
-import java.util.List;
-import io.lineal.planner.logical.Lists;
-import org.jspecify.annotations.Nullable;
+import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PlanNode;
+import io.lineal.planner.logical.ColumnRegistry;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.TableRows;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a lookup needs to repeat the first scan of {@code rows}, and to skip its exceptions.
  *
@@ -19,7 +20,8 @@ record ExceptionIds(TableRows rows, Fragment ids, @Nullable DistinctSpeculation 
   Scan extendScan(Scan second, ColumnRegistry registry) {
     return rows.extendScan(
         second,
-        Lists.concat(rows.conjuncts(), speculation == null ? List.of() : speculation.omittedColumns()),
+        Lists.concat(
+            rows.conjuncts(), speculation == null ? List.of() : speculation.omittedColumns()),
         registry);
   }
 
@@ -32,7 +34,9 @@ record ExceptionIds(TableRows rows, Fragment ids, @Nullable DistinctSpeculation 
             List.of(
                 Expressions.createPredicate("is_null", duplicateId),
                 Expressions.createPredicate("=", rowId, duplicateId)));
-    return (speculation == null ? ids : ids.addFilter(isException)).selectColumns(List.of(rowId)).root();
+    return (speculation == null ? ids : ids.addFilter(isException))
+        .selectColumns(List.of(rowId))
+        .root();
   }
 
   /** Filters {@code input}, which reads {@code second}, as the first scan was filtered. */
@@ -41,10 +45,14 @@ record ExceptionIds(TableRows rows, Fragment ids, @Nullable DistinctSpeculation 
     PlanNode filtered =
         rows.conjuncts().isEmpty()
             ? input
-            : new PlanNode.Filter(input, Fragment.bindExpression(predicate, second.columns()), input.outputTypes());
+            : new PlanNode.Filter(
+                input, Fragment.bindExpression(predicate, second.columns()), input.outputTypes());
     return speculation == null
         ? filtered
         : speculation.addCheck(
-            second, filtered, ids.addFilter(Expressions.createPredicate("is_not_null", ids.columns().getLast())).root());
+            second,
+            filtered,
+            ids.addFilter(Expressions.createPredicate("is_not_null", ids.columns().getLast()))
+                .root());
   }
 }

@@ -69,21 +69,29 @@ final class ExceptionPlanner {
     Expression droppedId = Expressions.createIf(Expressions.createPredicate("not", isKept), rowId);
     if (!listsSurvivors) {
       return found.addProject(
-          Lists.append(Assignment.createIdentities(node.columns()), new Assignment(duplicateId, droppedId)));
+          Lists.append(
+              Assignment.createIdentities(node.columns()), new Assignment(duplicateId, droppedId)));
     }
-    Expression listedId = Expressions.createIf(Expressions.createPredicate("not", isKept), survivorId);
+    Expression listedId =
+        Expressions.createIf(Expressions.createPredicate("not", isKept), survivorId);
     List<List<Expression>> projections =
         List.of(
             Lists.append(node.columns(), droppedId),
             Lists.append(
-                Lists.map(node.columns(), column -> column.equals(rowId) ? listedId : Expressions.createNull(column.type())),
+                Lists.map(
+                    node.columns(),
+                    column ->
+                        column.equals(rowId) ? listedId : Expressions.createNull(column.type())),
                 droppedId));
     List<ColumnReference> columns = Lists.append(node.columns(), duplicateId);
     return found
         .withRoot(
             new PlanNode.Expand(
                 found.root(),
-                Lists.map(projections, row -> Lists.map(row, value -> Fragment.bindExpression(value, found.columns()))),
+                Lists.map(
+                    projections,
+                    row ->
+                        Lists.map(row, value -> Fragment.bindExpression(value, found.columns()))),
                 Fragment.getTypes(columns)),
             columns)
         .withDistribution(Distribution.ARBITRARY)
@@ -167,7 +175,8 @@ final class ExceptionPlanner {
                 Fragment.getIndex(rowId, input.columns()),
                 Fragment.getTypes(columns)),
             columns)
-        .addColumns(List.of(new Assignment(isKept, Expressions.createPredicate("=", rowId, survivorId))))
+        .addColumns(
+            List.of(new Assignment(isKept, Expressions.createPredicate("=", rowId, survivorId))))
         .addStep("deduplicate");
   }
 

@@ -1,10 +1,10 @@
 package io.lineal.planner.stage;
 
-import io.lineal.core.settings.PlannerSettings;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
+import io.lineal.core.settings.PlannerSettings;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.Expressions;
@@ -108,9 +108,11 @@ final class ScanPlanner {
       scansByRowId.put(scan.columns().getLast(), new IdentifiedScan(tableScan, taskCount));
     }
     PlanNode.Scan node = new PlanNode.Scan(tableScan, Fragment.getTypes(scan.columns()));
-    DistinctSpeculation speculation = scan.hasRowId() ? speculationsByRowId.get(scan.columns().getLast()) : null;
+    DistinctSpeculation speculation =
+        scan.hasRowId() ? speculationsByRowId.get(scan.columns().getLast()) : null;
     return context
-        .createSource(speculation == null ? node : speculation.addOptimisticScan(scan, node), scan, taskCount)
+        .createSource(
+            speculation == null ? node : speculation.addOptimisticScan(scan, node), scan, taskCount)
         .addStep("scan " + scan.name());
   }
 
@@ -123,11 +125,17 @@ final class ScanPlanner {
       speculationsByRowId.put(rowId, speculation);
     }
     ColumnReference duplicateId = context.registry().createAlias(rowId);
-    Fragment found = new ExceptionPlanner(context, node).findExceptions(duplicateId, speculation != null);
+    Fragment found =
+        new ExceptionPlanner(context, node).findExceptions(duplicateId, speculation != null);
     Fragment stored =
         shuffleByRowId(context, found, rowId, getScan(rowId), context.estimateSize(node));
-    exceptionsByRowId.put(rowId, new ExceptionIds(rows, stored.selectColumns(List.of(rowId, duplicateId)), speculation));
-    Fragment kept = stored.addFilter(Expressions.createPredicate("is_null", duplicateId)).selectColumns(node.columns());
+    exceptionsByRowId.put(
+        rowId,
+        new ExceptionIds(rows, stored.selectColumns(List.of(rowId, duplicateId)), speculation));
+    Fragment kept =
+        stored
+            .addFilter(Expressions.createPredicate("is_null", duplicateId))
+            .selectColumns(node.columns());
     List<DataType> types = Fragment.getTypes(node.columns());
     PlanNode defaultRow = new PlanNode.DefaultRow(Fragment.getIndex(rowId, node.columns()), types);
     return kept.withRoot(
@@ -145,7 +153,10 @@ final class ScanPlanner {
             ? narrow
             : shuffleByRowId(context, narrow, lookup.rowId(), first, size);
     context.graph().addSortCost(input, size);
-    Scan scan = exceptions == null ? lookup.scan() : exceptions.extendScan(lookup.scan(), context.registry());
+    Scan scan =
+        exceptions == null
+            ? lookup.scan()
+            : exceptions.extendScan(lookup.scan(), context.registry());
     List<ColumnReference> scanned =
         Lists.append(
             scan.columns(), context.registry().createColumn("", DataType.BIGINT, List.of()));
@@ -160,7 +171,11 @@ final class ScanPlanner {
         exceptions == null
             ? new PlanNode.RowLookup(input.root(), rowIdIndex, secondScan, types)
             : new PlanNode.ExceptionMerge(
-                input.root(), rowIdIndex, exceptions.readExceptionIds(), exceptions.repeatRows(scan, secondScan), types);
+                input.root(),
+                rowIdIndex,
+                exceptions.readExceptionIds(),
+                exceptions.repeatRows(scan, secondScan),
+                types);
     return input
         .withRoot(node, columns)
         .withDistribution(Distribution.ARBITRARY)

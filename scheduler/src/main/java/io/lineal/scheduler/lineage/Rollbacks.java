@@ -1,10 +1,9 @@
 package io.lineal.scheduler.lineage;
 
-import java.util.function.Function;
-import io.lineal.core.plan.PlanNode;
-import io.lineal.core.settings.PlannerSettings;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.settings.PlannerSettings;
 import io.lineal.core.settings.RecoverySettings;
 import io.lineal.core.table.TableCommit;
 import io.lineal.scheduler.api.LogRecord;
@@ -26,6 +25,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -104,14 +104,16 @@ public final class Rollbacks {
               && job.state.getGraph().getDescendants(stage.getId()).get(checkingRun.stage.getId()));
     }
     if (rootIds.isEmpty()) {
-      throw new IllegalStateException(checkingRun.getId() + " found unequal duplicates after an exact deduplication");
+      throw new IllegalStateException(
+          checkingRun.getId() + " found unequal duplicates after an exact deduplication");
     }
     restartStages(
         job,
         findAffectedRuns(job, rootIds),
         TimelineKind.SPECULATION_REFUTED,
         rootIds.nextSetBit(0),
-        "DISTINCT has rows that differ only in the wide columns that its first attempt omitted (see %s)".formatted(PlannerSettings.DISTINCT_SPECULATION.name()),
+        "DISTINCT has rows that differ only in the wide columns that its first attempt omitted (see %s)"
+            .formatted(PlannerSettings.DISTINCT_SPECULATION.name()),
         stageIds -> new LogRecord.RolledBack(job.getId(), stageIds, List.of(), null, true));
   }
 
@@ -139,16 +141,28 @@ public final class Rollbacks {
       job.markChargedRollback();
     }
     restartStages(
-        job, runs, TimelineKind.ROLLBACK, rootIds.nextSetBit(0), cause,
-        stageIds -> new LogRecord.RolledBack(
-            job.getId(),
-            stageIds,
-            charged ? rootIds.stream().boxed().toList() : List.of(),
-            reclassifiedStageId, false));
+        job,
+        runs,
+        TimelineKind.ROLLBACK,
+        rootIds.nextSetBit(0),
+        cause,
+        stageIds ->
+            new LogRecord.RolledBack(
+                job.getId(),
+                stageIds,
+                charged ? rootIds.stream().boxed().toList() : List.of(),
+                reclassifiedStageId,
+                false));
     scopes.recordRollback(job);
   }
 
-  private void restartStages(JobRun job, List<StageRun> runs, TimelineKind kind, int rootId, String cause, Function<List<Integer>, LogRecord> createRecord) {
+  private void restartStages(
+      JobRun job,
+      List<StageRun> runs,
+      TimelineKind kind,
+      int rootId,
+      String cause,
+      Function<List<Integer>, LogRecord> createRecord) {
     List<Integer> stageIds = runs.stream().map(run -> run.stage.getId()).toList();
     job.addTimelineEvent(
         kind,

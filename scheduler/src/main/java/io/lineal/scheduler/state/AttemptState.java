@@ -1,6 +1,5 @@
 package io.lineal.scheduler.state;
 
-import io.lineal.core.task.HashSum;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.SkewSplit;
 import io.lineal.core.message.StageAttempt;
@@ -8,6 +7,7 @@ import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.OutputFiles;
+import io.lineal.core.task.HashSum;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
 import io.lineal.scheduler.api.LogRecord;

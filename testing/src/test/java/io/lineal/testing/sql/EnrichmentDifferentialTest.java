@@ -57,13 +57,18 @@ class EnrichmentDifferentialTest {
     Map<String, String> settings =
         Map.of(
             "scan.late_materialization",
-                generator.chooseText(
-                    "exceptions", "exceptions", "exceptions", "always", "output", "auto"),
-            "join.shared_filter", generator.chooseText("always", "auto"),
-            "join.broadcast_threshold", generator.chooseText("0", "1k", "32m"),
-            "scan.tasks", generator.chooseText("1", "4"),
-            "shuffle.partitions", generator.chooseText("1", "3", "11"),
- "distinct.speculation", generator.chooseText("always", "always", "auto"));
+            generator.chooseText(
+                "exceptions", "exceptions", "exceptions", "always", "output", "auto"),
+            "join.shared_filter",
+            generator.chooseText("always", "auto"),
+            "join.broadcast_threshold",
+            generator.chooseText("0", "1k", "32m"),
+            "scan.tasks",
+            generator.chooseText("1", "4"),
+            "shuffle.partitions",
+            generator.chooseText("1", "3", "11"),
+            "distinct.speculation",
+            generator.chooseText("always", "always", "auto"));
     JobPlan plan = PlanRunner.planQuery(sql, catalog, settings);
     String context =
         "seed %d, %s:%n%s%n%s".formatted(seed, settings, sql, Explainer.formatText(plan));

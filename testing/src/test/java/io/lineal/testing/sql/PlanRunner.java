@@ -1,6 +1,5 @@
 package io.lineal.testing.sql;
 
-import io.lineal.core.task.HashSum;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.column.JavaValues;
@@ -15,6 +14,7 @@ import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.task.BatchContext;
+import io.lineal.core.task.HashSum;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.PageSink;
 import io.lineal.core.task.TaskInput;
@@ -190,7 +190,9 @@ final class PlanRunner {
           pieces.stream()
               .map(pages -> pages.subList(pages.size() * part / 2, pages.size() * (part + 1) / 2))
               .toList();
-      runBatch(executor, new Batch(stage, new TaskRange(0, stage.taskCount()), Map.of(splitStageId, halves)));
+      runBatch(
+          executor,
+          new Batch(stage, new TaskRange(0, stage.taskCount()), Map.of(splitStageId, halves)));
     }
   }
 
@@ -285,9 +287,11 @@ final class PlanRunner {
     }
 
     @Override
- public int getAttemptNumber() { return attemptNumber; }
+    public int getAttemptNumber() {
+      return attemptNumber;
+    }
 
-@Override
+    @Override
     public long getStageAttemptId() {
       return mixesAttempts ? 2L * stage.id() + tasks.start() % 2 : stage.id();
     }
