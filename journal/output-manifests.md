@@ -3,7 +3,7 @@
 **Problem.** The leader kept each output file, with the metrics of all its columns, in its heap and its log. In 0.3.0, 236,730 files
 took 424 MB of log, 3,994 MiB of heap and a commit of 35 s. 60,000 files of 300 columns left the cluster without a leader.
 
-**Decision.** A batch writes an Iceberg manifest whose entries inherit their snapshot id and sequence number, and reports a reference.
+**Decision.** A batch writes an Iceberg manifest whose entries inherit their sequence number, and reports a reference.
 
 | Question | Chosen | Rejected, by reasoning only |
 | --- | --- | --- |
@@ -33,3 +33,10 @@ takes its manifests along when it is moved, so its record keeps a hash of each f
 Expiry empties all but the last six `vN.metadata.json` with conditional writes. Deleting them would let a paused writer create one again.
 For 2,000 snapshots (`snapshots.py`), 3,025 MB became 15.0 MB. Loading still lists the directory: probing forward from a cached version
 would miss a gap that another engine has deleted, and another catalog's files.
+
+## Snapshot ids
+
+The entries first inherited their snapshot id too, as the specification allows. PyIceberg 0.11 stores an inherited id in the entry's status, and then cannot
+delete or overwrite the file. Rewriting the manifests with each attempt's id would inflate and deflate all of them between loading the table and committing.
+So the id is a hash of the job and the stage, which every batch knows. All attempts to publish then share it, and the name of the consistency record,
+which was the id, is now random: a paused attempt would otherwise overwrite the record of the one that won.

@@ -246,7 +246,7 @@ final class ManualCluster {
       files =
           new OutputFiles(
               List.of(new DataFile(batch.toString(), 1, rowCount, 0, List.of(), List.of())),
-              List.of(new OutputManifest(batch.toString(), 1, 0, 0, 1, rowCount, 1, List.of())),
+              List.of(new OutputManifest(batch.toString(), 1, 1, 0, 0, 1, rowCount, 1, List.of())),
               List.of());
     }
     BatchMetrics metrics =

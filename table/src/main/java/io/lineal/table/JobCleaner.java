@@ -289,23 +289,24 @@ public final class JobCleaner {
     for (String uri :
         Stream.concat(
                 Stream.of(commit.recordUri()),
-                RecordCopies.streamCopyUris(target, job.id(), commit.snapshotId()))
+                RecordCopies.streamCopyUris(target, job.id(), commit.recordUri()))
             .toList()) {
       byte[] content = store.readObject(uri);
       if (content != null) {
-        return removeRecordedUris(candidateUris, ConsistencyRecord.decodeRecord(uri, content));
+        return removeRecordedUris(candidateUris, uri, ConsistencyRecord.decodeRecord(uri, content));
       }
     }
     return false;
   }
 
   /** Returns false if the record's data files are unknown, because a manifest is missing. */
-  private boolean removeRecordedUris(Set<String> candidateUris, ConsistencyRecord record) {
+  private boolean removeRecordedUris(
+      Set<String> candidateUris, String recordUri, ConsistencyRecord record) {
     Set<String> names =
         record.listUris().stream()
             .map(Uris::getFileName)
             .collect(Collectors.toCollection(HashSet::new));
-    names.add(ConsistencyRecord.formatFileName(record.snapshotId()));
+    names.add(Uris.getFileName(recordUri));
     candidateUris.removeIf(uri -> names.contains(Uris.getFileName(uri)));
     ConsistencyRecord.Output output = record.output();
     if (output == null || removeListedUris(candidateUris, output.manifests())) {

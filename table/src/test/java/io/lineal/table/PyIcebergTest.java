@@ -21,7 +21,6 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import io.lineal.table.maintenance.Verification;
-import io.lineal.testsupport.KnownIssue;
 import io.lineal.testsupport.Slow;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -36,7 +35,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Exchanges tables with PyIceberg, an independent implementation of the format. */
 @Slow
@@ -100,14 +98,6 @@ class PyIcebergTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.FAILURE,
-      trigger = "PyIceberg 0.11 deletes or overwrites files that Lineal has added",
-      effect =
-          "It fails with `Only entries with status ADDED can have null sequence number`. Use Lineal or Spark for that statement")
-  @ExpectedToFail(
-      value = "PyIceberg stores an inherited snapshot id in the entry's status",
-      withExceptions = AssertionError.class)
   void pyIcebergDeletesOurFiles() throws Exception {
     try (RestCatalogServer server = new RestCatalogServer(Uris.convertToUri(directory))) {
       runScript("write_tables.py", server.getUrl(), directory.toString());

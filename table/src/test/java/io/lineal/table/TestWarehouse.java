@@ -140,7 +140,9 @@ class TestWarehouse {
     }
     String jobId = files[0].uri().replaceAll(".*/lineal-([^/]+)/[^/]+", "$1");
     return manifestsByBatch.computeIfAbsent(
-        List.of(files), batch -> BatchManifests.writeManifests(store, target, jobId, batch));
+        List.of(files),
+        batch ->
+            BatchManifests.writeManifests(store, target, jobId, getCommits(jobId).size(), batch));
   }
 
   TableUpdate createUpdate(TableTarget target, DataFile... files) {

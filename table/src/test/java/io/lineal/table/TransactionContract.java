@@ -71,6 +71,19 @@ abstract class TransactionContract extends RestoredStateContract {
   }
 
   @Test
+  void attemptsToPublishShareTheSnapshotIdButNotTheRecord() {
+    TransactionRecord record = stageAppend();
+    PendingCommit first = new PendingCommit(warehouse.store, record);
+    PendingCommit second = new PendingCommit(warehouse.store, record);
+
+    assertThat(second.getCommit().snapshotId()).isEqualTo(first.getCommit().snapshotId());
+    assertThat(first.trySend()).isTrue();
+    assertThat(second.trySend()).isFalse();
+    assertThat(warehouse.commitRecord(record).commits()).containsExactly(first.getCommit());
+    assertThat(warehouse.openMaintenance().verifySnapshot(null).problems()).isEmpty();
+  }
+
+  @Test
   void metadataChangeAddsNoSnapshotAndExcludesACommitOnTheSameVersion() {
     PendingCommit append = new PendingCommit(warehouse.store, stageAppend());
     PendingCommit change =

@@ -296,7 +296,8 @@ final class BatchExecution {
   private List<OutputManifest> writeManifests(TableTarget target, List<DataFile> files) {
     // A metadata directory below an empty mount point would look like the table to the leader.
     checkMounts();
-    return BatchManifests.writeManifests(tableStore, target, getId().stage().jobId(), files);
+    return BatchManifests.writeManifests(
+        tableStore, target, getId().stage().jobId(), stage.getPlan().id(), files);
   }
 
   /** The next batch needs the slot's memory, so the uploads move to the budget for transfers. */

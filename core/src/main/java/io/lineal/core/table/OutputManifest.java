@@ -4,9 +4,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A reference to an Iceberg manifest of new data files. Its entries inherit their snapshot id and
- * sequence number, so it is valid in whichever snapshot lists it.
+ * A reference to an Iceberg manifest of new data files. Its entries inherit their sequence number,
+ * so it is valid after whichever commit.
  *
+ * @param snapshotId of its entries, because PyIceberg 0.11 cannot inherit one
  * @param checksum the CRC32C of the manifest
  * @param specChecksum identifies the partition spec in the manifest's header
  * @param fileBytes the total size of the data files
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record OutputManifest(
     String uri,
+    long snapshotId,
     long length,
     int checksum,
     int specChecksum,

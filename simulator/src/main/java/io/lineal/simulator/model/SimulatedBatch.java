@@ -320,7 +320,8 @@ final class SimulatedBatch {
       files =
           plan.plan().getStage(stageId).output() instanceof StageOutput.TableWrite
               ? OutputFiles.createForTable(
-                  List.of(new OutputManifest(uri, 1, 0, 0, 1, rowCount, 1, List.of())), List.of())
+                  List.of(new OutputManifest(uri, 1, 1, 0, 0, 1, rowCount, 1, List.of())),
+                  List.of())
               : OutputFiles.createForResult(
                   List.of(new DataFile(uri, 1, rowCount, 0, List.of(), List.of())));
       world.warehouse.writeObject(uri, output);

@@ -1,5 +1,6 @@
 package io.lineal.table.commit;
 
+import io.lineal.core.Digests;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.JobLayout;
@@ -14,6 +15,7 @@ import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
 import io.lineal.table.manifest.ManifestEncoder;
 import io.lineal.table.manifest.OutputManifests;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
@@ -53,7 +55,7 @@ public final class BatchManifests {
             List.of(),
             List.of(new DataFile.ColumnMetrics(0, 0, 0, 0, bound, bound)));
     store.putObject(file.uri(), List.of());
-    return writeManifests(store, SAMPLE_TARGET, jobId, List.of(file));
+    return writeManifests(store, SAMPLE_TARGET, jobId, 0, List.of(file));
   }
 
   /**
@@ -85,7 +87,7 @@ public final class BatchManifests {
 
   /** Returns no manifest for no files, and several only for a very large batch. */
   public static List<OutputManifest> writeManifests(
-      Store store, TableTarget target, String jobId, List<DataFile> files) {
+      Store store, TableTarget target, String jobId, int stageId, List<DataFile> files) {
     if (files.isEmpty()) {
       return List.of();
     }
@@ -95,7 +97,8 @@ public final class BatchManifests {
         JobLayout.hasExternalData(target)
             ? JobLayout.getDataDirectory(target, jobId)
             : JobLayout.getMetadataDirectory(target, jobId);
-    ManifestEncoder encoder = new ManifestEncoder(store, spec, directoryUri);
+    ManifestEncoder encoder =
+        new ManifestEncoder(store, spec, directoryUri, computeSnapshotId(jobId, stageId));
     DataFileConverter converter = new DataFileConverter(target, spec);
     int maxFileCount =
         Math.ceilDiv(
@@ -104,5 +107,10 @@ public final class BatchManifests {
         .gather(Gatherers.windowFixed(maxFileCount))
         .map(window -> encoder.writeEntries(window.stream().map(converter::convertFile).iterator()))
         .toList();
+  }
+
+  /** A stage is published at most once, so all of its batches can derive the id of its snapshot. */
+  private static long computeSnapshotId(String jobId, int stageId) {
+    return HexFormat.fromHexDigitsToLong(Digests.computeDigest(jobId + "/" + stageId), 0, 16) >>> 1;
   }
 }

@@ -145,13 +145,8 @@ public record ConsistencyRecord(
         publication);
   }
 
-  static String formatUri(String metadataDirectory, long snapshotId) {
-    return Uris.resolveUri(metadataDirectory, formatFileName(snapshotId));
-  }
-
-  /** A record and its copy have the same name. */
-  public static String formatFileName(long snapshotId) {
-    return "consistency-" + snapshotId + ".json";
+  static String formatUri(String metadataDirectory, long recordId) {
+    return Uris.resolveUri(metadataDirectory, "consistency-" + recordId + ".json");
   }
 
   public static boolean isRecordUri(String uri) {

@@ -63,8 +63,7 @@ final class ManifestUpdate extends BaseOverwriteFiles {
                     new StagedManifest(
                         manifest,
                         TableLocations.applyScheme(manifest.uri(), base.location()),
-                        base.defaultSpecId(),
-                        snapshotId()));
+                        base.defaultSpecId()));
     // Iceberg would hold every removed file, which it needs only to find obsolete delete files.
     Stream<ManifestFile> earlier =
         removesAllFiles && parent != null && parent.deleteManifests(ops().io()).isEmpty()

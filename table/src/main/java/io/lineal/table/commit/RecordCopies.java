@@ -20,18 +20,22 @@ public final class RecordCopies {
     return jobDirectory + "/" + DIRECTORY_NAME;
   }
 
-  /** Returns the URIs that the copy of a snapshot's record can have. */
-  public static Stream<String> streamCopyUris(TableTarget target, String jobId, long snapshotId) {
-    return streamJobDirectories(target, jobId)
-        .map(directory -> ConsistencyRecord.formatUri(getCopyDirectory(directory), snapshotId));
+  /** Returns the URIs that the copy of a record can have. */
+  public static Stream<String> streamCopyUris(TableTarget target, String jobId, String recordUri) {
+    return streamJobDirectories(target, jobId).map(directory -> resolveCopy(directory, recordUri));
   }
 
-  static String formatCopyUri(TableTarget target, String jobId, long snapshotId, boolean hasFiles) {
+  static String formatCopyUri(
+      TableTarget target, String jobId, String recordUri, boolean hasFiles) {
     String jobDirectory =
         hasFiles && JobLayout.hasExternalData(target)
             ? JobLayout.getDataDirectory(target, jobId)
             : JobLayout.getMetadataDirectory(target, jobId);
-    return ConsistencyRecord.formatUri(getCopyDirectory(jobDirectory), snapshotId);
+    return resolveCopy(jobDirectory, recordUri);
+  }
+
+  private static String resolveCopy(String jobDirectory, String recordUri) {
+    return Uris.resolveUri(getCopyDirectory(jobDirectory), Uris.getFileName(recordUri));
   }
 
   public static boolean isCopyUri(String uri) {

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.ManifestFile;
@@ -79,7 +80,15 @@ public final class SnapshotWriter {
   Change writeSnapshot(
       MetadataCatalog catalog, @Nullable TableMetadata base, String transactionId) {
     checkPreconditions(catalog, base);
-    long snapshotId = chooseSnapshotId(catalog, base);
+    long snapshotId =
+        request.files().manifests().isEmpty()
+            ? createRandomId()
+            : request.files().manifests().getFirst().snapshotId();
+    if (base != null && base.snapshot(snapshotId) != null) {
+      // The transaction is then decided, and reports its outcome instead.
+      throw ConflictChecker.createConflictException(
+          target, "it has the job's snapshot %d already".formatted(snapshotId));
+    }
     TableMetadata table = TableChanges.applyDefinition(base, target);
     // Another writer can take the ids that were planned for a new partition spec.
     List<OutputManifest> manifests =
@@ -90,6 +99,7 @@ public final class SnapshotWriter {
                     store, request.files().manifests(), table.spec(), metadataDirectory));
     Snapshot snapshot = applyUpdate(table, manifests, snapshotId);
 
+    String recordUri = chooseRecordUri(catalog, base);
     ConsistencyRecord record =
         ConsistencyRecord.create(
             request,
@@ -100,9 +110,9 @@ public final class SnapshotWriter {
                 table.uuid(),
                 snapshot.sequenceNumber(),
                 RecordCopies.formatCopyUri(
-                    target, request.jobId(), snapshotId, !manifests.isEmpty()),
+                    target, request.jobId(), recordUri, !manifests.isEmpty()),
                 base == null ? target.warehouse() : null));
-    String recordUri = ConsistencyRecord.formatUri(metadataDirectory, snapshotId);
+
     byte[] recordContent = record.encodeRecord(recordUri);
     StoreErrors.runRequest(recordUri, () -> putRecord(catalog, recordUri, recordContent));
     String copyUri = Objects.requireNonNull(record.publication()).copyUri();
@@ -163,16 +173,23 @@ public final class SnapshotWriter {
     }
   }
 
-  /** The id names the record, which tests put-if-absent and so must be on the commit's server. */
-  private long chooseSnapshotId(MetadataCatalog catalog, @Nullable TableMetadata base) {
-    long firstId = UUID.randomUUID().getLeastSignificantBits() & (Long.MAX_VALUE >> 1);
-    return catalog instanceof DirectoryCatalog directory
-        ? firstId
-            + ObjectPlacement.selectIndex(
-                store,
-                store.getServerIndex(directory.getCommitUri(base)),
-                index -> ConsistencyRecord.formatUri(metadataDirectory, firstId + index))
-        : firstId;
+  /**
+   * The attempts to publish a snapshot share its id, so each has a record of its own. That tests
+   * put-if-absent, and so must be on the commit's server.
+   */
+  private String chooseRecordUri(MetadataCatalog catalog, @Nullable TableMetadata base) {
+    long firstId = createRandomId();
+    IntFunction<String> formatUri =
+        index -> ConsistencyRecord.formatUri(metadataDirectory, firstId + index);
+    return formatUri.apply(
+        catalog instanceof DirectoryCatalog directory
+            ? ObjectPlacement.selectIndex(
+                store, store.getServerIndex(directory.getCommitUri(base)), formatUri)
+            : 0);
+  }
+
+  private static long createRandomId() {
+    return UUID.randomUUID().getLeastSignificantBits() & (Long.MAX_VALUE >> 1);
   }
 
   private Snapshot applyUpdate(

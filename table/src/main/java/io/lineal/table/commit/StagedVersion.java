@@ -8,6 +8,7 @@ import io.lineal.transaction.CommitRejectedException;
 import io.lineal.transaction.Marker;
 import io.lineal.transaction.StagedUpdate;
 import java.util.Objects;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -47,9 +48,14 @@ record StagedVersion(
     return catalog.tryCommit(
         base,
         updated,
-        current ->
-            MarkerProperties.listMarkers(current).contains(marker)
-                || (getCommit().addsSnapshot()
-                    && current.snapshot(getCommit().snapshotId()) != null));
+        current -> MarkerProperties.listMarkers(current).contains(marker) || hasSnapshot(current));
+  }
+
+  /** The snapshot of another attempt has the same id, but another record and sequence number. */
+  private boolean hasSnapshot(TableMetadata table) {
+    Snapshot snapshot = table.snapshot(getCommit().snapshotId());
+    return getCommit().addsSnapshot()
+        && snapshot != null
+        && getCommit().recordUri().equals(snapshot.summary().get(ConsistencyRecord.URI_PROPERTY));
   }
 }

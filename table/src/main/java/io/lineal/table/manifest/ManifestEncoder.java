@@ -25,7 +25,7 @@ import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
 
-/** Writes the manifests of one partition spec into a job's directory. */
+/** Writes the manifests of one snapshot and partition spec into a job's directory. */
 public final class ManifestEncoder {
   /** Iceberg's default of level 9 is several times slower; see journal/commit-protocol.md. */
   private static final Map<String, String> WRITER_PROPERTIES =
@@ -36,11 +36,13 @@ public final class ManifestEncoder {
   private final Store store;
   private final PartitionSpec spec;
   private final String directoryUri;
+  private final long snapshotId;
 
-  public ManifestEncoder(Store store, PartitionSpec spec, String directoryUri) {
+  public ManifestEncoder(Store store, PartitionSpec spec, String directoryUri, long snapshotId) {
     this.store = store;
     this.spec = spec;
     this.directoryUri = directoryUri;
+    this.snapshotId = snapshotId;
   }
 
   /** Covers all that readers take from a manifest's header to decode its partition values. */
@@ -93,7 +95,7 @@ public final class ManifestEncoder {
   }
 
   private ManifestWriter<DataFile> openWriter(InMemoryOutputFile output) {
-    return ManifestFiles.write(FORMAT_VERSION, spec, output, null, WRITER_PROPERTIES);
+    return ManifestFiles.write(FORMAT_VERSION, spec, output, snapshotId, WRITER_PROPERTIES);
   }
 
   private OutputManifest storeManifest(
@@ -114,6 +116,7 @@ public final class ManifestEncoder {
             () -> store.putEquivalentObject(candidateUris, List.of(ByteBuffer.wrap(content))));
     return new OutputManifest(
         uri,
+        snapshotId,
         content.length,
         StagedManifest.computeChecksum(content),
         computeSpecChecksum(spec),

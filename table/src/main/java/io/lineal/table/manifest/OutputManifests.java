@@ -77,7 +77,7 @@ public final class OutputManifests {
 
   private static List<OutputManifest> rewriteGroups(
       Store store, List<List<OutputManifest>> groups, PartitionSpec spec, String directoryUri) {
-    ManifestEncoder encoder = new ManifestEncoder(store, spec, directoryUri);
+
     int specChecksum = ManifestEncoder.computeSpecChecksum(spec);
     Function<List<OutputManifest>, OutputManifest> rewrite =
         parts ->
@@ -85,7 +85,8 @@ public final class OutputManifests {
                     && parts.getFirst().specChecksum() == specChecksum
                     && parts.getFirst().uri().startsWith(directoryUri + "/")
                 ? parts.getFirst()
-                : encoder.writeConcatenation(parts, readContents(store, parts));
+                : new ManifestEncoder(store, spec, directoryUri, parts.getFirst().snapshotId())
+                    .writeConcatenation(parts, readContents(store, parts));
     return groups.stream()
         .gather(Gatherers.mapConcurrent(CONCURRENT_MANIFEST_COUNT, rewrite))
         .toList();
@@ -118,7 +119,7 @@ public final class OutputManifests {
     List<T> results = new ArrayList<>();
     // Without a table's specs, Iceberg takes the one in the header.
     try (ManifestReader<DataFile> reader =
-        ManifestFiles.read(new StagedManifest(manifest, manifest.uri(), 0, 0L), io, null)) {
+        ManifestFiles.read(new StagedManifest(manifest, manifest.uri(), 0), io, null)) {
       reader.select(COLUMNS).forEach(file -> results.add(mapper.apply(file)));
     }
     return results;

@@ -7,8 +7,7 @@ import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 
 /** Presents an {@link OutputManifest} to Iceberg as an entry of a snapshot's manifest list. */
-public record StagedManifest(
-    OutputManifest manifest, String path, int partitionSpecId, Long snapshotId)
+public record StagedManifest(OutputManifest manifest, String path, int partitionSpecId)
     implements ManifestFile {
   /** The writer of the manifest list replaces it with the snapshot's sequence number. */
   private static final long UNASSIGNED_SEQUENCE_NUMBER = -1;
@@ -17,6 +16,11 @@ public record StagedManifest(
     CRC32C checksum = new CRC32C();
     checksum.update(content);
     return (int) checksum.getValue();
+  }
+
+  @Override
+  public Long snapshotId() {
+    return manifest.snapshotId();
   }
 
   @Override

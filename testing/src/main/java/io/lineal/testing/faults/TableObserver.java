@@ -6,6 +6,7 @@ import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.Volume;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.table.commit.ConsistencyRecord;
 import io.lineal.table.commit.PendingCreations;
 import io.lineal.testing.faults.commit.LoadGate;
 import io.lineal.testing.faults.history.HistoryEvent.*;
@@ -123,7 +124,9 @@ final class TableObserver {
       files.removeIf(file -> file.startsWith(tableUri + "/") && PendingCreations.isMarkerUri(file));
       Set<ManifestFile> manifests = new HashSet<>();
       for (Snapshot snapshot : table.snapshots()) {
-        files.removeIf(file -> file.endsWith("/consistency-" + snapshot.snapshotId() + ".json"));
+        String recordUri = snapshot.summary().get(ConsistencyRecord.URI_PROPERTY);
+        files.removeIf(
+            file -> recordUri != null && file.endsWith("/" + Uris.getFileName(recordUri)));
         files.remove(Uris.normalizeUri(snapshot.manifestListLocation()));
         for (ManifestFile manifest : snapshot.allManifests(table.io())) {
           files.remove(Uris.normalizeUri(manifest.path()));
