@@ -26,6 +26,7 @@ final class BatchRunner {
   private final TaskRange tasks;
   private final PageSink sink;
   private final @Nullable Partitioner partitioner;
+  private final boolean isStoreLimiting;
   private int[] partitions = new int[0];
 
   BatchRunner(
@@ -38,6 +39,7 @@ final class BatchRunner {
     this.partitioner = partitioner;
     tasks = context.getTasks();
     sink = context.getSink();
+    isStoreLimiting = context.isStoreLimiting();
   }
 
   /** Fingerprints the rows that reach the sink. */
@@ -108,13 +110,13 @@ final class BatchRunner {
     return taskIndex -> operator.openTask(taskIndex).transformPages(normalizer::normalizePage);
   }
 
-  /** A stage without a partitioner writes files. */
+  /** A stage without a partitioner writes files. Without memory, it clusters each page alone. */
   private @Nullable PrefixBuckets createBuckets(PlanNode root) {
     return partitioner == null && !sink.retainsPages() && PrefixClustering.appliesTo(root)
         ? new PrefixBuckets(
             root.outputTypes(),
             resources.createReservation(),
-            resources.getMemoryLimitBytes(),
+            isStoreLimiting ? resources.getMemoryLimitBytes() : 0,
             page -> sink.addPage(page, null))
         : null;
   }

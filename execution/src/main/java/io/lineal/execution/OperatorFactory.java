@@ -178,7 +178,10 @@ final class OperatorFactory {
 
   private Operator createFilter(PlanNode.Filter node, List<Integer> outputColumns) {
     return new FilterOperator(
-        createInput(node), resources.compilePredicate(node.predicate()), outputColumns);
+        createInput(node),
+        resources.compilePredicate(node.predicate()),
+        outputColumns,
+        transientColumns.getColumns(node).containsAll(outputColumns));
   }
 
   /** A filter below a projection copies only the columns that the projection reads. */

@@ -18,6 +18,7 @@ import io.lineal.format.output.NullChecker;
 import io.lineal.format.output.PageSlicer;
 import io.lineal.format.output.PartitionSplitter;
 import io.lineal.format.output.UploadQueue;
+import io.lineal.format.parquet.write.EncodingHistory;
 import io.lineal.format.parquet.write.FileContent;
 import io.lineal.format.parquet.write.FileSchema;
 import io.lineal.format.parquet.write.PageCompressor;
@@ -77,7 +78,8 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
       IntFunction<String> suffixByChecksum,
       String directoryUri,
       ExecutionId execution,
-      MemoryBudget budget) {
+      MemoryBudget budget,
+      EncodingHistory history) {
     this.store = store;
     this.executionSequence = execution.sequence();
     this.uploads = new UploadQueue(store, budget);
@@ -86,7 +88,7 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
     this.nullChecker = new NullChecker(tableName, layout);
     this.suffixByChecksum = suffixByChecksum;
     this.options = layout.fileOptions();
-    this.compressor = new PageCompressor(options);
+    this.compressor = new PageCompressor(options, history);
     // A restored or copied job log repeats execution ids, and must not overwrite committed files.
     String token = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
     this.uriPrefix = Uris.resolveUri(directoryUri, execution + "-" + token);
@@ -94,13 +96,17 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
     this.bufferLimitBytes = Math.max(budget.getLimitBytes(), MIN_BUFFER_BYTES);
   }
 
-  /** Creates a writer of files whose URIs start with {@code directoryUri/EXECUTION-}. */
+  /**
+   * Creates a writer of files whose URIs start with {@code directoryUri/EXECUTION-}. It uses {@code
+   * history} until {@link #startUploads}.
+   */
   public static DataFileWriter createForTable(
       Store store,
       TableTarget target,
       String directoryUri,
       ExecutionId execution,
-      MemoryBudget budget) {
+      MemoryBudget budget,
+      EncodingHistory history) {
     return new DataFileWriter(
         store,
         target.name(),
@@ -108,7 +114,8 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
         checksum -> new DataFileName(DataFileName.computeTableTag(target), checksum).formatSuffix(),
         directoryUri,
         execution,
-        budget);
+        budget,
+        history);
   }
 
   /** Creates a writer of files that {@link ResultFiles} reads. */
@@ -125,7 +132,8 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
         _ -> ".parquet",
         directoryUri,
         execution,
-        budget);
+        budget,
+        new EncodingHistory());
   }
 
   @Override
@@ -137,6 +145,11 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
   @Override
   public boolean retainsPages() {
     return false;
+  }
+
+  /** Returns how long the writer has been blocked by unfinished uploads. */
+  public long getUploadWaitNanos() {
+    return uploads.getWaitNanos();
   }
 
   /** Starts to store the buffered rows, and returns the bytes that uploads hold until they end. */

@@ -11,6 +11,7 @@ import io.lineal.core.table.FileOptions;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.type.Field;
+import io.lineal.format.parquet.write.EncodingHistory;
 import io.lineal.format.parquet.write.FileContent;
 import io.lineal.format.parquet.write.FileSchema;
 import io.lineal.format.parquet.write.PageCompressor;
@@ -65,7 +66,8 @@ public record InlineFile(
     private final String tableName;
     private final List<Field> schema;
     private final Map<String, Integer> fieldIds;
-    private final PageCompressor compressor = new PageCompressor(FileOptions.DEFAULT);
+    private final PageCompressor compressor =
+        new PageCompressor(FileOptions.DEFAULT, new EncodingHistory());
     private final ParquetWriter writer;
     private final List<List<@Nullable Object>> rows = new ArrayList<>();
 

@@ -22,6 +22,7 @@ import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.Field;
+import io.lineal.format.parquet.write.EncodingHistory;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
@@ -179,7 +180,8 @@ final class TestFiles {
                     .map(column -> PartitionField.createIdentity(schema.get(column).name()))
                     .toList()));
     try (DataFileWriter writer =
-        DataFileWriter.createForTable(STORE, target, uri, new ExecutionId(1, 2), budget)) {
+        DataFileWriter.createForTable(
+            STORE, target, uri, new ExecutionId(1, 2), budget, new EncodingHistory())) {
       pages.forEach(page -> writer.addPage(page, null));
       return writer.finish();
     }

@@ -23,6 +23,7 @@ import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
+import io.lineal.format.parquet.write.EncodingHistory;
 import io.lineal.format.parquet.write.FileSchema;
 import io.lineal.format.parquet.write.PageCompressor;
 import io.lineal.format.parquet.write.ParquetWriter;
@@ -192,7 +193,8 @@ class WideTableTest {
     Random random = new Random(1);
     long[] keys = random.longs(3000).toArray();
 
-    try (PageCompressor compressor = new PageCompressor(FileOptions.DEFAULT)) {
+    try (PageCompressor compressor =
+        new PageCompressor(FileOptions.DEFAULT, new EncodingHistory())) {
       ParquetWriter writer =
           new ParquetWriter(new FileSchema(schema, Map.of()), compressor, memoryBytes);
       for (int i = 0; i < 40; i++) {

@@ -16,6 +16,7 @@ import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.Field;
 import io.lineal.format.DataFileWriter;
 import io.lineal.format.FileScans;
+import io.lineal.format.parquet.write.EncodingHistory;
 import io.lineal.storage.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,7 +42,12 @@ final class TableRows {
     ExecutionId execution = new ExecutionId(1, LAST_EXECUTION.incrementAndGet());
     try (DataFileWriter writer =
         DataFileWriter.createForTable(
-            store, target, directoryUri, execution, new MemoryBudget(1 << 28))) {
+            store,
+            target,
+            directoryUri,
+            execution,
+            new MemoryBudget(1 << 28),
+            new EncodingHistory())) {
       writer.addPage(new Page(rows.size(), columns), null);
       return writer.finish();
     }

@@ -29,6 +29,7 @@ import io.lineal.execution.runtime.SharedValue;
 import io.lineal.execution.runtime.SpillFile;
 import io.lineal.format.DataFileWriter;
 import io.lineal.format.output.RemovalSink;
+import io.lineal.format.parquet.write.EncodingHistory;
 import io.lineal.format.scan.ScanMemory;
 import io.lineal.shuffle.api.ExchangeSink;
 import io.lineal.shuffle.api.ExchangeSource;
@@ -226,15 +227,7 @@ final class BatchExecution {
     ExecutionId executionId = getId().executionId();
     return switch (stage.getPlan().output()) {
       case StageOutput.Shuffle shuffle -> writeSegment(shuffle.partitioning(), outputBytes);
-      case StageOutput.TableWrite write ->
-          writeFiles(
-              DataFileWriter.createForTable(
-                  tableStore,
-                  write.target(),
-                  getOutputDirectory(),
-                  executionId,
-                  new MemoryBudget(outputBytes)),
-              slotRelease);
+      case StageOutput.TableWrite write -> writeTable(write.target(), outputBytes, slotRelease);
       case StageOutput.Discard _ -> discardRows();
       case StageOutput.Result result ->
           writeFiles(
@@ -246,6 +239,22 @@ final class BatchExecution {
                   new MemoryBudget(outputBytes)),
               slotRelease);
     };
+  }
+
+  private BatchOutcome writeTable(TableTarget target, long memoryBytes, Runnable slotRelease) {
+    EncodingHistory history = stage.acquireEncodingHistory();
+    return writeFiles(
+        DataFileWriter.createForTable(
+            tableStore,
+            target,
+            getOutputDirectory(),
+            getId().executionId(),
+            new MemoryBudget(memoryBytes),
+            history),
+        () -> {
+          stage.releaseEncodingHistory(history);
+          slotRelease.run();
+        });
   }
 
   private BatchOutcome discardRows() {
@@ -305,14 +314,21 @@ final class BatchExecution {
     long uploadBytes = writer.startUploads();
     MemoryBudget transferBudget = resources.memory().getFetchBudget();
     if (!transferBudget.tryReserve(uploadBytes)) {
-      return writer.finish();
+      List<DataFile> files = writer.finish();
+      recordUploadWaits(writer);
+      return files;
     }
+    recordUploadWaits(writer);
     try {
       slotRelease.run();
       return writer.finish();
     } finally {
       transferBudget.release(uploadBytes);
     }
+  }
+
+  private void recordUploadWaits(DataFileWriter writer) {
+    stage.getUploadWaits().recordBatch(System.nanoTime() - startNanos, writer.getUploadWaitNanos());
   }
 
   private TaskResults executeTasks(PageSink sink) {
@@ -409,6 +425,11 @@ final class BatchExecution {
     @Override
     public PageSink getSink() {
       return sink;
+    }
+
+    @Override
+    public boolean isStoreLimiting() {
+      return stage.getUploadWaits().isStoreLimiting();
     }
 
     @Override

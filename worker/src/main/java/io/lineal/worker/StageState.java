@@ -2,6 +2,10 @@ package io.lineal.worker;
 
 import io.lineal.core.plan.StagePlan;
 import io.lineal.execution.StageExecutor;
+import io.lineal.format.parquet.write.EncodingHistory;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +16,8 @@ final class StageState {
   private final long attemptStartMillis;
   private final Supplier<StageExecutor> executorFactory;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
+  private final Queue<EncodingHistory> idleHistories = new ConcurrentLinkedQueue<>();
+  private final UploadWaits uploadWaits = new UploadWaits();
   private @Nullable StageExecutor executor;
 
   StageState(StagePlan plan, long attemptStartMillis, Supplier<StageExecutor> executorFactory) {
@@ -22,6 +28,19 @@ final class StageState {
 
   long getAttemptStartMillis() {
     return attemptStartMillis;
+  }
+
+  /** Returns what an earlier batch has learned about the output columns, if one is finished. */
+  EncodingHistory acquireEncodingHistory() {
+    return Objects.requireNonNullElseGet(idleHistories.poll(), EncodingHistory::new);
+  }
+
+  void releaseEncodingHistory(EncodingHistory history) {
+    idleHistories.add(history);
+  }
+
+  UploadWaits getUploadWaits() {
+    return uploadWaits;
   }
 
   StagePlan getPlan() {

@@ -1,6 +1,7 @@
 package io.lineal.core.column;
 
 import io.lineal.core.Heap;
+import java.util.IdentityHashMap;
 
 /** Selects rows without copying strings and nested values. */
 public final class ColumnViews {
@@ -24,6 +25,34 @@ public final class ColumnViews {
     for (int i = 0; i < result.length; i++) {
       Heap.checkColumn(i);
       result[i] = selectRows(page.getColumn(i), rows, count);
+    }
+    return new Page(count, result);
+  }
+
+  /**
+   * Like {@link #selectRows(Page, int[], int)}, but numbers become views too, and columns that
+   * share their ids still do. A chain of selections then gathers each value once, at its end.
+   */
+  public static Page selectRowsLazily(Page page, int[] rows, int count) {
+    if ((long) count * MAX_SOURCE_ROWS_PER_VIEW_ROW < page.rowCount()) {
+      return selectRows(page, rows, count);
+    }
+    int[] selectedRows = Heap.copyArray(rows, count);
+    IdentityHashMap<int[], int[]> selectedIds = new IdentityHashMap<>();
+    Column[] result = new Column[page.columns().length];
+    for (int i = 0; i < result.length; i++) {
+      Heap.checkColumn(i);
+      result[i] =
+          switch (page.getColumn(i)) {
+            case FlatColumn flat -> new DictionaryColumn(count, selectedRows, flat);
+            case DictionaryColumn view ->
+                new DictionaryColumn(
+                    count,
+                    selectedIds.computeIfAbsent(
+                        view.ids(), _ -> view.gatherRows(rows, 0, count).ids()),
+                    view.dictionary());
+            case ConstantColumn constant -> constant.gatherRows(rows, 0, count);
+          };
     }
     return new Page(count, result);
   }

@@ -116,7 +116,7 @@ public final class ExceptionMergeOperator implements Operator {
           Column[] columns = entries.build().columns();
           Arrays.setAll(columns, i -> new DictionaryColumn(count, entryIds, columns[i].flatten()));
           return new Page(count, columns)
-              .appendColumns(ColumnViews.selectRows(scanned, scanRows, count).columns());
+              .appendColumns(ColumnViews.selectRowsLazily(scanned, scanRows, count).columns());
         }
       }
     }

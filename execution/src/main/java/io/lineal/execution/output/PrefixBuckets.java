@@ -54,13 +54,17 @@ public final class PrefixBuckets {
   }
 
   public void addPage(Page page) {
+    if (!hasMemory || bucketCount == 1) {
+      output.accept(clustering.clusterRows(page));
+      return;
+    }
     Column column = PrefixClustering.findWidestColumn(page);
     if (column == null) {
       output.accept(page);
       return;
     }
     int[] hashes = PrefixClustering.hashPrefixes(column);
-    if (!hasMemory || bucketCount == 1 || !hasRepeatedPrefixes(hashes)) {
+    if (!hasRepeatedPrefixes(hashes)) {
       output.accept(clustering.clusterRows(page));
       return;
     }

@@ -42,7 +42,7 @@ public final class PrefixClustering {
     int[] rows = new int[rowCount];
     CountingSort.sortRows(
         findGroups(hashPrefixes(column)), rowCount, rowCount, new int[rowCount + 1], rows);
-    return ColumnViews.selectRows(page, rows, rowCount);
+    return ColumnViews.selectRowsLazily(page, rows, rowCount);
   }
 
   static @Nullable Column findWidestColumn(Page page) {

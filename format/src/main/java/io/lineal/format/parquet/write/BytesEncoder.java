@@ -54,7 +54,12 @@ final class BytesEncoder implements ValueEncoder {
     maxDictionaryBytes = limits.dictionaryBytes();
     reservation = new DictionaryReservation(limits.dictionaryBudget());
     this.bounds = bounds;
-    directPage = new BytesPage(limits.pageBytes(), bounds, usesDeltaEncoding);
+    directPage =
+        new BytesPage(
+            limits.pageBytes(),
+            history.getPolicy(Encoding.PLAIN)::usesFixedWidth,
+            bounds,
+            usesDeltaEncoding);
   }
 
   @Override

@@ -7,15 +7,20 @@ import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.DictionaryColumn;
 import io.lineal.format.parquet.encoding.DeltaEncoder;
+import java.util.function.BooleanSupplier;
 import org.apache.parquet.format.Encoding;
 import org.jspecify.annotations.Nullable;
 
 /** The strings of a data page without a dictionary. */
 final class BytesPage {
+  /** One input of identifiers fills such a page, so they are copied once and stay in the cache. */
+  private static final int SMALL_PAGE_BYTES = 64 << 10;
+
   /** The size of the length before each value: 4 in PLAIN, and 0 in DELTA_LENGTH_BYTE_ARRAY. */
   private final int prefixBytes;
 
   private final int maxPageBytes;
+  private final BooleanSupplier isSizeFree;
   private final BytesBounds bounds;
   private final Prefetcher prefetcher = new Prefetcher();
 
@@ -30,8 +35,13 @@ final class BytesPage {
 
   private int count;
 
-  /** Adds the values of each written page to {@code bounds}. */
-  BytesPage(int maxPageBytes, BytesBounds bounds, boolean usesDeltaEncoding) {
+  /**
+   * @param isSizeFree whether a small page would compress as well as a large one
+   * @param bounds gets the values of each written page
+   */
+  BytesPage(
+      int maxPageBytes, BooleanSupplier isSizeFree, BytesBounds bounds, boolean usesDeltaEncoding) {
+    this.isSizeFree = isSizeFree;
     prefixBytes = usesDeltaEncoding ? 0 : Integer.BYTES;
     this.maxPageBytes = maxPageBytes;
     this.bounds = bounds;
@@ -39,7 +49,9 @@ final class BytesPage {
 
   /** A full page must be written before more values are added. */
   boolean isFull() {
-    return offsets[count] + (long) (Integer.BYTES - prefixBytes) * count >= maxPageBytes;
+    int maxBytes =
+        isSizeFree.getAsBoolean() ? Math.min(maxPageBytes, SMALL_PAGE_BYTES) : maxPageBytes;
+    return offsets[count] + (long) (Integer.BYTES - prefixBytes) * count >= maxBytes;
   }
 
   long getRetainedBytes() {

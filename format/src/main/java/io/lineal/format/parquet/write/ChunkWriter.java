@@ -2,6 +2,7 @@ package io.lineal.format.parquet.write;
 
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.column.Column;
+import io.lineal.format.parquet.write.PageCompressor.FixedWidthValues;
 import io.lineal.format.parquet.write.PageCompressor.StoredPage;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -43,6 +44,7 @@ final class ChunkWriter {
   private long rowCount;
   private long pageFirstRow;
   private int pageEntryCount;
+  private int pageValueCount;
   private long entryCount;
   private long valueCount;
   private long compressedBytes;
@@ -66,7 +68,7 @@ final class ChunkWriter {
               new BytesEncoder(
                   new BytesBounds(column.type(), boundLength), limits, history, usesDeltaEncodings);
           case INT128 -> new Int128Encoder(column);
-          default -> new LongEncoder(column, limits, usesDeltaEncodings);
+          default -> new LongEncoder(column, limits, history, usesDeltaEncodings);
         };
     repetitions = new LevelBuffer(column.repetitionLevel());
     definitions = new LevelBuffer(column.definitionLevel());
@@ -149,6 +151,7 @@ final class ChunkWriter {
       encoder.addValues(values);
     }
     valueCount += values.rowCount();
+    pageValueCount += values.rowCount();
     pageEntryCount += addedEntryCount;
     rowCount += addedRowCount;
     if (pageEntryCount >= maxPageEntryCount || encoder.isPageFull()) {
@@ -164,15 +167,24 @@ final class ChunkWriter {
       repetitions.writePage(content);
       definitions.writePage(content);
     }
+    int valuesStart = content.getSize();
     Encoding encoding = encoder.writePage(content);
+    int valuesBytes = content.getSize() - valuesStart;
 
     pageCounts.merge(encoding, 1, Integer::sum);
-    history.getPolicy(encoding).compressPage();
+    history
+        .getPolicy(encoding)
+        .compressPage(
+            compressor,
+            encoding == Encoding.PLAIN && pageValueCount > 0 && valuesBytes % pageValueCount == 0
+                ? new FixedWidthValues(valuesStart, valuesBytes / pageValueCount)
+                : null);
     StoredPage page = storePage(PageType.DATA_PAGE, encoding, pageEntryCount);
     pages.add(new DataPage(page, pageFirstRow));
     pageFirstRow = rowCount;
     entryCount += pageEntryCount;
     pageEntryCount = 0;
+    pageValueCount = 0;
   }
 
   private StoredPage writeDictionaryPage() {

@@ -1,31 +1,31 @@
 package io.lineal.format.parquet.write;
 
-import io.lineal.core.type.Layout;
 import java.util.EnumMap;
 import java.util.Map;
 import org.apache.parquet.format.Encoding;
 
-/** What the earlier chunks of a column have shown, also those in the writer's other files. */
+/** What the earlier chunks of a column have shown, also those in other files. */
 final class ColumnHistory {
   /** Fewer values can all differ although the column has few distinct ones. */
   private static final int MIN_SAMPLE_VALUE_COUNT = 4096;
 
-  private static final int DICTIONARY_SKIP_FACTOR = 16;
+  /** After a rejected dictionary, this many times its values have none. It doubles each time. */
+  private static final int MIN_SKIP_FACTOR = 16;
 
-  private final PageCompressor compressor;
+  private static final int MAX_SKIP_FACTOR = 512;
+
   private final boolean hasStrings;
   private final Map<Encoding, CompressionPolicy> policies = new EnumMap<>(Encoding.class);
   private long remainingDirectValueCount;
+  private int skipFactor = MIN_SKIP_FACTOR;
 
-  ColumnHistory(PageCompressor compressor, LeafColumn column) {
-    this.compressor = compressor;
-    hasStrings = column.type().getLayout() == Layout.BYTES;
+  ColumnHistory(boolean hasStrings) {
+    this.hasStrings = hasStrings;
   }
 
   CompressionPolicy getPolicy(Encoding encoding) {
     return policies.computeIfAbsent(
-        encoding,
-        _ -> new CompressionPolicy(compressor, hasStrings && encoding != Encoding.RLE_DICTIONARY));
+        encoding, _ -> new CompressionPolicy(hasStrings && encoding != Encoding.RLE_DICTIONARY));
   }
 
   boolean shouldTryDictionary() {
@@ -35,7 +35,8 @@ final class ColumnHistory {
   /** Records that a chunk's first {@code valueCount} values were too distinct for a dictionary. */
   void recordRejectedDictionary(int valueCount) {
     if (valueCount >= MIN_SAMPLE_VALUE_COUNT) {
-      remainingDirectValueCount = (long) DICTIONARY_SKIP_FACTOR * valueCount;
+      remainingDirectValueCount = (long) skipFactor * valueCount;
+      skipFactor = Math.min(2 * skipFactor, MAX_SKIP_FACTOR);
     }
   }
 

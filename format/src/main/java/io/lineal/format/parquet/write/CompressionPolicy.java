@@ -1,11 +1,13 @@
 package io.lineal.format.parquet.write;
 
 import io.lineal.format.parquet.write.PageCompressor.Effort;
+import io.lineal.format.parquet.write.PageCompressor.FixedWidthValues;
+import io.lineal.format.parquet.zstd.FixedWidthCompressor;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compresses one column's data pages of one encoding with the least effort that earlier pages
- * justify. It spans the files of a writer, because sampling would dominate a small file.
+ * justify.
  */
 final class CompressionPolicy {
   /** After a page that compresses to more than this share, the next pages are only copied. */
@@ -20,7 +22,7 @@ final class CompressionPolicy {
   private static final int MIN_SEARCH_SAMPLE_BYTES = 4 << 10;
 
   /** A choice of the search applies to this many times the bytes of its sample page. */
-  private static final int SEARCH_REUSE_FACTOR = 128;
+  private static final int SEARCH_REUSE_FACTOR = 512;
 
   private static final int SHORT_SAMPLE_BYTES = 128 << 10;
 
@@ -29,9 +31,10 @@ final class CompressionPolicy {
 
   private static final double MAX_SPARSE_SEARCH_GROWTH = 1.05;
   private static final double MAX_SMALL_TABLE_GROWTH = 1.02;
-  private static final double MAX_MEDIUM_TABLE_GROWTH = 1.07;
+  private static final double MAX_MEDIUM_TABLE_GROWTH = 1.09;
 
-  private final PageCompressor compressor;
+  private static final double MAX_FIXED_WIDTH_GROWTH = 1.15;
+
   private final Effort fullEffort;
   private long remainingCopiedBytes;
   private long remainingSearchBytes;
@@ -40,13 +43,27 @@ final class CompressionPolicy {
   /** Null until a page has been a sample. */
   private @Nullable Effort searchEffort;
 
-  CompressionPolicy(PageCompressor compressor, boolean hasStrings) {
+  /**
+   * The largest ratio at which pages keep the {@link FixedWidthCompressor}, or 0 if the last sample
+   * has rejected it.
+   */
+  private double maxFixedWidthRatio;
+
+  CompressionPolicy(boolean hasStrings) {
     fullEffort = hasStrings ? Effort.LARGE_TABLE : Effort.DEFAULT;
-    this.compressor = compressor;
   }
 
-  /** Compresses the compressor's content, and returns the size of the result. */
-  int compressPage() {
+  /** Returns whether the next page is compressed without a search, so that its size is free. */
+  boolean usesFixedWidth() {
+    return maxFixedWidthRatio > 0;
+  }
+
+  /**
+   * Compresses the compressor's content, and returns the size of the result.
+   *
+   * @param values null unless the content's values seem to have one width
+   */
+  int compressPage(PageCompressor compressor, @Nullable FixedWidthValues values) {
     if (!compressor.isAdaptive()) {
       return compressor.compressPage(Effort.DEFAULT);
     }
@@ -58,22 +75,45 @@ final class CompressionPolicy {
     remainingSearchBytes -= contentBytes;
     if (remainingSearchBytes < 0 || contentBytes > 2L * samplePageBytes) {
       searchEffort = null;
+      maxFixedWidthRatio = 0;
+    }
+    FixedWidthValues supported =
+        values != null && FixedWidthCompressor.supportsPage(contentBytes, values.width())
+            ? values
+            : null;
+    if (supported != null && usesFixedWidth()) {
+      int size = compressor.compressValues(supported);
+      if (size <= maxFixedWidthRatio * contentBytes) {
+        return size;
+      }
     }
     int size = compressor.compressPage(searchEffort == null ? fullEffort : searchEffort);
     if (size > INCOMPRESSIBLE_RATIO * contentBytes) {
       remainingCopiedBytes =
           contentBytes > MIN_SAMPLE_BYTES ? (long) COPIED_PAGE_COUNT * contentBytes : 0;
     } else if (searchEffort == null && contentBytes >= MIN_SEARCH_SAMPLE_BYTES) {
-      searchEffort = selectEffort(fullEffort, size);
-      remainingSearchBytes = (long) SEARCH_REUSE_FACTOR * contentBytes;
-      samplePageBytes = contentBytes;
+      sampleEfforts(compressor, supported, size);
     }
     return size;
   }
 
+  private void sampleEfforts(
+      PageCompressor compressor, @Nullable FixedWidthValues values, int compressedPageBytes) {
+    samplePageBytes = compressor.getContentBytes();
+    remainingSearchBytes = (long) SEARCH_REUSE_FACTOR * samplePageBytes;
+    double maxBytes = MAX_FIXED_WIDTH_GROWTH * compressedPageBytes;
+    if (values != null && compressor.measureValues(values) <= maxBytes) {
+      // The margin admits the variation among pages.
+      maxFixedWidthRatio = MAX_FIXED_WIDTH_GROWTH * maxBytes / samplePageBytes;
+    } else {
+      maxFixedWidthRatio = 0;
+      searchEffort = selectEffort(compressor, compressedPageBytes);
+    }
+  }
+
   /** Returns the least effort that gives the current page nearly the size of the full effort. */
-  private Effort selectEffort(Effort fullEffort, int compressedPageBytes) {
-    int fullEffortBytes = measureSample(fullEffort, SHORT_SAMPLE_BYTES, compressedPageBytes);
+  private Effort selectEffort(PageCompressor compressor, int compressedPageBytes) {
+    int fullEffortBytes = measureFullEffort(compressor, SHORT_SAMPLE_BYTES, compressedPageBytes);
     if (compressor.measureSample(Effort.SPARSE_SEARCH, SHORT_SAMPLE_BYTES)
         <= MAX_SPARSE_SEARCH_GROWTH * fullEffortBytes) {
       return Effort.SPARSE_SEARCH;
@@ -85,12 +125,13 @@ final class CompressionPolicy {
     return fullEffort == Effort.LARGE_TABLE
             && compressor.measureSample(Effort.MEDIUM_TABLE, LONG_SAMPLE_BYTES)
                 <= MAX_MEDIUM_TABLE_GROWTH
-                    * measureSample(fullEffort, LONG_SAMPLE_BYTES, compressedPageBytes)
+                    * measureFullEffort(compressor, LONG_SAMPLE_BYTES, compressedPageBytes)
         ? Effort.MEDIUM_TABLE
         : fullEffort;
   }
 
-  private int measureSample(Effort fullEffort, int sampleBytes, int compressedPageBytes) {
+  private int measureFullEffort(
+      PageCompressor compressor, int sampleBytes, int compressedPageBytes) {
     return sampleBytes >= compressor.getContentBytes()
         ? compressedPageBytes
         : compressor.measureSample(fullEffort, sampleBytes);

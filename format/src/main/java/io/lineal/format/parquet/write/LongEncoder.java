@@ -5,6 +5,7 @@ import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.codec.LittleEndian;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ConstantColumn;
+import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.LongColumn;
 import io.lineal.format.parquet.encoding.DeltaEncoder;
 import io.lineal.format.parquet.encoding.HybridEncoder;
@@ -30,6 +31,7 @@ final class LongEncoder implements ValueEncoder {
   private static final int EARLY_PAGE_COUNT = 8;
 
   private final DictionaryReservation reservation;
+  private final ColumnHistory history;
   private final Type physicalType;
   private final int valueBytes;
   private final int maxDictionaryBytes;
@@ -49,7 +51,9 @@ final class LongEncoder implements ValueEncoder {
   private int dictionarySize;
   private int dictionaryPageCount;
 
-  LongEncoder(LeafColumn column, ChunkLimits limits, boolean usesDeltaEncoding) {
+  LongEncoder(
+      LeafColumn column, ChunkLimits limits, ColumnHistory history, boolean usesDeltaEncoding) {
+    this.history = history;
     maxDictionaryBytes = limits.dictionaryBytes();
     this.usesDeltaEncoding = usesDeltaEncoding;
     reservation = new DictionaryReservation(limits.dictionaryBudget());
@@ -57,7 +61,10 @@ final class LongEncoder implements ValueEncoder {
     physicalType = column.element().getType();
     valueBytes =
         physicalType == Type.INT64 || physicalType == Type.DOUBLE ? Long.BYTES : Integer.BYTES;
-    dictionary = physicalType == Type.BOOLEAN ? null : new LongDictionary();
+    dictionary =
+        physicalType == Type.BOOLEAN || !history.shouldTryDictionary()
+            ? null
+            : new LongDictionary();
   }
 
   @Override
@@ -66,10 +73,19 @@ final class LongEncoder implements ValueEncoder {
     values = Buffers.ensureCapacity(values, count + rowCount);
     if (column instanceof ConstantColumn constant) {
       Arrays.fill(values, count, count + rowCount, ((LongColumn) constant.value()).values()[0]);
+    } else if (column instanceof DictionaryColumn view) {
+      gatherValues(((LongColumn) view.dictionary()).values(), view.ids(), rowCount, values, count);
     } else {
-      System.arraycopy(((LongColumn) column.flatten()).values(), 0, values, count, rowCount);
+      System.arraycopy(((LongColumn) column).values(), 0, values, count, rowCount);
     }
     count += rowCount;
+  }
+
+  private static void gatherValues(
+      long[] source, int[] rows, int rowCount, long[] target, int start) {
+    for (int i = 0; i < rowCount; i++) {
+      target[start + i] = source[rows[i]];
+    }
   }
 
   @Override
@@ -84,6 +100,9 @@ final class LongEncoder implements ValueEncoder {
       directEncoding = chooseDirectEncoding(output);
     }
     if (dictionary != null && count > 0 && !tryDictionary(dictionary)) {
+      if (dictionarySize == 0) {
+        history.recordRejectedDictionary(count);
+      }
       dictionary = null;
       dictionaryKeys = Heap.copyArray(dictionaryKeys, dictionarySize);
       ids = new int[0];
@@ -135,11 +154,15 @@ final class LongEncoder implements ValueEncoder {
     ids = Buffers.ensureCapacity(ids, count + HybridEncoder.PADDING);
     table.addKeys(values, count, ids);
     int size = table.getSize();
+    // Compression removes the high bytes that all values share, from entries and from plain pages.
+    double entryBytes =
+        valueBytes == Long.BYTES && directEncoding == Encoding.PLAIN
+            ? Math.min(bounds.countVaryingBytes() + 0.5, valueBytes)
+            : valueBytes;
     double pageBytes =
-        (double) (size - dictionarySize) * valueBytes
-            + count * (ValueEncoder.getIdWidth(size) / 8.0);
+        (size - dictionarySize) * entryBytes + count * (ValueEncoder.getIdWidth(size) / 8.0);
     double allowance = dictionaryPageCount++ < EARLY_PAGE_COUNT ? EARLY_DICTIONARY_ALLOWANCE : 1;
-    if (pageBytes > allowance * directBytesPerValue * count
+    if (pageBytes > allowance * Math.min(directBytesPerValue, entryBytes) * count
         || size > maxDictionaryBytes / valueBytes
         || !reservation.tryGrow(table.getRetainedBytes())) {
       reservation.shrinkTo((long) Long.BYTES * dictionarySize);
@@ -151,6 +174,7 @@ final class LongEncoder implements ValueEncoder {
   }
 
   private Encoding writeDirect(ByteWriter output) {
+    history.recordDirectValues(count);
     if (directEncoding == Encoding.DELTA_BINARY_PACKED && count > 0) {
       DeltaEncoder.writeValues(values, count, 8 * valueBytes, output);
       return Encoding.DELTA_BINARY_PACKED;

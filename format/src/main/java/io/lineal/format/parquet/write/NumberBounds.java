@@ -41,6 +41,11 @@ final class NumberBounds {
     maximum = upper;
   }
 
+  /** Returns how many low bytes can differ among the values of {@link #addLongs}. */
+  int countVaryingBytes() {
+    return Long.BYTES - Long.numberOfLeadingZeros(minimum ^ maximum) / Byte.SIZE;
+  }
+
   void addInt128s(Int128Column values) {
     valueCount += values.rowCount();
     for (int i = 0; i < values.rowCount(); i++) {

@@ -7,15 +7,14 @@ import io.airlift.compress.v3.snappy.SnappyJavaCompressor;
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.table.FileOptions;
 import io.lineal.format.parquet.write.ZstdContext.Parameter;
+import io.lineal.format.parquet.zstd.FixedWidthCompressor;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.zip.CRC32;
 import java.util.zip.Deflater;
@@ -33,6 +32,9 @@ public final class PageCompressor implements AutoCloseable {
   /** A page; both sizes include its header. */
   record StoredPage(List<ByteBuffer> parts, int storedBytes, int uncompressedBytes) {}
 
+  /** The values of a page's content, which extend from {@code start} to its end. */
+  record FixedWidthValues(int start, int width) {}
+
   /** The zstd parameters of a page; 0 selects the level's own value. */
   enum Effort {
     /** Skips entropy coding and nearly all searching, and so runs at copying speed. */
@@ -42,7 +44,7 @@ public final class PageCompressor implements AutoCloseable {
     /** The hash table stays in the L1 cache, and finds only recent and long repetitions. */
     SMALL_TABLE(1, 10, 7, 0),
     /** For text whose similar values are adjacent. The hash table fits the L1 cache. */
-    MEDIUM_TABLE(1, 13, 7, 4),
+    MEDIUM_TABLE(1, 12, 7, 4),
 
     DEFAULT(1, 0, 0, 0),
     /** For text with distant repetitions. The larger table more than repays the skipped bytes. */
@@ -69,21 +71,23 @@ public final class PageCompressor implements AutoCloseable {
   private static final int MAX_HEADER_BYTES = 64;
 
   private final FileOptions options;
-  private final Map<List<String>, ColumnHistory> histories = new HashMap<>();
+  private final EncodingHistory history;
   private final ZstdContext zstd = new ZstdContext();
   private final CRC32 crc = new CRC32();
   private final ByteWriter content = ByteWriter.createPooled();
   private final ByteWriter header = new ByteWriter();
   private final ByteWriter compressed = ByteWriter.createPooled();
+  private @Nullable FixedWidthCompressor fixedWidthCompressor;
   private int compressedSize;
   private @Nullable Effort configuredEffort;
 
-  public PageCompressor(FileOptions options) {
+  public PageCompressor(FileOptions options, EncodingHistory history) {
+    this.history = history;
     this.options = options;
   }
 
   ColumnHistory getHistory(LeafColumn column) {
-    return histories.computeIfAbsent(column.path(), _ -> new ColumnHistory(this, column));
+    return history.getColumnHistory(column);
   }
 
   FileOptions getOptions() {
@@ -122,6 +126,32 @@ public final class PageCompressor implements AutoCloseable {
           case UNCOMPRESSED -> copyResult(content.getBytes(), content.getSize());
         };
     return compressedSize;
+  }
+
+  /**
+   * Like {@link #compressPage} for content that ends with {@code values}, which {@link
+   * FixedWidthCompressor#supportsPage} accepts.
+   */
+  int compressValues(FixedWidthValues values) {
+    compressedSize = writeFrame(values, MAX_HEADER_BYTES);
+    return compressedSize;
+  }
+
+  /** Returns the size that {@link #compressValues} gives. The previous result remains. */
+  int measureValues(FixedWidthValues values) {
+    return writeFrame(values, MAX_HEADER_BYTES + compressedSize);
+  }
+
+  private int writeFrame(FixedWidthValues values, int offset) {
+    if (fixedWidthCompressor == null) {
+      fixedWidthCompressor = new FixedWidthCompressor();
+    }
+    int size = content.getSize();
+    byte[] target =
+        compressed.reserveBytes((long) offset + FixedWidthCompressor.getMaxFrameBytes(size));
+    return fixedWidthCompressor.writeFrame(
+            content.reserveBytes(0), values.start(), size, values.width(), target, offset)
+        - offset;
   }
 
   private int writeBlock(Compressor codec) {

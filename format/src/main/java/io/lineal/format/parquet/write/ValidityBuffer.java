@@ -8,7 +8,7 @@ import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.format.parquet.encoding.HybridEncoder;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The definition levels of one page of a top-level primitive column, as one bit per row. */
 final class ValidityBuffer {
@@ -19,23 +19,30 @@ final class ValidityBuffer {
     return 8L * words.length;
   }
 
-  /** Adds the levels of {@code column}, and returns its non-null rows. */
+  /** Adds the levels of {@code column}, and returns a view of its non-null rows. */
   Column addColumn(Column column) {
     int rowCount = column.rowCount();
-    long[] validity = Heap.allocateLongs(Math.ceilDiv(rowCount, Long.SIZE));
-    words = Buffers.ensureCapacity(words, count / Long.SIZE + validity.length + 1);
-    boolean mayHaveNulls = column.mayHaveNulls();
-    int valueCount = 0;
-    for (int i = 0; i < validity.length; i++) {
-      int length = Math.min(Long.SIZE, rowCount - i * Long.SIZE);
-      long nullBits = mayHaveNulls ? readNullBits(column, i * Long.SIZE, length) : 0;
-      validity[i] = ~nullBits & (-1L >>> (Long.SIZE - length));
-      valueCount += Long.bitCount(validity[i]);
-      appendBits(validity[i], length);
+    words = Buffers.ensureCapacity(words, (count + rowCount) / Long.SIZE + 2);
+    FlatColumn base = Column.getBase(column);
+    boolean[] nulls = base.nulls();
+    if (nulls == null || column instanceof ConstantColumn) {
+      boolean isNull = nulls != null && nulls[0];
+      for (int start = 0; start < rowCount; start += Long.SIZE) {
+        int length = Math.min(Long.SIZE, rowCount - start);
+        appendBits(isNull ? 0 : -1L >>> (Long.SIZE - length), length);
+      }
+      return isNull ? new ConstantColumn(0, base) : column;
     }
-    return valueCount == rowCount
-        ? column
-        : column.gatherRows(findSetBits(validity, valueCount), 0, valueCount);
+    int[] ids = column instanceof DictionaryColumn view ? view.ids() : null;
+    int[] valueRows = Heap.allocateInts(rowCount);
+    int valueCount = 0;
+    for (int start = 0; start < rowCount; start += Long.SIZE) {
+      int length = Math.min(Long.SIZE, rowCount - start);
+      long bits = selectValues(nulls, ids, start, length, valueRows, valueCount);
+      valueCount += Long.bitCount(bits);
+      appendBits(bits, length);
+    }
+    return valueCount == rowCount ? column : new DictionaryColumn(valueCount, valueRows, base);
   }
 
   /** Writes the level section of a version 1 page, and clears the buffer. */
@@ -57,36 +64,20 @@ final class ValidityBuffer {
     count += length;
   }
 
-  private static long readNullBits(Column column, int start, int length) {
+  /**
+   * Appends the base rows of the non-null rows from {@code start} to {@code valueRows}, without a
+   * branch, and returns their validity bits. {@code start} is a multiple of 64.
+   */
+  private static long selectValues(
+      boolean[] nulls, int @Nullable [] ids, int start, int length, int[] valueRows, int size) {
     long bits = 0;
-    switch (column) {
-      case FlatColumn flat -> {
-        boolean[] nulls = Objects.requireNonNull(flat.nulls());
-        for (int i = 0; i < length; i++) {
-          bits |= (long) (nulls[start + i] ? 1 : 0) << i;
-        }
-      }
-      case DictionaryColumn encoded -> {
-        boolean[] nulls = Objects.requireNonNull(encoded.dictionary().nulls());
-        int[] ids = encoded.ids();
-        for (int i = 0; i < length; i++) {
-          bits |= (long) (nulls[ids[start + i]] ? 1 : 0) << i;
-        }
-      }
-      case ConstantColumn constant -> bits = constant.isNull(0) ? -1 : 0;
+    for (int i = start, end = size; i < start + length; i++) {
+      int row = ids == null ? i : ids[i];
+      int isValid = nulls[row] ? 0 : 1;
+      valueRows[end] = row;
+      end += isValid;
+      bits |= (long) isValid << i;
     }
     return bits;
-  }
-
-  private static int[] findSetBits(long[] bits, int setCount) {
-    int[] indexes = Heap.allocateInts(setCount);
-    int size = 0;
-    for (int i = 0; i < bits.length; i++) {
-      long word = bits[i];
-      for (int end = size + Long.bitCount(word); size < end; size++, word &= word - 1) {
-        indexes[size] = i * Long.SIZE + Long.numberOfTrailingZeros(word);
-      }
-    }
-    return indexes;
   }
 }

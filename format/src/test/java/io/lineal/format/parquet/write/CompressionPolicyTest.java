@@ -11,8 +11,11 @@ import org.junit.jupiter.api.Test;
 class CompressionPolicyTest {
   private static final int PAGE_BYTES = 200_000;
 
-  @AutoClose private final PageCompressor compressor = new PageCompressor(FileOptions.DEFAULT);
-  private final CompressionPolicy policy = new CompressionPolicy(compressor, false);
+  @AutoClose
+  private final PageCompressor compressor =
+      new PageCompressor(FileOptions.DEFAULT, new EncodingHistory());
+
+  private final CompressionPolicy policy = new CompressionPolicy(false);
   private final Random random = new Random(1);
 
   @Test
@@ -67,6 +70,6 @@ class CompressionPolicyTest {
 
   private double compressPage(byte[] content) {
     compressor.startPage().writeBytes(content, 0, content.length);
-    return (double) policy.compressPage() / content.length;
+    return (double) policy.compressPage(compressor, null) / content.length;
   }
 }
