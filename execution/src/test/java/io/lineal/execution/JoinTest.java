@@ -109,6 +109,56 @@ class JoinTest {
     }
   }
 
+  static IntStream getSelectiveSeeds() {
+    return Seeds.getSeeds(4 * JoinType.values().length);
+  }
+
+  /** Few probe rows match, so a key filter applies, and the residual starts with a probe flag. */
+  @ParameterizedTest
+  @MethodSource("getSelectiveSeeds")
+  void matchesReferenceWhereMostProbeRowsAreRejected(int seed) {
+    RandomRows random = new RandomRows(seed);
+    JoinType type = List.of(JoinType.values()).get(seed % JoinType.values().length);
+    int keyCount = random.pick(List.of(1, 2));
+    List<DataType> types = new ArrayList<>(random.pickKeyTypes(keyCount));
+    types.addAll(List.of(DataType.INT, DataType.BOOLEAN));
+    List<Integer> cardinalities = new ArrayList<>(List.of(1000, 2).subList(0, keyCount));
+    cardinalities.addAll(List.of(10, 2));
+    List<Integer> keyColumns = Columns.createIndexes(0, keyCount);
+    TestStage stage = new TestStage(directory);
+    List<List<List<Object>>> probeRows = new ArrayList<>();
+    List<List<List<Object>>> buildRows = new ArrayList<>();
+    for (int task = 0; task < 2; task++) {
+      probeRows.add(random.createRows(types, cardinalities, 2000));
+      buildRows.add(
+          Reference.groupRows(random.createRows(types, cardinalities, 60), keyColumns)
+              .values()
+              .stream()
+              .map(List::getFirst)
+              .toList());
+    }
+    Expression flag = new Expression.ColumnReference(keyCount + 1, DataType.BOOLEAN);
+    PlanNode.Join join =
+        createJoin(
+            stage.addShuffle(random, types, probeRows),
+            stage.addShuffle(random, types, buildRows),
+            type,
+            keyColumns.stream()
+                .map(i -> new PlanNode.JoinKey(i, i, random.getRandom().nextInt(3) == 0))
+                .toList(),
+            new Expression.Call(
+                "and",
+                List.of(flag, createLessThan(keyCount, types.size() + keyCount)),
+                DataType.BOOLEAN,
+                null));
+    List<List<Object>> expected = new ArrayList<>();
+    for (int task = 0; task < 2; task++) {
+      assertThat(joinRows(join, probeRows.get(task), buildRows.get(task), expected)).isTrue();
+    }
+
+    Reference.assertSameRows(stage.run(join).rows(), expected);
+  }
+
   @ParameterizedTest
   @EnumSource(value = JoinType.class, names = "SINGLE", mode = EnumSource.Mode.EXCLUDE)
   void spillsWhenOneKeyHolds30PercentOfTheBuildRows(JoinType type) {
@@ -292,6 +342,11 @@ class JoinTest {
   private static Optional<Boolean> evaluateCondition(
       PlanNode.Join join, List<Object> probe, List<Object> build) {
     int keyCount = join.keys().size();
+    if (join.residual() instanceof Expression.Call call
+        && call.function().equals("and")
+        && !Boolean.TRUE.equals(probe.getLast())) {
+      return Optional.of(false);
+    }
     if (join.residual() != null
         && !(probe.get(keyCount) instanceof Long left
             && build.get(keyCount) instanceof Long right

@@ -1,5 +1,6 @@
 package io.lineal.functions;
 
+import io.lineal.functions.expression.FlagNode;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression;
@@ -120,6 +121,10 @@ final class ExpressionCompiler {
       return compiled;
     }
     compiled = compileCall(call);
+    if (compiled.inputs() == SEVERAL_COLUMNS && FlagNode.isFlagExpression(call)) {
+      compiled =
+          new Compiled(new FlagNode(call, compiled.node(), this::getColumnSlot), SEVERAL_COLUMNS);
+    }
     if (compiled.inputs() == NO_COLUMN) {
       return new Compiled(new ConstantNode(compiled.node()), NO_COLUMN);
     }

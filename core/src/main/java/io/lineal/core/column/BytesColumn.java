@@ -104,15 +104,19 @@ public final class BytesColumn implements FlatColumn {
   @Override
   public BytesColumn gatherRows(int[] rows, int offset, int count) {
     boolean[] resultNulls = NullFlags.gatherFlags(nulls, rows, offset, count);
-    if (packed != null) {
-      BytesColumn result =
-          new BytesColumn(count, packed.gatherRows(rows, offset, count), resultNulls);
-      long[] rowHashes = hashes;
-      if (rowHashes != null) {
-        result.hashes = LongColumn.gatherValues(rowHashes, rows, offset, count);
-      }
-      return result;
+    BytesColumn result =
+        packed != null
+            ? new BytesColumn(count, packed.gatherRows(rows, offset, count), resultNulls)
+            : gatherText(rows, offset, count, resultNulls);
+    long[] rowHashes = hashes;
+    if (rowHashes != null) {
+      result.hashes = LongColumn.gatherValues(rowHashes, rows, offset, count);
     }
+    return result;
+  }
+
+  private BytesColumn gatherText(
+      int[] rows, int offset, int count, boolean @Nullable [] resultNulls) {
     int[] resultOffsets = Heap.allocateInts(count + 1);
     BytesGather.computeOffsets(this, rows, offset, count, resultOffsets, 0);
     byte[] result = Heap.allocateBytes(resultOffsets[count]);

@@ -1,5 +1,6 @@
 package io.lineal.core.column;
 
+import java.util.Arrays;
 import io.lineal.core.Heap;
 import io.lineal.core.type.DataType;
 
@@ -28,6 +29,13 @@ public record ConstantColumn(int rowCount, FlatColumn value) implements Column {
 
   @Override
   public FlatColumn flatten() {
+    if (value instanceof LongColumn(_, long[] values, _) && !value.isNull(0)) {
+      long[] result = Heap.allocateLongs(rowCount);
+      if (values[0] != 0) {
+        Arrays.fill(result, values[0]);
+      }
+      return new LongColumn(rowCount, result, null);
+    }
     return value.gatherRows(Heap.allocateInts(rowCount), 0, rowCount);
   }
 

@@ -89,7 +89,7 @@ public final class StringBlock {
     }
     bytes = source;
     count = rowCount;
-    if (findMaxStart() > bytes.length - readableBytes) {
+    if (readableBytes > 0 && findMaxStart() > bytes.length - readableBytes) {
       copyWithPadding(readableBytes);
     }
   }

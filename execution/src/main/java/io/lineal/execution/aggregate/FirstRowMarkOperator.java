@@ -1,5 +1,8 @@
 package io.lineal.execution.aggregate;
 
+import io.lineal.functions.expression.Selections;
+import io.lineal.core.column.ColumnViews;
+import io.lineal.execution.key.RepeatFilter;
 import io.lineal.core.Heap;
 import io.lineal.core.column.FloatNormalizer;
 import io.lineal.core.column.LongColumn;
@@ -21,21 +24,24 @@ import java.util.Deque;
 import java.util.List;
 
 /**
- * Evaluates a {@link PlanNode.FirstRowMark}. It holds the input pages until it has seen all ids. An
+ * Evaluates a {@link PlanNode.FirstRowMark}. It holds the input pages until it has seen all ids, and
+ * groups only the rows whose keys a {@link RepeatFilter} finds repeated. An
  * input beyond its reservation is divided into spill partitions, each of which is read twice, so
  * that only the distinct keys of one partition must fit in memory.
  */
 public final class FirstRowMarkOperator implements Operator {
-  private record GroupedPage(Page page, int[] groupIds) {}
+  /** The rows of a page that may have duplicates, and the group of each. */
+  private record GroupedPage(Page page, int[] rows, int[] groupIds) {}
 
   private final BatchResources resources;
   private final Operator input;
   private final PlanNode.FirstRowMark node;
   private final List<DataType> keyTypes;
-  private final FloatNormalizer normalizer;
   private final KeyLookup lookup;
   private final MemoryReservation reservation;
   private KeyTable table;
+  private RepeatFilter filter;
+  private int[] selectedRows = new int[0];
   private long[] leastRowIds = new long[0];
 
   public FirstRowMarkOperator(
@@ -44,27 +50,39 @@ public final class FirstRowMarkOperator implements Operator {
     this.input = input;
     this.node = node;
     keyTypes = Columns.selectTypes(node.input().outputTypes(), node.keyColumns());
-    normalizer = FloatNormalizer.createForKeys(keyTypes);
     lookup = new KeyLookup(keyTypes);
     reservation = resources.createReservation();
     table = new KeyTable(keyTypes);
+    filter = new RepeatFilter(keyTypes);
   }
 
   @Override
   public PageSource openTask(int taskIndex) {
     clearGroups();
     PageSource pages = input.openTask(taskIndex);
-    Deque<GroupedPage> heldPages = new ArrayDeque<>();
+    Deque<Page> heldPages = new ArrayDeque<>();
     long heldBytes = 0;
+    long rowCount = 0;
     for (Page page = pages.nextPage(); page != null; page = pages.nextPage()) {
-      heldPages.add(new GroupedPage(page, addGroups(page)));
-      heldBytes += page.getRetainedBytes() + (long) Integer.BYTES * page.rowCount();
-      if (!reservation.tryResize(heldBytes + 2 * getGroupBytes())) {
-        PageSource earlierPages = () -> heldPages.isEmpty() ? null : heldPages.remove().page();
+      heldPages.add(page);
+      heldBytes += page.getRetainedBytes();
+      rowCount += page.rowCount();
+      if (!reservation.tryResize(heldBytes + RepeatFilter.computeBytes(rowCount) + getGroupBytes())) {
+        PageSource earlierPages = heldPages::poll;
         return markInPartitions(earlierPages.appendSource(() -> pages), 0);
       }
     }
-    PageSource markedPages = () -> heldPages.isEmpty() ? null : markRows(heldPages.remove());
+    filter.reset(rowCount);
+    heldPages.forEach(page -> filter.addRows(selectKeys(page)));
+    Deque<GroupedPage> groupedPages = new ArrayDeque<>();
+    for (Page page : heldPages) {
+      groupedPages.add(groupRepeatedRows(page));
+      heldBytes += 2L * Integer.BYTES * groupedPages.getLast().rows().length;
+      if (!reservation.tryResize(heldBytes + 2 * getGroupBytes())) {
+        return markInPartitions(heldPages::poll, 0);
+      }
+    }
+    PageSource markedPages = () -> groupedPages.isEmpty() ? null : markRows(groupedPages.remove());
     return markedPages.runAtEnd(this::clearGroups);
   }
 
@@ -79,7 +97,7 @@ public final class FirstRowMarkOperator implements Operator {
 
   private PageSource markPartition(SpillFile file, int level) {
     for (int i = 0; i < file.getPageCount(); i++) {
-      addGroups(file.readPage(i));
+      groupAllRows(file.readPage(i));
       boolean isDivisible =
           level < SpillPartitioner.MAX_LEVEL && table.getGroupCount() > Page.TARGET_ROW_COUNT;
       if (!reservation.tryReserveGrowth(getGroupBytes()) && isDivisible) {
@@ -87,33 +105,51 @@ public final class FirstRowMarkOperator implements Operator {
       }
     }
     return file.consumePages()
-        .transformPages(page -> markRows(new GroupedPage(page, addGroups(page))))
+        .transformPages(page -> markRows(groupAllRows(page)))
         .runAtEnd(this::clearGroups);
   }
 
-  private int[] addGroups(Page page) {
-    int[] groupIds = Heap.allocateInts(page.rowCount());
+  private GroupedPage groupAllRows(Page page) {
+    return addGroups(page, selectKeys(page), Selections.selectAll(page.rowCount()));
+  }
+
+  private GroupedPage groupRepeatedRows(Page page) {
+    selectedRows = Columns.ensureLength(selectedRows, page.rowCount());
+    Page keys = selectKeys(page);
+    int count = filter.selectRepeatedRows(keys, selectedRows);
+    return addGroups(
+        page, ColumnViews.selectRows(keys, selectedRows, count), Heap.copyArray(selectedRows, count));
+  }
+
+  /** {@code keys} has those of {@code rows}. */
+  private GroupedPage addGroups(Page page, Page keys, int[] rows) {
+    int[] groupIds = Heap.allocateInts(rows.length);
     int oldGroupCount = table.getGroupCount();
-    lookup.addGroups(
-        table, normalizer.normalizePage(page.selectColumns(node.keyColumns())), groupIds);
+    if (rows.length > 0) {
+      lookup.addGroups(table, keys, groupIds);
+    }
     if (leastRowIds.length < table.getGroupCount()) {
       leastRowIds = Heap.copyArray(leastRowIds, 2 * table.getGroupCount());
     }
     Arrays.fill(leastRowIds, oldGroupCount, table.getGroupCount(), Long.MAX_VALUE);
     long[] rowIds = getRowIds(page);
-    for (int row = 0; row < page.rowCount(); row++) {
-      leastRowIds[groupIds[row]] = Math.min(leastRowIds[groupIds[row]], rowIds[row]);
+    for (int i = 0; i < rows.length; i++) {
+      leastRowIds[groupIds[i]] = Math.min(leastRowIds[groupIds[i]], rowIds[rows[i]]);
     }
-    return groupIds;
+    return new GroupedPage(page, rows, groupIds);
   }
 
   private Page markRows(GroupedPage grouped) {
     Page page = grouped.page();
-    long[] marks = Heap.allocateLongs(page.rowCount());
-    for (int row = 0; row < page.rowCount(); row++) {
-      marks[row] = leastRowIds[grouped.groupIds()[row]];
+    long[] marks = Heap.copyArray(getRowIds(page), page.rowCount());
+    for (int i = 0; i < grouped.rows().length; i++) {
+      marks[grouped.rows()[i]] = leastRowIds[grouped.groupIds()[i]];
     }
     return page.appendColumns(new LongColumn(page.rowCount(), marks, null));
+  }
+
+  private Page selectKeys(Page page) {
+    return page.selectColumns(node.keyColumns());
   }
 
   private long[] getRowIds(Page page) {
@@ -121,7 +157,7 @@ public final class FirstRowMarkOperator implements Operator {
   }
 
   private long getGroupBytes() {
-    return table.getRetainedBytes() + (long) Long.BYTES * leastRowIds.length;
+    return table.getRetainedBytes() + filter.getRetainedBytes() + (long) Long.BYTES * leastRowIds.length;
   }
 
   private void clearGroups() {
@@ -129,6 +165,7 @@ public final class FirstRowMarkOperator implements Operator {
       table.clear();
     } else {
       table = new KeyTable(keyTypes);
+      filter = new RepeatFilter(keyTypes);
       leastRowIds = new long[0];
     }
   }

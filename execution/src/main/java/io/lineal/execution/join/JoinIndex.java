@@ -1,5 +1,9 @@
 package io.lineal.execution.join;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.lineal.execution.key.KeyFilter;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.type.DataType;
@@ -13,12 +17,19 @@ import java.util.List;
 /** Maps each distinct key to its build rows. Several threads may read a finished index. */
 final class JoinIndex {
   /** An upper bound of the bytes per build row, without the key values. */
-  static final int BYTES_PER_ROW = 32;
+  static final int BYTES_PER_ROW = 36;
 
+  private final List<DataType> keyTypes;
   private final boolean hasOneIntegerKey;
   private final DenseKeyIndex denseIndex = new DenseKeyIndex();
   private final KeyTable table;
   private final KeyLookup buildLookup;
+  private final Map<Integer, KeyFilter> filtersByKey = new ConcurrentHashMap<>();
+  private final boolean[] nullableKeys;
+
+  /** Only decides when a filter is built, so threads may lose updates. */
+  private long probedRowCount;
+
   private int[] rowGroups = new int[0];
   private int[] pageGroups = new int[0];
   private int[] offsets = new int[0];
@@ -28,6 +39,8 @@ final class JoinIndex {
   private boolean isUnique;
 
   JoinIndex(List<DataType> keyTypes) {
+    this.keyTypes = keyTypes;
+    nullableKeys = new boolean[keyTypes.size()];
     hasOneIntegerKey =
         keyTypes.size() == 1
             && keyTypes.getFirst().getLayout() == Layout.LONG
@@ -40,6 +53,11 @@ final class JoinIndex {
   void indexRows(Page keys) {
     int rowCount = keys.rowCount();
     table.clear();
+    filtersByKey.clear();
+    probedRowCount = 0;
+    for (int key = 0; key < nullableKeys.length; key++) {
+      nullableKeys[key] = keys.getColumn(key).mayHaveNulls();
+    }
     rowGroups = Columns.ensureLength(rowGroups, rowCount);
     isDense = hasOneIntegerKey && denseIndex.tryIndexKeys((LongColumn) keys.getColumn(0));
     if (isDense) {
@@ -67,6 +85,25 @@ final class JoinIndex {
     } else {
       lookup.findGroups(table, keys, groupIds);
     }
+  }
+
+  boolean mayHaveNullKey(int key) {
+    return nullableKeys[key];
+  }
+
+  /**
+   * Returns the filter of one key column, once more rows than groups have asked for it.
+   *
+   * @param rowCount the probe rows that the caller would filter
+   */
+  @Nullable KeyFilter findFilter(int key, int rowCount) {
+    if (probedRowCount <= groupCount) {
+      probedRowCount += rowCount;
+    }
+    return isDense || probedRowCount <= groupCount
+        ? null
+        : filtersByKey.computeIfAbsent(
+            key, _ -> new KeyFilter(keyTypes.get(key), table.getKeys().getColumn(key)));
   }
 
   int getGroupCount() {

@@ -1,5 +1,7 @@
 package io.lineal.execution.join;
 
+import java.util.stream.Stream;
+import io.lineal.functions.expression.FlagNode;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.JoinType;
 import io.lineal.core.plan.PlanNode;
@@ -30,6 +32,10 @@ final class JoinLayout {
    */
   final int partitionKeyCount;
 
+  /** The leading conjuncts of the node's residual that are flags of the probe row. */
+  final @Nullable Expression probeCondition;
+
+  /** The other conjuncts. */
   final @Nullable PrunedExpressions residual;
 
   /** Null also for a null-aware join, which groups its rows in two ways. */
@@ -55,7 +61,13 @@ final class JoinLayout {
     partitionKeyCount = keyTypes.size() - (type == JoinType.NULL_AWARE_MARK ? 1 : 0);
     strictKeys =
         IntStream.range(0, partitionKeyCount).filter(i -> !node.keys().get(i).nullSafe()).toArray();
-    Expression predicate = node.residual();
+    List<Expression> conjuncts = splitConjuncts(node.residual());
+    int probeConjunctCount = (int) conjuncts.stream().takeWhile(this::isProbeFlag).count();
+    probeCondition = combineConjuncts(conjuncts.subList(0, probeConjunctCount));
+    Expression predicate =
+        probeConjunctCount == 0
+            ? node.residual()
+            : combineConjuncts(conjuncts.subList(probeConjunctCount, conjuncts.size()));
     residual = predicate == null ? null : PrunedExpressions.pruneColumns(List.of(predicate));
     overlap =
         predicate == null || type == JoinType.NULL_AWARE_MARK
@@ -102,5 +114,23 @@ final class JoinLayout {
     return type == JoinType.BUILD_OUTER
         || type == JoinType.FULL_OUTER
         || type == JoinType.BUILD_ANTI;
+  }
+
+  private boolean isProbeFlag(Expression conjunct) {
+    return type != JoinType.NULL_AWARE_MARK
+        && FlagNode.isFlagExpression(conjunct)
+        && PrunedExpressions.pruneColumns(List.of(conjunct)).columns().getLast() < probeTypes.size();
+  }
+
+  private static List<Expression> splitConjuncts(@Nullable Expression predicate) {
+    return predicate instanceof Expression.Call call && call.function().equals("and")
+        ? call.arguments().stream().flatMap(argument -> splitConjuncts(argument).stream()).toList()
+        : Stream.ofNullable(predicate).toList();
+  }
+
+  private static @Nullable Expression combineConjuncts(List<Expression> conjuncts) {
+    return conjuncts.size() > 1
+        ? new Expression.Call("and", conjuncts, DataType.BOOLEAN, null)
+        : conjuncts.stream().findFirst().orElse(null);
   }
 }

@@ -57,14 +57,16 @@ final class MatchMarks {
 
   LongColumn toBooleanColumn() {
     long[] values = new long[rowCount];
-    boolean[] nulls = new boolean[rowCount];
-    boolean hasNull = false;
+    long unknownBits = 0;
     for (int row = 0; row < rowCount; row++) {
       values[row] = marks[row] & MATCHED;
-      nulls[row] = marks[row] == UNKNOWN;
-      hasNull |= nulls[row];
+      unknownBits |= marks[row] & UNKNOWN;
     }
-    return new LongColumn(rowCount, values, hasNull ? nulls : null);
+    boolean[] nulls = unknownBits == 0 ? null : new boolean[rowCount];
+    for (int row = 0; nulls != null && row < rowCount; row++) {
+      nulls[row] = marks[row] == UNKNOWN;
+    }
+    return new LongColumn(rowCount, values, nulls);
   }
 
   Page toPage() {

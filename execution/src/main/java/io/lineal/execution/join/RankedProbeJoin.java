@@ -1,5 +1,10 @@
 package io.lineal.execution.join;
 
+import io.lineal.core.column.PageBuilder;
+import io.lineal.core.column.ConstantColumn;
+import io.lineal.core.column.ColumnViews;
+import io.lineal.core.column.Column;
+import io.lineal.execution.key.RowSelections;
 import io.lineal.core.Heap;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.SortKey;
@@ -31,6 +36,7 @@ final class RankedProbeJoin {
   private final PairCursor pairs;
   private final SpillingJoin mirroredJoin;
   private final MemoryReservation reservation;
+  private final Page nullRow;
 
   /** The build rows that may have a match. */
   private final BitSet matchedRows = new BitSet();
@@ -41,6 +47,8 @@ final class RankedProbeJoin {
   /** For each of {@link #matchedRows}, the least sort prefix of its known matches. */
   private long[] bestPrefixes = new long[0];
 
+  private int[] matchingRows = new int[0];
+
   RankedProbeJoin(BatchResources resources, JoinLayout layout, TableProber prober) {
     this.resources = resources;
     this.layout = layout;
@@ -50,6 +58,9 @@ final class RankedProbeJoin {
         new SpillingJoin(
             resources, new JoinLayout(Objects.requireNonNull(JoinMirror.mirrorJoin(layout.node))));
     reservation = resources.createReservation();
+    PageBuilder builder = new PageBuilder(layout.probeTypes);
+    builder.appendNullRow();
+    nullRow = builder.build();
   }
 
   PageSource joinTable(JoinTable table, PageSource probePages) {
@@ -80,6 +91,43 @@ final class RankedProbeJoin {
 
   private @Nullable Page selectCandidates(JoinTable table, Page page) {
     int[] groupIds = prober.findPageGroups(table, page);
+    // Most rows usually have no group, so the others are selected first, without their columns.
+    matchingRows = Columns.ensureLength(matchingRows, page.rowCount());
+    int count = RowSelections.selectNonNegative(groupIds, page.rowCount(), matchingRows);
+    if (count == 0) {
+      return null;
+    }
+    for (int i = 0; i < count; i++) {
+      groupIds[i] = groupIds[matchingRows[i]];
+    }
+    boolean[] selected = markCandidates(table, selectComparedColumns(page, count), groupIds);
+    int selectedCount = 0;
+    for (int i = 0; i < count; i++) {
+      matchingRows[selectedCount] = matchingRows[i];
+      selectedCount += selected[i] ? 1 : 0;
+    }
+    return Columns.filterRows(page, matchingRows, selectedCount);
+  }
+
+  /** Returns the matching rows, with NULL in the columns that no condition or ranking reads. */
+  private Page selectComparedColumns(Page page, int count) {
+    if (count == page.rowCount()) {
+      return page;
+    }
+    Column[] columns = new Column[page.columns().length];
+    for (int i = 0; i < columns.length; i++) {
+      boolean isRead =
+          i == layout.rankKeys.getFirst().column()
+              || (layout.residual != null && layout.residual.columns().contains(i));
+      columns[i] =
+          isRead
+              ? ColumnViews.selectRows(page.getColumn(i), matchingRows, count)
+              : new ConstantColumn(count, nullRow.getColumn(i).flatten());
+    }
+    return new Page(count, columns);
+  }
+
+  private boolean[] markCandidates(JoinTable table, Page page, int[] groupIds) {
     int[] rangeIds = Arrays.copyOf(groupIds, page.rowCount());
     pairs.startPage(page, rangeIds, table, table.getIndex());
     boolean[] selected = new boolean[page.rowCount()];
@@ -96,12 +144,7 @@ final class RankedProbeJoin {
       resources.checkCancelled();
       selectBestPairs(prefixes, selected);
     }
-    int count = 0;
-    for (int row = 0; row < selected.length; row++) {
-      rows[count] = row;
-      count += selected[row] ? 1 : 0;
-    }
-    return Columns.filterRows(page, rows, count);
+    return selected;
   }
 
   /** With a limit above 1 all prefixes are equal, since one better match excludes no row. */

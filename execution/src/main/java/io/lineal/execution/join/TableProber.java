@@ -1,5 +1,6 @@
 package io.lineal.execution.join;
 
+import io.lineal.functions.RowSelector;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.ConstantColumn;
@@ -24,8 +25,9 @@ final class TableProber {
   private final JoinLayout layout;
   private final JoinOutput output;
   private final PairCursor pairs;
-  private final KeyLookup lookup;
-  private final KeyLookup candidateLookup;
+  private final GroupFinder finder;
+  private final GroupFinder candidateFinder;
+  private final @Nullable RowSelector probeSelector;
   private final MatchMarks marks = new MatchMarks();
   private final BitSet matchedBuildRows = new BitSet(0);
   private int nextBuildRow;
@@ -46,8 +48,11 @@ final class TableProber {
     this.layout = layout;
     output = new JoinOutput(layout);
     pairs = new PairCursor(resources, layout);
-    lookup = KeyLookup.createForProbe(layout.keyTypes);
-    candidateLookup = new KeyLookup(layout.keyTypes.subList(0, layout.partitionKeyCount));
+    finder = new GroupFinder(layout.keyTypes, layout.strictKeys);
+    candidateFinder =
+        new GroupFinder(layout.keyTypes.subList(0, layout.partitionKeyCount), layout.strictKeys);
+    probeSelector =
+        layout.probeCondition == null ? null : resources.compilePredicate(layout.probeCondition);
   }
 
   PageSource joinPages(Pass pass, PageSource probePages) {
@@ -65,7 +70,10 @@ final class TableProber {
     table.indexRows();
     groupIds = Columns.ensureLength(groupIds, page.rowCount());
     rows = Columns.ensureLength(rows, page.rowCount());
-    findGroups(lookup, table.getIndex(), page.selectColumns(layout.probeKeyColumns));
+    finder.findGroups(table.getIndex(), page.selectColumns(layout.probeKeyColumns), groupIds);
+    if (probeSelector != null) {
+      retainGroups(page.rowCount(), probeSelector.selectRows(page, rows));
+    }
     return groupIds;
   }
 
@@ -99,44 +107,15 @@ final class TableProber {
     return PageSource.of(finishPage(pass, page));
   }
 
-  private void findGroups(KeyLookup keyLookup, JoinIndex index, Page keys) {
-    int count = selectNonNullRows(keys);
-    if (count == keys.rowCount()) {
-      index.findGroups(keyLookup, keys, groupIds);
-      return;
-    }
-    selectedGroupIds = Columns.ensureLength(selectedGroupIds, count);
-    if (count > 0) {
-      index.findGroups(keyLookup, ColumnViews.selectRows(keys, rows, count), selectedGroupIds);
-    }
-    Arrays.fill(groupIds, 0, keys.rowCount(), -1);
+  /** Removes the groups of all rows but {@code rows[0 .. count)}. */
+  private void retainGroups(int rowCount, int count) {
+    selectedGroupIds = Columns.ensureLength(selectedGroupIds, rowCount);
+    int[] retained = selectedGroupIds;
+    Arrays.fill(retained, 0, rowCount, -1);
     for (int i = 0; i < count; i++) {
-      groupIds[rows[i]] = selectedGroupIds[i];
+      retained[rows[i]] = groupIds[rows[i]];
     }
-  }
-
-  /**
-   * Returns the count of rows without a NULL in a strict key. If it is below the page's row count,
-   * {@code rows} lists them.
-   */
-  private int selectNonNullRows(Page keys) {
-    int count = keys.rowCount();
-    boolean isListed = false;
-    for (int key : layout.strictKeys) {
-      Column column = keys.getColumn(key);
-      boolean[] nulls = Column.getBase(column).nulls();
-      if (nulls != null) {
-        int keptCount = 0;
-        for (int i = 0; i < count; i++) {
-          int row = isListed ? rows[i] : i;
-          rows[keptCount] = row;
-          keptCount += nulls[Column.getBaseRow(column, row)] ? 0 : 1;
-        }
-        count = keptCount;
-        isListed = true;
-      }
-    }
-    return count;
+    System.arraycopy(retained, 0, groupIds, 0, rowCount);
   }
 
   /** Removes the group of each row whose null flag in {@code column} equals {@code isNull}. */
@@ -249,11 +228,11 @@ final class TableProber {
     Page otherKeys = keys.selectColumns(Columns.createIndexes(0, layout.partitionKeyCount));
     if (table.getRows().getColumn(layout.buildKeyColumns.getLast()).mayHaveNulls()) {
       Column nulls = ConstantColumn.createNulls(layout.keyTypes.getLast(), page.rowCount());
-      findGroups(lookup, table.getIndex(), otherKeys.appendColumns(nulls));
+      finder.findGroups(table.getIndex(), otherKeys.appendColumns(nulls), groupIds);
       markProbeRows(table, table.getIndex(), page, MatchMarks.UNKNOWN);
     }
     if (values.mayHaveNulls()) {
-      findGroups(candidateLookup, table.getCandidateIndex(), otherKeys);
+      candidateFinder.findGroups(table.getCandidateIndex(), otherKeys, groupIds);
       skipRows(values, false);
       markProbeRows(table, table.getCandidateIndex(), page, MatchMarks.UNKNOWN);
     }

@@ -16,6 +16,7 @@ public final class Hashes {
 
   private static final long COMBINE_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final long TABLE_MULTIPLIER = 0xD6E8FEB86659FD93L;
+  private static final long FILTER_MULTIPLIER = 0xFF51AFD7ED558CCDL;
   private static final long PARTITION_SEED = 0xA4093822299F31D0L;
   private static final long SPILL_SEED = 0x082EFA98EC4E6C89L;
   private static final long BYTES_SEED = 0xC52821E638D01377L;
@@ -47,6 +48,40 @@ public final class Hashes {
 
   static int getTableHash(long rowHash) {
     return (int) ((rowHash * TABLE_MULTIPLIER) >>> 32);
+  }
+
+  /** Returns the bits of an index into at least {@code minCount} positions, within bounds. */
+  static int getIndexBits(long minCount, int maxBits) {
+    return Math.clamp(Long.SIZE - Long.numberOfLeadingZeros(Math.max(minCount, 1) - 1), 12, maxBits);
+  }
+
+  /** Sets each position to {@code 64 - shift} bits of a hash, for a filter. */
+  static void computeBitPositions(long[] hashes, int count, int shift, int[] positions) {
+    for (int i = 0; i < count; i++) {
+      positions[i] = (int) ((hashes[i] * FILTER_MULTIPLIER) >>> shift);
+    }
+  }
+
+  /**
+   * Hashes the strings {@code bytes[starts[i] .. ends[endOffset + i])} like {@link #hashBytes}. The
+   * lengths of identifiers need neither a call nor an inner loop.
+   */
+  static void hashRanges(
+      byte[] bytes, int[] starts, int[] ends, int endOffset, int count, long[] target, int offset) {
+    for (int i = 0; i < count; i++) {
+      int start = starts[i];
+      int end = ends[endOffset + i];
+      int length = end - start;
+      if (length <= 16 || length > 48) {
+        target[offset + i] = hashBytes(bytes, start, end);
+        continue;
+      }
+      long state = absorbBlock(BYTES_SEED + length * COMBINE_MULTIPLIER, bytes, start, start + 8);
+      if (length > 32) {
+        state = absorbBlock(state, bytes, start + 16, start + 24);
+      }
+      target[offset + i] = absorbBlock(state, bytes, end - 16, end - 8);
+    }
   }
 
   /** Consumes 16 bytes per multiplication; the last block overlaps the one before it. */

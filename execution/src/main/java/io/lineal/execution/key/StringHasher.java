@@ -15,18 +15,24 @@ final class StringHasher {
       hashPacked(packed, column.rowCount(), target);
     } else {
       int[] offsets = column.offsets();
-      hashRanges(column.bytes(), offsets, offsets, 1, column.rowCount(), target, 0);
+      Hashes.hashRanges(column.bytes(), offsets, offsets, 1, column.rowCount(), target, 0);
     }
   }
 
   static void hashSelectedStrings(BytesColumn column, int[] rows, long[] target, int count) {
-    byte[] bytes = column.bytes();
     int[] offsets = column.offsets();
+    StringBlock block = StringBlock.getThreadBlock();
+    for (int start = 0; start < count; start += StringBlock.CAPACITY) {
+      int blockCount = Math.min(count - start, StringBlock.CAPACITY);
+      block.loadRows(column.bytes(), offsets, rows, start, blockCount, 0);
+      Hashes.hashRanges(
+          block.getBytes(), block.getStarts(), block.getEnds(), 0, blockCount, target, start);
+    }
+    block.releaseBytes();
     boolean[] nulls = column.nulls();
-    for (int i = 0; i < count; i++) {
-      int row = rows[i];
-      long hash = Hashes.hashBytes(bytes, offsets[row], offsets[row + 1]);
-      target[i] = nulls != null && nulls[row] ? Hashes.NULL_HASH : hash;
+    for (int i = 0; nulls != null && i < count; i++) {
+      long nullMask = -(long) (nulls[rows[i]] ? 1 : 0);
+      target[i] ^= (target[i] ^ Hashes.NULL_HASH) & nullMask;
     }
   }
 
@@ -36,7 +42,7 @@ final class StringHasher {
     for (int start = 0; start < rowCount; start += StringBlock.CAPACITY) {
       int count = Math.min(rowCount - start, StringBlock.CAPACITY);
       packed.pattern().formatIntoBlock(packed.fields(), start, count, block);
-      hashRanges(block.getBytes(), block.getStarts(), block.getEnds(), 0, count, target, start);
+      Hashes.hashRanges(block.getBytes(), block.getStarts(), block.getEnds(), 0, count, target, start);
     }
     block.releaseBytes();
     boolean[] outlierFlags = packed.outlierFlags();
@@ -47,13 +53,6 @@ final class StringHasher {
         target[row] =
             Hashes.hashBytes(packed.outliers().bytes(), offsets[index], offsets[index + 1]);
       }
-    }
-  }
-
-  private static void hashRanges(
-      byte[] bytes, int[] starts, int[] ends, int endOffset, int count, long[] target, int offset) {
-    for (int i = 0; i < count; i++) {
-      target[offset + i] = Hashes.hashBytes(bytes, starts[i], ends[endOffset + i]);
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.lineal.execution.runtime;
 
+import io.lineal.core.column.FlatColumn;
+import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.ArrayColumn;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
@@ -102,12 +104,21 @@ public final class RowSizes {
     };
   }
 
+  /** Returns an upper bound, which for a dictionary may count unreferenced entries. */
   public static long getMaxValueBytes(Column column) {
     if (column instanceof LongColumn || column instanceof Int128Column) {
       return sumBytes(column, 0, 1);
     }
     if (column instanceof BytesColumn bytes) {
       return bytes.getMaxLength();
+    }
+    if (column instanceof ConstantColumn constant) {
+      return sumBytes(constant.value(), 0, 1);
+    }
+    if (column instanceof DictionaryColumn(int rowCount, _, FlatColumn entries)
+        && (ColumnViews.isFixedWidth(entries)
+            || (entries instanceof BytesColumn && entries.rowCount() <= 4L * rowCount))) {
+      return getMaxValueBytes(entries);
     }
     long maxBytes = 0;
     for (int row = 0; row < column.rowCount(); row++) {

@@ -1,5 +1,6 @@
 package io.lineal.execution.key;
 
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
@@ -38,6 +39,11 @@ class HashesTest {
       long hash = Hashes.hashBytes(new byte[length], 0, length);
       assertThat(Hashes.hashBytes(padded, 3, 3 + length)).isEqualTo(hash);
       assertThat(hashes.add(hash)).isTrue();
+      byte[] text = new byte[length];
+      new Random(length).nextBytes(text);
+      long[] rangeHash = new long[1];
+      Hashes.hashRanges(text, new int[1], new int[] {length}, 0, 1, rangeHash, 0);
+      assertThat(rangeHash[0]).isEqualTo(Hashes.hashBytes(text, 0, length));
       for (int i = 0; i < length; i++) {
         byte[] changed = new byte[length];
         changed[i] = 1;
