@@ -1,6 +1,5 @@
 package io.lineal.functions;
 
-import io.lineal.functions.expression.FlagNode;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression;
@@ -20,6 +19,7 @@ import io.lineal.functions.expression.BloomMaskNode;
 import io.lineal.functions.expression.ConstantNode;
 import io.lineal.functions.expression.DictionaryNode;
 import io.lineal.functions.expression.FirstRankNode;
+import io.lineal.functions.expression.FlagNode;
 import io.lineal.functions.expression.LambdaNode;
 import io.lineal.functions.expression.Node;
 import io.lineal.functions.expression.PrefilterNode;

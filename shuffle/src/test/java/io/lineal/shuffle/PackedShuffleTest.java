@@ -53,7 +53,10 @@ class PackedShuffleTest {
     List<Page> pages = shufflePages(directory.resolve("first"), inputs);
     assertThat(pages).anyMatch(page -> ((BytesColumn) page.getColumn(0)).getPacked() != null);
 
-    List<Page> selected = pages.stream().map(page -> selectRandomRows(page, random)).toList();
+    List<Page> selected =
+        pages.stream()
+            .flatMap(page -> Stream.of(150, 150, 4000).map(n -> selectRandomRows(page, n, random)))
+            .toList();
     List<Page> text = createPages(random, seed + 1, 0);
     shufflePages(
         directory.resolve("second"),
@@ -83,8 +86,8 @@ class PackedShuffleTest {
         new Page(values.size(), new Column[] {JavaValues.createColumn(DataType.STRING, values)}));
   }
 
-  private static Page selectRandomRows(Page page, Random random) {
-    int[] rows = random.ints(1 + random.nextInt(3 * page.rowCount()), 0, page.rowCount()).toArray();
+  private static Page selectRandomRows(Page page, int maxCount, Random random) {
+    int[] rows = random.ints(1 + random.nextInt(maxCount), 0, page.rowCount()).toArray();
     return ColumnViews.selectRows(page, rows, rows.length);
   }
 

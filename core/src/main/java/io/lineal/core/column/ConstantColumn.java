@@ -1,8 +1,8 @@
 package io.lineal.core.column;
 
-import java.util.Arrays;
 import io.lineal.core.Heap;
 import io.lineal.core.type.DataType;
+import java.util.Arrays;
 
 /** Every row is row 0 of {@code value}. */
 public record ConstantColumn(int rowCount, FlatColumn value) implements Column {

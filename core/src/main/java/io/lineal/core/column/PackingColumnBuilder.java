@@ -11,6 +11,8 @@ final class PackingColumnBuilder extends ColumnBuilder {
   private BytesColumnBuilder text = new BytesColumnBuilder();
   private @Nullable PackedStringsBuilder packed;
 
+  private boolean hasOnlyNulls = true;
+
   @Override
   public BytesColumn build() {
     if (packed != null) {
@@ -22,6 +24,7 @@ final class PackingColumnBuilder extends ColumnBuilder {
   @Override
   public void clear() {
     super.clear();
+    hasOnlyNulls = true;
     text.clear();
     if (packed != null) {
       packed.clearOutliers();
@@ -37,15 +40,14 @@ final class PackingColumnBuilder extends ColumnBuilder {
 
   @Override
   void writeEmptyValue() {
-    if (packed != null) {
-      packed.writeNull(rowCount);
-    } else {
-      text.appendNull();
-    }
+    writeNull(rowCount);
   }
 
   @Override
   void writeRange(FlatColumn source, int start, int count) {
+    if (tryWriteNulls(source, count)) {
+      return;
+    }
     PackedStrings values = ((BytesColumn) source).getPacked();
     PackedStringsBuilder target = chooseForm(values);
     if (target != null && values != null) {
@@ -57,6 +59,9 @@ final class PackingColumnBuilder extends ColumnBuilder {
 
   @Override
   void writeRows(FlatColumn source, int[] rows, int offset, int count) {
+    if (tryWriteNulls(source, count)) {
+      return;
+    }
     PackedStrings values = ((BytesColumn) source).getPacked();
     PackedStringsBuilder target = chooseForm(values);
     if (target != null && values != null) {
@@ -66,12 +71,33 @@ final class PackingColumnBuilder extends ColumnBuilder {
     }
   }
 
+  /** A constant NULL has no form, so it must not decide that of the column. */
+  private boolean tryWriteNulls(FlatColumn source, int count) {
+    if (source.rowCount() != 1 || !source.isNull(0)) {
+      return false;
+    }
+    for (int i = 0; i < count; i++) {
+      writeNull(rowCount + i);
+    }
+    return true;
+  }
+
+  private void writeNull(int row) {
+    if (packed != null) {
+      packed.writeNull(row);
+    } else {
+      text.appendNull();
+    }
+  }
+
   /** Returns the builder that takes {@code values}, or null once the earlier rows are text. */
   private @Nullable PackedStringsBuilder chooseForm(@Nullable PackedStrings values) {
+    boolean isFirstValue = hasOnlyNulls;
+    hasOnlyNulls = false;
     if (values != null && packed != null && packed.getPattern().equals(values.pattern())) {
       return packed;
     }
-    if (values != null && rowCount == 0) {
+    if (values != null && (isFirstValue || rowCount == 0)) {
       packed = new PackedStringsBuilder(values.pattern(), capacity);
       text = new BytesColumnBuilder();
       return packed;

@@ -18,7 +18,10 @@ public final class PageBuilder {
   private PageBuilder(List<DataType> types, Function<DataType, ColumnBuilder> createBuilder) {
     Heap.checkColumns(types.size());
     this.types = types;
-    builders = types.stream().map(createBuilder).toArray(ColumnBuilder[]::new);
+    builders = new ColumnBuilder[types.size()];
+    for (int i = 0; i < builders.length; i++) {
+      builders[i] = createBuilder.apply(types.get(i));
+    }
   }
 
   /**

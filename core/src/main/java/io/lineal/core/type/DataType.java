@@ -111,7 +111,8 @@ public record DataType(TypeKind kind, int precision, int scale, List<Field> chil
 
   public boolean containsFloatingPoint() {
     return isFloatingPoint()
-        || children.stream().anyMatch(child -> child.type().containsFloatingPoint());
+        || (!children.isEmpty()
+            && children.stream().anyMatch(child -> child.type().containsFloatingPoint()));
   }
 
   public boolean isFloatingPoint() {

@@ -6,6 +6,7 @@ import io.lineal.core.pattern.PatternPart;
 import io.lineal.core.pattern.StringPattern;
 import io.lineal.core.type.DataType;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -88,6 +89,11 @@ class PackedStringsTest {
               case 2 -> packValues(PATTERNS.getLast(), values);
               default -> packValues(pattern, values);
             };
+        if (random.nextInt(3) == 0) {
+          Column nulls = ConstantColumn.createNulls(DataType.STRING, 2);
+          builder.appendPage(new Page(2, new Column[] {nulls}));
+          expected.addAll(Collections.nCopies(2, null));
+        }
         appendSomeRows(builder, source, values, expected, random);
         snapshots.add(builder.build());
       }

@@ -1,16 +1,14 @@
 package io.lineal.execution.aggregate;
 
-import io.lineal.functions.expression.Selections;
-import io.lineal.core.column.ColumnViews;
-import io.lineal.execution.key.RepeatFilter;
 import io.lineal.core.Heap;
-import io.lineal.core.column.FloatNormalizer;
+import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.type.DataType;
 import io.lineal.execution.key.KeyLookup;
 import io.lineal.execution.key.KeyTable;
+import io.lineal.execution.key.RepeatFilter;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.MemoryReservation;
@@ -18,16 +16,17 @@ import io.lineal.execution.runtime.Operator;
 import io.lineal.execution.runtime.PageSource;
 import io.lineal.execution.runtime.SpillFile;
 import io.lineal.execution.runtime.SpillPartitioner;
+import io.lineal.functions.expression.Selections;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 
 /**
- * Evaluates a {@link PlanNode.FirstRowMark}. It holds the input pages until it has seen all ids, and
- * groups only the rows whose keys a {@link RepeatFilter} finds repeated. An
- * input beyond its reservation is divided into spill partitions, each of which is read twice, so
- * that only the distinct keys of one partition must fit in memory.
+ * Evaluates a {@link PlanNode.FirstRowMark}. It holds the input pages until it has seen all ids,
+ * and groups only the rows whose keys a {@link RepeatFilter} finds repeated. An input beyond its
+ * reservation is divided into spill partitions, each of which is read twice, so that only the
+ * distinct keys of one partition must fit in memory.
  */
 public final class FirstRowMarkOperator implements Operator {
   /** The rows of a page that may have duplicates, and the group of each. */
@@ -67,7 +66,8 @@ public final class FirstRowMarkOperator implements Operator {
       heldPages.add(page);
       heldBytes += page.getRetainedBytes();
       rowCount += page.rowCount();
-      if (!reservation.tryResize(heldBytes + RepeatFilter.computeBytes(rowCount) + getGroupBytes())) {
+      if (!reservation.tryResize(
+          heldBytes + RepeatFilter.computeBytes(rowCount) + getGroupBytes())) {
         PageSource earlierPages = heldPages::poll;
         return markInPartitions(earlierPages.appendSource(() -> pages), 0);
       }
@@ -118,7 +118,9 @@ public final class FirstRowMarkOperator implements Operator {
     Page keys = selectKeys(page);
     int count = filter.selectRepeatedRows(keys, selectedRows);
     return addGroups(
-        page, ColumnViews.selectRows(keys, selectedRows, count), Heap.copyArray(selectedRows, count));
+        page,
+        ColumnViews.selectRows(keys, selectedRows, count),
+        Heap.copyArray(selectedRows, count));
   }
 
   /** {@code keys} has those of {@code rows}. */
@@ -157,7 +159,9 @@ public final class FirstRowMarkOperator implements Operator {
   }
 
   private long getGroupBytes() {
-    return table.getRetainedBytes() + filter.getRetainedBytes() + (long) Long.BYTES * leastRowIds.length;
+    return table.getRetainedBytes()
+        + filter.getRetainedBytes()
+        + (long) Long.BYTES * leastRowIds.length;
   }
 
   private void clearGroups() {

@@ -1,18 +1,18 @@
 package io.lineal.execution.join;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.lineal.execution.key.KeyFilter;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Layout;
+import io.lineal.execution.key.KeyFilter;
 import io.lineal.execution.key.KeyLookup;
 import io.lineal.execution.key.KeyTable;
 import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.CountingSort;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Maps each distinct key to its build rows. Several threads may read a finished index. */
 final class JoinIndex {

@@ -1,7 +1,5 @@
 package io.lineal.execution.join;
 
-import java.util.stream.Stream;
-import io.lineal.functions.expression.FlagNode;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.JoinType;
 import io.lineal.core.plan.PlanNode;
@@ -9,8 +7,12 @@ import io.lineal.core.plan.SortKey;
 import io.lineal.core.type.DataType;
 import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.PrunedExpressions;
+import io.lineal.execution.sort.RowSorter;
+import io.lineal.functions.expression.FlagNode;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the join operators derive from a plan node. Immutable. */
@@ -49,6 +51,7 @@ final class JoinLayout {
   final int rankLimit;
   final boolean ranksBuildRows;
   final boolean ranksProbeRows;
+  private final @Nullable RowSorter rankSorter;
 
   JoinLayout(PlanNode.Join node) {
     this.node = node;
@@ -81,6 +84,12 @@ final class JoinLayout {
     rankKeys =
         nearest == null ? List.of() : nearest.mapColumns(column -> column - keyOffset).keys();
     rankLimit = nearest == null ? 0 : nearest.limit();
+    rankSorter = ranksBuildRows ? new RowSorter(buildTypes, rankKeys) : null;
+  }
+
+  /** Returns the sorter of a join that {@link #ranksBuildRows}. */
+  RowSorter getRankSorter() {
+    return Objects.requireNonNull(rankSorter);
   }
 
   /** Returns whether the output has a row per matching pair, not just per matching row. */
@@ -119,7 +128,8 @@ final class JoinLayout {
   private boolean isProbeFlag(Expression conjunct) {
     return type != JoinType.NULL_AWARE_MARK
         && FlagNode.isFlagExpression(conjunct)
-        && PrunedExpressions.pruneColumns(List.of(conjunct)).columns().getLast() < probeTypes.size();
+        && PrunedExpressions.pruneColumns(List.of(conjunct)).columns().getLast()
+            < probeTypes.size();
   }
 
   private static List<Expression> splitConjuncts(@Nullable Expression predicate) {

@@ -24,8 +24,7 @@ final class RankedIndex {
 
   RankedIndex(JoinLayout layout, JoinIndex index, Page buildRows, Intervals intervals) {
     rows = Arrays.copyOf(index.getRows(), intervals.starts.length);
-    new RowSorter(layout.buildTypes, layout.rankKeys)
-        .sortGroups(buildRows, rows, index.getOffsets(), index.getGroupCount());
+    layout.getRankSorter().sortGroups(buildRows, rows, index.getOffsets(), index.getGroupCount());
     invertedStarts = new RunningMaximums(index, rows, intervals.starts, -1);
     ends = new RunningMaximums(index, rows, intervals.ends, 0);
   }

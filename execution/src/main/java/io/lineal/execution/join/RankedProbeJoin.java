@@ -1,13 +1,13 @@
 package io.lineal.execution.join;
 
-import io.lineal.core.column.PageBuilder;
-import io.lineal.core.column.ConstantColumn;
-import io.lineal.core.column.ColumnViews;
-import io.lineal.core.column.Column;
-import io.lineal.execution.key.RowSelections;
 import io.lineal.core.Heap;
+import io.lineal.core.column.Column;
+import io.lineal.core.column.ColumnViews;
+import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.Page;
+import io.lineal.core.column.PageBuilder;
 import io.lineal.core.plan.SortKey;
+import io.lineal.execution.key.RowSelections;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.MemoryReservation;

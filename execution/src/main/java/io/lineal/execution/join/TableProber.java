@@ -1,18 +1,16 @@
 package io.lineal.execution.join;
 
-import io.lineal.functions.RowSelector;
 import io.lineal.core.column.Column;
-import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JoinType;
-import io.lineal.execution.key.KeyLookup;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.PageSource;
 import io.lineal.execution.runtime.SpillFile;
+import io.lineal.functions.RowSelector;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;

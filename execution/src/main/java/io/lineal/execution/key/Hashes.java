@@ -52,7 +52,8 @@ public final class Hashes {
 
   /** Returns the bits of an index into at least {@code minCount} positions, within bounds. */
   static int getIndexBits(long minCount, int maxBits) {
-    return Math.clamp(Long.SIZE - Long.numberOfLeadingZeros(Math.max(minCount, 1) - 1), 12, maxBits);
+    return Math.clamp(
+        Long.SIZE - Long.numberOfLeadingZeros(Math.max(minCount, 1) - 1), 12, maxBits);
   }
 
   /** Sets each position to {@code 64 - shift} bits of a hash, for a filter. */

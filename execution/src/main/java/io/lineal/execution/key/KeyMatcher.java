@@ -67,6 +67,9 @@ final class KeyMatcher {
   }
 
   static boolean isEqual(DataType type, Column left, int leftRow, Column right, int rightRow) {
+    if (left.isNull(leftRow) || right.isNull(rightRow)) {
+      return left.isNull(leftRow) == right.isNull(rightRow);
+    }
     if (Column.getBase(left) instanceof BytesColumn first
         && Column.getBase(right) instanceof BytesColumn second
         && haveOnePattern(first, second)) {
@@ -128,6 +131,12 @@ final class KeyMatcher {
     int[] indexes = getStorageIndexes(column, rows, count);
     if (haveOnePattern(strings, stored)) {
       matchPacked(strings, indexes, stored, rows, count, groupIds);
+    } else if (strings.rowCount() == 1 && strings.isNull(0)) {
+      for (int i = 0; i < count; i++) {
+        if (!stored.isNull(groupIds[rows[i]])) {
+          addMismatch(rows[i]);
+        }
+      }
     } else if (!strings.hasText() && count < strings.rowCount() / 2) {
       BytesColumn selected = strings.gatherRows(indexes, 0, count);
       matchText(selected, Selections.selectAll(count), stored, rows, count, groupIds);

@@ -42,7 +42,8 @@ final class StringHasher {
     for (int start = 0; start < rowCount; start += StringBlock.CAPACITY) {
       int count = Math.min(rowCount - start, StringBlock.CAPACITY);
       packed.pattern().formatIntoBlock(packed.fields(), start, count, block);
-      Hashes.hashRanges(block.getBytes(), block.getStarts(), block.getEnds(), 0, count, target, start);
+      Hashes.hashRanges(
+          block.getBytes(), block.getStarts(), block.getEnds(), 0, count, target, start);
     }
     block.releaseBytes();
     boolean[] outlierFlags = packed.outlierFlags();

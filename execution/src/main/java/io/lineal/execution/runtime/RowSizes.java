@@ -1,12 +1,12 @@
 package io.lineal.execution.runtime;
 
-import io.lineal.core.column.FlatColumn;
-import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.ArrayColumn;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
+import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.DictionaryColumn;
+import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.Int128Column;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;

@@ -1,7 +1,7 @@
 package io.lineal.functions.expression;
 
-import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.Column;
+import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;

@@ -1,6 +1,5 @@
 package io.lineal.functions.expression;
 
-import io.lineal.functions.RowSelector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.column.Column;
@@ -9,6 +8,7 @@ import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
+import io.lineal.functions.RowSelector;
 import io.lineal.functions.TestExpressions;
 import java.util.Arrays;
 import java.util.List;

@@ -38,6 +38,7 @@ public final class SegmentWriter implements PageSink, AutoCloseable {
   private final FrameOutput output;
   private final List<RunIndex> runs = new ArrayList<>();
   private final long[] partitionBytes;
+  private final PageCoalescer coalescer;
   private RunGeometry geometry;
   private RunBuffer buffer;
   private int startedTaskCount;
@@ -56,6 +57,7 @@ public final class SegmentWriter implements PageSink, AutoCloseable {
     chunkArena = new BlockArena(pool);
     sortArrays = pool.takeSortArrays();
     buffer = new RunBuffer(shuffle, arena, chunkArena, sortArrays);
+    coalescer = new PageCoalescer(shuffle.getTypes(), this::bufferPage);
     partitionBytes = new long[shuffle.getPartitionCount()];
     try {
 
@@ -72,7 +74,16 @@ public final class SegmentWriter implements PageSink, AutoCloseable {
 
   @Override
   public void addPage(Page page, int @Nullable [] partitions) {
-    buffer.appendPage(page, Objects.requireNonNull(partitions, "partitions"));
+    Objects.requireNonNull(partitions, "partitions");
+    if (memoryLimitBytes >= PageCoalescer.MIN_WRITER_BYTES) {
+      coalescer.addPage(page, partitions);
+    } else {
+      bufferPage(page, partitions);
+    }
+  }
+
+  private void bufferPage(Page page, int[] partitions) {
+    buffer.appendPage(page, partitions);
     if (buffer.getRowCount() >= geometry.getMaxRunRows()
         || buffer.estimatePeakBytes() > memoryLimitBytes) {
       flushRun();
@@ -85,6 +96,7 @@ public final class SegmentWriter implements PageSink, AutoCloseable {
   }
 
   public Result finishSegment() {
+    coalescer.flushRows();
     flushRun();
     SegmentIndex index = new SegmentIndex(shuffle.getColumnCount(), List.copyOf(runs));
     try (output) {

@@ -40,6 +40,10 @@ public final class ShuffleOutput {
     return transferCost;
   }
 
+  List<DataType> getTypes() {
+    return types;
+  }
+
   int getColumnCount() {
     return types.size();
   }
