@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>io.lineal</groupId>
+      <artifactId>lineal-connect</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.lineal</groupId>
       <artifactId>lineal-worker</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -9,6 +9,7 @@ import io.lineal.cli.option.WorkerOptions;
 import io.lineal.cli.output.ReportFormat;
 import io.lineal.cli.output.TerminalText;
 import io.lineal.storage.Uris;
+import io.lineal.table.TableDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,6 +78,18 @@ public final class ClusterCommand {
                   "The job log, checkpoints and history; local or s3://. By default DIR/state.")
           @Nullable String state,
       @Option(
+              names = "--warehouse",
+              paramLabel = "DIR",
+              description =
+                  "The warehouse of jobs and sessions that name none. Without it, Spark Connect sessions use DIR/warehouse.")
+          @Nullable String warehouse,
+      @Option(
+              names = "--connect-port",
+              paramLabel = "PORT",
+              description =
+                  "Where Spark Connect clients connect. By default 15002, or another port if that is taken.")
+          @Nullable Integer connectPort,
+      @Option(
               names = "--no-warm-up",
               fallbackValue = "true",
               description = "Starts sooner, but the first jobs wait for the JIT compiler.")
@@ -96,13 +109,16 @@ public final class ClusterCommand {
               new ClusterSupervisor.Config(
                   cluster.directory(),
                   stateUri,
+                  warehouse == null ? null : TableDefinition.normalizeWarehouse(warehouse),
+                  connectPort,
                   coordinatorCount,
                   workers.getResources(DEFAULT_WORKER_COUNT),
                   restartDelay,
                   !skipWarmUp,
                   options.security.getOrGenerateToken(),
                   options.security.getOrGenerateWorkerSecret(),
-                  options.security.getTlsArguments()))
+                  options.security.getTlsArguments(),
+                  options.security.loadTlsContext()))
           .runCluster();
       return;
     }
@@ -110,12 +126,22 @@ public final class ClusterCommand {
         new ArrayList<>(command.root().commandLine().getParseResult().originalArgs());
     arguments.add(FOREGROUND_OPTION);
     cluster.startCluster(arguments, options.security.loadTlsContext());
-    String url = printStatus(cluster, options).url();
+    LocalCluster.Status status = printStatus(cluster, options);
+    String url = status.url();
     // A token that the user supplied may be long-lived, so it is never printed.
-    if (options.format != ReportFormat.JSON && options.security.findToken() == null) {
-      String token = Objects.requireNonNull(LocalCredentials.findCredentials(url)).token();
+    if (options.format == ReportFormat.JSON) {
+      return;
+    }
+    String token = "TOKEN";
+    if (options.security.findToken() == null) {
+      token = Objects.requireNonNull(LocalCredentials.findCredentials(url)).token();
       System.out.println("Web UI: " + url + "/#/jobs?token=" + token);
     }
+    System.out.printf(
+        "PySpark: export SPARK_REMOTE='%s/;%stoken=%s'%n",
+        status.connectUrl(),
+        options.security.getTlsArguments().isEmpty() ? "" : "use_ssl=true;",
+        token);
   }
 
   @Command(name = "status", description = "Prints the leader's URL and the live processes.")
@@ -140,6 +166,9 @@ public final class ClusterCommand {
             entry ->
                 rows.add(List.of("worker", Long.toString(entry.pid()), entry.dataDirectory())));
     System.out.print("Cluster URL: " + status.url() + "\n" + TerminalText.formatTable(rows));
+    if (status.connectUrl() != null) {
+      System.out.println("Spark Connect URL: " + status.connectUrl());
+    }
     return status;
   }
 

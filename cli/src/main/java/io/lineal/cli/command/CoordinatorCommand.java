@@ -3,12 +3,14 @@ package io.lineal.cli.command;
 import io.lineal.cli.ExitCodes;
 import io.lineal.cli.Logging;
 import io.lineal.cli.launch.ChildProcesses;
+import io.lineal.cli.launch.ClusterSupervisor;
 import io.lineal.cli.launch.LocalCredentials;
 import io.lineal.cli.launch.SampleJobs;
 import io.lineal.cli.launch.StateMounts;
 import io.lineal.cli.launch.UserSecrets;
 import io.lineal.cli.option.Converters;
 import io.lineal.cli.option.SecurityOptions;
+import io.lineal.connect.rpc.ConnectServer;
 import io.lineal.coordinator.Coordinator;
 import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.core.error.ErrorCode;
@@ -26,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.logging.Level;
@@ -65,6 +68,17 @@ public final class CoordinatorCommand implements Callable<Integer> {
       defaultValue = "127.0.0.1:7401",
       description = "Where workers connect. Beyond loopback it needs a worker secret.")
   InetSocketAddress controlAddress;
+
+  @Option(
+      names = "--connect-address",
+      paramLabel = "HOST:PORT",
+      arity = "0..1",
+      fallbackValue = "127.0.0.1:15002",
+      description = "Serves Spark Connect; without a value, on ${FALLBACK-VALUE}.")
+  @Nullable InetSocketAddress connectAddress;
+
+  @Option(names = ClusterSupervisor.CONNECT_WAREHOUSE_OPTION, hidden = true)
+  @Nullable String connectWarehouse;
 
   @Option(
       names = "--advertised-host",
@@ -131,10 +145,23 @@ public final class CoordinatorCommand implements Callable<Integer> {
       ChildProcesses.exitWithParent(() -> {});
     }
     // A signal needs no handler: all state is in the store, and a standby takes over.
-    try (Coordinator coordinator = Coordinator.start(config)) {
+    try (Coordinator coordinator = Coordinator.start(config);
+        ConnectServer _ = startConnectServer(coordinator, config)) {
       coordinator.awaitTermination();
     }
     return ExitCodes.FAILED;
+  }
+
+  private @Nullable ConnectServer startConnectServer(
+      Coordinator coordinator, CoordinatorConfig config) {
+    return connectAddress == null
+        ? null
+        : new ConnectServer(
+            coordinator,
+            config.stateUri(),
+            Addresses.resolveAddress(connectAddress),
+            Objects.requireNonNull(config.http()).clientSecurity(),
+            connectWarehouse == null ? config.defaultWarehouse() : connectWarehouse);
   }
 
   private static void createStateDirectory(String stateUri) {

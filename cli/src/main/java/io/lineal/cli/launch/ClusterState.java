@@ -9,8 +9,16 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The processes of a local cluster, which its supervisor keeps in {@code cluster.json}. */
-public record ClusterState(Member supervisor, List<Member> coordinators, List<Member> workers) {
+/**
+ * The processes of a local cluster, which its supervisor keeps in {@code cluster.json}.
+ *
+ * @param connectUrl null in a file of release 0.3.0 or earlier
+ */
+public record ClusterState(
+    Member supervisor,
+    List<Member> coordinators,
+    List<Member> workers,
+    @Nullable String connectUrl) {
   /**
    * A process.
    *

@@ -1,10 +1,14 @@
 package io.lineal.cli.launch;
 
+import com.google.common.base.Suppliers;
 import io.lineal.cli.Termination;
 import io.lineal.cli.option.SecurityOptions;
+import io.lineal.client.ClusterStatus;
+import io.lineal.client.LinealClient;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.protocol.Secret;
+import io.lineal.table.TableDefinition;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -16,26 +20,42 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the coordinators and workers of a local cluster, and restarts each one that exits. */
 public final class ClusterSupervisor {
-  /** The shape and credentials of a cluster; {@code stateUri} holds its job log and checkpoints. */
+  public static final String CONNECT_WAREHOUSE_OPTION = "--connect-warehouse";
+  private static final int DEFAULT_CONNECT_PORT = 15002;
+
+  /**
+   * The shape and credentials of a cluster.
+   *
+   * @param stateUri holds its job log and checkpoints
+   * @param connectPort null selects the default port, or else any
+   */
   public record Config(
       Path directory,
       String stateUri,
+      @Nullable String warehouse,
+      @Nullable Integer connectPort,
       int coordinatorCount,
       WorkerResources workers,
       Duration restartDelay,
       boolean warmUp,
       Secret token,
       Secret workerSecret,
-      List<String> tlsArguments) {}
+      List<String> tlsArguments,
+      @Nullable SSLContext tls) {}
 
   private final Config config;
   private final Map<String, SupervisedProcess> coordinatorsByUrl = new LinkedHashMap<>();
+  private final Map<String, Integer> connectPortsByUrl = new LinkedHashMap<>();
   private final List<SupervisedProcess> workers = new ArrayList<>();
   private final CompletableFuture<Void> stopRequest = new CompletableFuture<>();
 
@@ -58,7 +78,9 @@ public final class ClusterSupervisor {
             ErrorCode.INVALID_ARGUMENT, "A cluster already runs in " + config.directory());
       }
       Termination.addSignalAction(() -> stopRequest.complete(null));
+      ConnectRelay relay = bindRelay();
       createProcesses(cluster);
+      relay.startRelaying(createLeaderLookup());
       new LocalCredentials(List.copyOf(coordinatorsByUrl.keySet()), config.token().revealText())
           .saveCredentials();
       List<SupervisedProcess> processes =
@@ -66,12 +88,13 @@ public final class ClusterSupervisor {
       synchronized (this) {
         for (SupervisedProcess process : processes) {
           process.startSupervising(
-              getWarmUpArguments(), config.restartDelay(), () -> saveState(cluster));
+              getWarmUpArguments(), config.restartDelay(), () -> saveState(cluster, relay));
         }
-        saveState(cluster);
+        saveState(cluster, relay);
       }
       startLock.close();
       stopRequest.join();
+      relay.close();
       processes.stream()
           .map(SupervisedProcess::killProcess)
           .toList()
@@ -93,11 +116,12 @@ public final class ClusterSupervisor {
 
   private void createProcesses(LocalCluster cluster) throws IOException {
     Secret workerSecret = config.workerSecret();
-    List<Integer> ports = findFreePorts(2 * config.coordinatorCount());
+    List<Integer> ports = findFreePorts(3 * config.coordinatorCount());
     List<String> workerArguments = new ArrayList<>(config.tlsArguments());
     for (int index = 0; index < config.coordinatorCount(); index++) {
-      String httpAddress = "127.0.0.1:" + ports.get(2 * index);
-      String controlAddress = "127.0.0.1:" + ports.get(2 * index + 1);
+      String httpAddress = "127.0.0.1:" + ports.get(3 * index);
+      String controlAddress = "127.0.0.1:" + ports.get(3 * index + 1);
+      int connectPort = ports.get(3 * index + 2);
       List<String> arguments =
           new ArrayList<>(
               List.of(
@@ -105,7 +129,14 @@ public final class ClusterSupervisor {
                   ChildProcesses.SUPERVISED_OPTION,
                   "--state=" + config.stateUri(),
                   "--http-address=" + httpAddress,
-                  "--control-address=" + controlAddress));
+                  "--control-address=" + controlAddress,
+                  "--connect-address=127.0.0.1:" + connectPort,
+                  config.warehouse() != null
+                      ? "--warehouse=" + config.warehouse()
+                      : CONNECT_WAREHOUSE_OPTION
+                          + "="
+                          + TableDefinition.normalizeWarehouse(
+                              config.directory().resolve("warehouse").toString())));
       arguments.addAll(config.tlsArguments());
       ProcessBuilder command =
           ChildProcesses.createCommand(
@@ -115,9 +146,9 @@ public final class ClusterSupervisor {
       command.environment().put(SecurityOptions.TOKEN_VARIABLE, config.token().revealText());
       command.environment().put(SecurityOptions.WORKER_SECRET_VARIABLE, workerSecret.revealText());
       command.environment().remove("LINEAL_CONFIG");
-      coordinatorsByUrl.put(
-          (config.tlsArguments().isEmpty() ? "http://" : "https://") + httpAddress,
-          new SupervisedProcess(command, null));
+      String url = (config.tlsArguments().isEmpty() ? "http://" : "https://") + httpAddress;
+      connectPortsByUrl.put(url, connectPort);
+      coordinatorsByUrl.put(url, new SupervisedProcess(command, null));
       workerArguments.add("--coordinator-address=" + controlAddress);
     }
     for (int index = 0; index < config.workers().workerCount(); index++) {
@@ -132,7 +163,7 @@ public final class ClusterSupervisor {
     }
   }
 
-  private synchronized void saveState(LocalCluster cluster) {
+  private synchronized void saveState(LocalCluster cluster, ConnectRelay relay) {
     cluster.saveState(
         new ClusterState(
             ClusterState.Member.describeProcess(
@@ -148,7 +179,40 @@ public final class ClusterSupervisor {
                     worker ->
                         ClusterState.Member.describeProcess(
                             worker.getProcess().pid(), String.valueOf(worker.getDataDirectory())))
-                .toList()));
+                .toList(),
+            relay.getUrl()));
+  }
+
+  private ConnectRelay bindRelay() {
+    Integer port = config.connectPort();
+    ConnectRelay relay =
+        port == null ? ConnectRelay.tryBind(DEFAULT_CONNECT_PORT) : ConnectRelay.bindPort(port);
+    while (relay == null) {
+      relay = ConnectRelay.tryBind(findFreePorts(1).getFirst());
+    }
+    return relay;
+  }
+
+  /** The client makes a coordinator prove its token, so the lookup names no other process. */
+  private Supplier<Optional<Integer>> createLeaderLookup() {
+    Supplier<LinealClient> client =
+        Suppliers.memoize(
+            () ->
+                LinealClient.createWithTokenSupplier(
+                    List.copyOf(connectPortsByUrl.keySet()),
+                    config.token()::revealText,
+                    config.tls(),
+                    Duration.ZERO));
+    return () -> {
+      try {
+        return client.get().getClusterStatus().coordinators().stream()
+            .filter(ClusterStatus.CoordinatorStatus::leader)
+            .findFirst()
+            .map(leader -> connectPortsByUrl.get(leader.url()));
+      } catch (LinealException _) {
+        return Optional.empty();
+      }
+    };
   }
 
   /**

@@ -28,7 +28,10 @@ import org.jspecify.annotations.Nullable;
 public record LocalCluster(Path directory) {
   /** The output of {@code cluster status}; it lists the processes that are alive. */
   public record Status(
-      String url, List<CoordinatorEntry> coordinators, List<WorkerEntry> workers) {}
+      String url,
+      @Nullable String connectUrl,
+      List<CoordinatorEntry> coordinators,
+      List<WorkerEntry> workers) {}
 
   public record CoordinatorEntry(long pid, String role, String url) {}
 
@@ -109,6 +112,7 @@ public record LocalCluster(Path directory) {
     ClusterState current = Objects.requireNonNullElse(findState(), state);
     return new Status(
         Objects.requireNonNullElse(leaderUrl, state.getUrls().getFirst()),
+        state.connectUrl(),
         listAlive(current.coordinators())
             .map(
                 member ->

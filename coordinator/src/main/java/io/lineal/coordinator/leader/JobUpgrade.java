@@ -1,6 +1,7 @@
 package io.lineal.coordinator.leader;
 
 import io.lineal.client.JobRequest;
+import io.lineal.client.SubmissionKeys;
 import io.lineal.coordinator.common.Threads;
 import io.lineal.coordinator.history.JobAttachment;
 import io.lineal.coordinator.planning.JobPlanner;
@@ -114,6 +115,9 @@ final class JobUpgrade {
                     new IllegalStateException(
                         "The log lacks the job's parameters, table options or unused tables"));
     checkNoCommit(outline);
+    if (SubmissionKeys.isSessionKey(outline.submissionKey())) {
+      throw new IllegalStateException("The log lacks the temporary views of the job's session");
+    }
     JobPlan plan =
         jobPlanner.planJob(
             request,

@@ -38,6 +38,10 @@ public final class ProcessCluster implements AutoCloseable {
     return initialStatus.url();
   }
 
+  public String getConnectUrl() {
+    return Objects.requireNonNull(initialStatus.connectUrl());
+  }
+
   public LocalCluster.Status getStatus() {
     return readStatus(List.of("cluster", "status", directoryOption, "--format=json"));
   }

@@ -294,7 +294,7 @@ class CommandLineTest {
               live.workers().getFirst().startId());
       Serialization.JSON.writeValue(
           staleDirectory.resolve("cluster.json").toFile(),
-          new ClusterState(staleSupervisor, List.of(), List.of()));
+          new ClusterState(staleSupervisor, List.of(), List.of(), null));
 
       LINEAL.runCommand("cluster", "stop", "--directory=" + staleDirectory).getCheckedOutput();
 

@@ -1,0 +1,321 @@
+package io.lineal.connect.execution;
+
+import io.lineal.connect.arrow.ArrowRows;
+import io.lineal.connect.session.SessionRecord;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import io.lineal.planner.ScriptAnalysis;
+import io.lineal.planner.parser.SqlText;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.spark.connect.proto.Catalog;
+import org.jspecify.annotations.Nullable;
+
+/** Answers {@code spark.catalog} from SHOW and DESCRIBE, without a job. */
+record CatalogRequests(Operation operation) {
+  private static final Pattern NAME_PART =
+      Pattern.compile("\\G(?:`((?:[^`]|``)++)`|([^.`]++))(?:\\.(?!$)|$)");
+  private static final Set<String> BOOLEAN_COLUMNS =
+      Set.of("isTemporary", "nullable", "isPartition", "isBucket", "isCluster");
+  private static final List<Field> DATABASE_FIELDS =
+      createFields("name", "catalog", "description", "locationUri");
+  private static final List<Field> TABLE_FIELDS =
+      createFields("name", "catalog", "namespace", "description", "tableType", "isTemporary");
+  private static final List<Field> COLUMN_FIELDS =
+      createFields(
+          "name", "description", "dataType", "nullable", "isPartition", "isBucket", "isCluster");
+
+  ArrowRows handleRequest(Catalog request) {
+    return switch (request.getCatTypeCase()) {
+      case CURRENT_CATALOG -> createValue(getCatalogName());
+      case CURRENT_DATABASE -> createValue(getCurrentNamespace());
+      case LIST_CATALOGS ->
+          new ArrowRows(
+              createFields("name", "description"),
+              listNames("SHOW CATALOGS", request.getListCatalogs().getPattern())
+                  .map(name -> createRow(name, null))
+                  .toList());
+      case SET_CURRENT_CATALOG -> {
+        if (!request.getSetCurrentCatalog().getCatalogName().equalsIgnoreCase(getCatalogName())) {
+          throw new LinealException(
+              ErrorCode.SQL_INVALID, "The only catalog is " + getCatalogName());
+        }
+        yield ArrowRows.EMPTY;
+      }
+      case SET_CURRENT_DATABASE ->
+          runInSession("USE " + quoteName(splitName(request.getSetCurrentDatabase().getDbName())));
+      case LIST_DATABASES ->
+          new ArrowRows(
+              DATABASE_FIELDS,
+              listNames("SHOW NAMESPACES", request.getListDatabases().getPattern())
+                  .map(this::describeDatabase)
+                  .toList());
+      case GET_DATABASE ->
+          new ArrowRows(
+              DATABASE_FIELDS, List.of(describeDatabase(request.getGetDatabase().getDbName())));
+      case DATABASE_EXISTS ->
+          checkExistence(() -> describeDatabase(request.getDatabaseExists().getDbName()));
+      case LIST_TABLES ->
+          listTables(request.getListTables().getDbName(), request.getListTables().getPattern());
+      case GET_TABLE ->
+          new ArrowRows(
+              TABLE_FIELDS,
+              List.of(
+                  describeTable(
+                      joinName(
+                          request.getGetTable().getDbName(),
+                          request.getGetTable().getTableName()))));
+      case TABLE_EXISTS ->
+          checkExistence(
+              () ->
+                  describeTable(
+                      joinName(
+                          request.getTableExists().getDbName(),
+                          request.getTableExists().getTableName())));
+      case LIST_COLUMNS ->
+          listColumns(
+              joinName(
+                  request.getListColumns().getDbName(), request.getListColumns().getTableName()));
+      case DROP_TEMP_VIEW -> dropTemporaryView(request.getDropTempView().getViewName());
+      case REFRESH_TABLE ->
+          runInSession(
+              "REFRESH TABLE " + quoteName(splitName(request.getRefreshTable().getTableName())));
+      // Each job lists its inputs anew.
+      case REFRESH_BY_PATH -> ArrowRows.EMPTY;
+      case CACHE_TABLE -> {
+        List<String> name = splitName(request.getCacheTable().getTableName());
+        operation.session.updateRecord(record -> new Caching(operation).cacheTable(record, name));
+        yield ArrowRows.EMPTY;
+      }
+      case UNCACHE_TABLE -> {
+        List<String> name = splitName(request.getUncacheTable().getTableName());
+        describeTable(name);
+        operation.session.updateRecord(record -> Caching.uncacheTable(record, name));
+        yield ArrowRows.EMPTY;
+      }
+      case IS_CACHED -> {
+        List<String> name = splitName(request.getIsCached().getTableName());
+        describeTable(name);
+        yield createValue(Caching.isTableCached(operation.session.getRecord(), name));
+      }
+      case CLEAR_CACHE -> {
+        operation.session.updateRecord(record -> record.withStorageLevels(Map.of()));
+        yield ArrowRows.EMPTY;
+      }
+      default ->
+          throw PlanExecutor.createRefusal("The catalog request " + request.getCatTypeCase());
+    };
+  }
+
+  /** Returns the result of SHOW or DESCRIBE. */
+  ArrowRows inspectCatalog(String sql) {
+    ScriptAnalysis analysis = operation.analyzeScript(sql);
+    return new ArrowRows(
+        analysis.columns().stream().map(column -> new Field(column.name(), column.type())).toList(),
+        analysis.inspectionRows());
+  }
+
+  static boolean isTemporaryView(SessionRecord record, List<String> name) {
+    return name.size() == 1
+        && record.sqlState().temporaryViews().containsKey(name.getFirst().toLowerCase(Locale.ROOT));
+  }
+
+  static String quoteName(List<String> parts) {
+    return parts.stream()
+        .map(part -> "`" + part.replace("`", "``") + "`")
+        .collect(Collectors.joining("."));
+  }
+
+  private ArrowRows runInSession(String sql) {
+    operation.session.updateRecord(
+        record -> record.withSqlState(operation.analyzeScript(sql).session()));
+    return ArrowRows.EMPTY;
+  }
+
+  private ArrowRows dropTemporaryView(String name) {
+    if (isTemporaryView(operation.session.getRecord(), List.of(name))) {
+      operation.session.updateOnce(
+          operation.getId(),
+          record ->
+              isTemporaryView(record, List.of(name))
+                  ? record.withSqlState(
+                      operation.analyzeScript("DROP VIEW " + quoteName(List.of(name))).session())
+                  : record);
+    }
+    return createValue(operation.session.getRecord().operationIds().contains(operation.getId()));
+  }
+
+  private List<@Nullable Object> describeDatabase(String name) {
+    Map<String, @Nullable Object> details =
+        collectDetails(inspectCatalog("DESCRIBE NAMESPACE " + quoteName(splitName(name))).rows());
+    return createRow(
+        details.get("Namespace Name"),
+        details.get("Catalog Name"),
+        details.get("Comment"),
+        details.get("Location"));
+  }
+
+  private ArrowRows listTables(String database, String pattern) {
+    String scope = database.isEmpty() ? "" : " IN " + quoteName(splitName(database));
+    String filter = formatFilter(pattern);
+    List<List<@Nullable Object>> tables = new ArrayList<>();
+    for (String statement : List.of("SHOW TABLES", "SHOW VIEWS")) {
+      for (List<@Nullable Object> row : inspectCatalog(statement + scope + filter).rows()) {
+        List<String> name =
+            new ArrayList<>(
+                Boolean.TRUE.equals(row.get(2))
+                    ? List.of()
+                    : splitName(String.valueOf(row.get(0))));
+        name.add(String.valueOf(row.get(1)));
+        tables.add(describeTable(name));
+      }
+    }
+    return new ArrowRows(TABLE_FIELDS, tables);
+  }
+
+  private List<@Nullable Object> describeTable(List<String> name) {
+    if (isTemporaryView(operation.session.getRecord(), name)) {
+      return createRow(name.getLast(), null, List.of(), null, "TEMPORARY", true);
+    }
+    Map<String, @Nullable Object> details =
+        collectDetails(
+            inspectCatalog("DESCRIBE TABLE EXTENDED " + quoteName(name)).rows().stream()
+                .dropWhile(row -> !String.valueOf(row.getFirst()).startsWith("# Detailed"))
+                .toList());
+    if (!(details.get("Name") instanceof String fullName)) {
+      return createRow(
+          name.getLast(),
+          getCatalogName(),
+          splitName(getCurrentNamespace()),
+          null,
+          "EXTERNAL",
+          false);
+    }
+    List<String> parts = splitName(fullName);
+    return createRow(
+        parts.getLast(),
+        parts.getFirst(),
+        parts.subList(1, parts.size() - 1),
+        details.get("Comment"),
+        details.get("Type"),
+        false);
+  }
+
+  /** DESCRIBE lists the columns, and then under a heading those that partition the table. */
+  private ArrowRows listColumns(List<String> name) {
+    List<List<@Nullable Object>> rows = inspectCatalog("DESCRIBE TABLE " + quoteName(name)).rows();
+    var columns = operation.describeQuery("SELECT * FROM " + quoteName(name));
+    Set<String> partitionNames =
+        rows.stream()
+            .skip(columns.size())
+            .map(
+                row ->
+                    String.valueOf(
+                        row.get(String.valueOf(row.getFirst()).matches("Part \\d+") ? 1 : 0)))
+            .collect(Collectors.toSet());
+    List<List<@Nullable Object>> result = new ArrayList<>();
+    for (int index = 0; index < columns.size(); index++) {
+      String columnName = columns.get(index).name();
+      List<@Nullable Object> row = rows.get(index);
+      result.add(
+          createRow(
+              columnName,
+              row.get(2),
+              row.get(1),
+              !columns.get(index).isNotNull(),
+              partitionNames.contains(columnName),
+              false,
+              false));
+    }
+    return new ArrowRows(COLUMN_FIELDS, result);
+  }
+
+  private Stream<String> listNames(String statement, String pattern) {
+    return inspectCatalog(statement + formatFilter(pattern)).rows().stream()
+        .map(row -> String.valueOf(row.getFirst()));
+  }
+
+  private String getCatalogName() {
+    return String.valueOf(inspectCatalog("SHOW CURRENT NAMESPACE").rows().getFirst().getFirst());
+  }
+
+  private String getCurrentNamespace() {
+    return String.valueOf(inspectCatalog("SHOW CURRENT NAMESPACE").rows().getFirst().getLast());
+  }
+
+  private static ArrowRows checkExistence(Supplier<List<@Nullable Object>> lookup) {
+    try {
+      return createValue(!lookup.get().isEmpty());
+    } catch (LinealException e) {
+      if (e.getCode() != ErrorCode.TABLE_NOT_FOUND) {
+        throw e;
+      }
+      return createValue(false);
+    }
+  }
+
+  private static String formatFilter(String pattern) {
+    return pattern.isEmpty() ? "" : " LIKE " + SqlText.quoteString(pattern);
+  }
+
+  private static List<String> joinName(String database, String table) {
+    return database.isEmpty()
+        ? splitName(table)
+        : Stream.concat(splitName(database).stream(), Stream.of(table)).toList();
+  }
+
+  private static List<String> splitName(String name) {
+    List<String> parts = new ArrayList<>();
+    Matcher matcher = NAME_PART.matcher(name);
+    int endIndex = -1;
+    while (matcher.find()) {
+      parts.add(Objects.requireNonNullElse(matcher.group(1), matcher.group(2)).replace("``", "`"));
+      endIndex = matcher.end();
+    }
+    if (endIndex != name.length()) {
+      throw new LinealException(ErrorCode.SQL_SYNTAX, "'%s' is not a valid name".formatted(name));
+    }
+    return parts;
+  }
+
+  private static Map<String, @Nullable Object> collectDetails(List<List<@Nullable Object>> rows) {
+    Map<String, @Nullable Object> details = new HashMap<>();
+    rows.forEach(row -> details.put(String.valueOf(row.get(0)), row.get(1)));
+    return details;
+  }
+
+  private static ArrowRows createValue(Object value) {
+    return new ArrowRows(
+        List.of(new Field("value", value instanceof Boolean ? DataType.BOOLEAN : DataType.STRING)),
+        List.of(createRow(value)));
+  }
+
+  private static List<@Nullable Object> createRow(@Nullable Object... values) {
+    return Arrays.asList(values);
+  }
+
+  private static List<Field> createFields(String... names) {
+    return Stream.of(names)
+        .map(
+            name ->
+                new Field(
+                    name,
+                    name.equals("namespace")
+                        ? DataType.createArray(DataType.STRING)
+                        : BOOLEAN_COLUMNS.contains(name) ? DataType.BOOLEAN : DataType.STRING))
+        .toList();
+  }
+}

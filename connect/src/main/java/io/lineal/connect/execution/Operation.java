@@ -1,0 +1,121 @@
+package io.lineal.connect.execution;
+
+import io.lineal.client.JobState;
+import io.lineal.client.JobStatus;
+import io.lineal.connect.session.Session;
+import io.lineal.connect.translation.QueryRunner;
+import io.lineal.coordinator.service.SessionJobService;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.ColumnDescription;
+import io.lineal.planner.ScriptAnalysis;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One request of a session, and the jobs that it runs. */
+final class Operation implements QueryRunner {
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
+  private static final int MAX_COLLECTED_VALUE_COUNT = 2_000_000;
+
+  final SessionJobService jobs;
+  final Session session;
+  final String key;
+  private volatile boolean isInterrupted;
+
+  Operation(SessionJobService jobs, Session session, String key) {
+    this.jobs = jobs;
+    this.session = session;
+    this.key = key;
+  }
+
+  String getId() {
+    return OperationKeys.getOperationId(key);
+  }
+
+  void interruptOperation() {
+    isInterrupted = true;
+  }
+
+  void checkNotInterrupted() {
+    if (isInterrupted) {
+      throw new LinealException(ErrorCode.CANCELLED, "The operation was interrupted");
+    }
+  }
+
+  ScriptAnalysis analyzeScript(String sql) {
+    return jobs.analyzeScript(session.createRequest(sql), session.getRecord().sqlState());
+  }
+
+  /** Returns the operation's job, which an earlier copy of its request may have started. */
+  JobStatus submitJob(String sql) {
+    return submitJob(sql, key);
+  }
+
+  /**
+   * Returns the job once it has succeeded. An interrupted job is followed to its end too, because
+   * its commit may be under way.
+   */
+  JobStatus waitForSuccess(JobStatus firstStatus, Consumer<JobStatus> progressListener) {
+    JobStatus job = firstStatus;
+    while (!job.state().isTerminal()) {
+      if (isInterrupted) {
+        jobs.cancelJob(job.jobId());
+      }
+      job = jobs.waitForJob(job.jobId(), PROGRESS_INTERVAL);
+      if (!job.state().isTerminal()) {
+        progressListener.accept(job);
+        // Renews the session, or fails if it has ended.
+        session.getRecord();
+      }
+    }
+    if (job.state() != JobState.SUCCEEDED) {
+      throw new JobFailedException(job);
+    }
+    return job;
+  }
+
+  @Override
+  public List<ColumnDescription> describeQuery(String sql) {
+    return analyzeScript(sql).columns();
+  }
+
+  @Override
+  public List<List<@Nullable Object>> collectRows(String sql) {
+    JobStatus job = waitForSuccess(submitJob(sql, key + "/" + UUID.randomUUID()), _ -> {});
+    List<List<@Nullable Object>> rows = new ArrayList<>();
+    jobs.readResult(
+        job.jobId(),
+        0,
+        row -> {
+          if ((rows.size() + 1L) * Math.max(row.size(), 1) > MAX_COLLECTED_VALUE_COUNT) {
+            throw new LinealException(
+                ErrorCode.SQL_UNSUPPORTED,
+                "The operation needs over %d values on the coordinator; select fewer rows"
+                    .formatted(MAX_COLLECTED_VALUE_COUNT));
+          }
+          rows.add(row);
+        });
+    return rows;
+  }
+
+  @Override
+  public byte[] readArtifact(String hash) {
+    return session.store().readArtifact(session, hash);
+  }
+
+  @Override
+  public @Nullable String getConfiguration(String name) {
+    return session.findProperty(name);
+  }
+
+  private JobStatus submitJob(String sql, String submissionKey) {
+    checkNotInterrupted();
+    return jobs.submitJob(
+        session.createRequest(sql).withSubmissionKey(submissionKey),
+        session.getRecord().sqlState());
+  }
+}

@@ -1,0 +1,212 @@
+package io.lineal.connect.execution;
+
+import io.lineal.client.JobStatus;
+import io.lineal.connect.arrow.ArrowReader;
+import io.lineal.connect.arrow.ArrowRows;
+import io.lineal.connect.session.SessionRecord;
+import io.lineal.connect.translation.PlanTranslator;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.task.Cancellation;
+import io.lineal.planner.ScriptAnalysis;
+import io.lineal.planner.parser.Statement;
+import io.lineal.planner.parser.TableStatement;
+import io.lineal.planner.parser.ViewStatement;
+import io.lineal.planner.session.SessionState;
+import java.util.List;
+import org.apache.spark.connect.proto.Command;
+import org.apache.spark.connect.proto.ExecutePlanResponse.ObservedMetrics;
+import org.apache.spark.connect.proto.Plan;
+import org.apache.spark.connect.proto.Relation;
+import org.apache.spark.connect.proto.SQL;
+import org.apache.spark.connect.proto.SqlCommand;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the plan of an operation: as a job, as a change of the session, or from the catalog. */
+record PlanExecutor(Operation operation, Responses responses, PlanTranslator translator) {
+  private sealed interface Outcome {}
+
+  private record Job(JobStatus status, List<ObservedMetrics> metrics) implements Outcome {}
+
+  private record Rows(ArrowRows rows) implements Outcome {}
+
+  /** As in Spark, {@code spark.sql} only checks a query, which then runs for each action. */
+  private record LazyQuery(Relation relation) implements Outcome {}
+
+  void executePlan(Plan plan) {
+    switch (startOnce(plan)) {
+      case Job(JobStatus status, List<ObservedMetrics> metrics) -> {
+        responses.sendMetrics(status, metrics);
+        responses.sendJob(status, 0);
+      }
+      case LazyQuery(Relation relation) -> responses.sendCommandResult(relation);
+      case Rows(ArrowRows rows) when plan.hasCommand() -> responses.sendCommandResult(rows);
+      case Rows(ArrowRows rows) -> responses.sendRows(rows);
+    }
+  }
+
+  /** Returns the rows of a relation that needs no planning, such as the result of SHOW. */
+  static @Nullable ArrowRows findLocalRows(Relation relation) {
+    return relation.getLocalRelation().hasData() && !relation.getLocalRelation().hasSchema()
+        ? ArrowReader.readRows(relation.getLocalRelation().getData().toByteArray())
+        : null;
+  }
+
+  static LinealException createRefusal(String subject) {
+    return new LinealException(ErrorCode.SQL_UNSUPPORTED, subject + " is not supported");
+  }
+
+  /** A resent command can fail because its first copy has succeeded: its table exists by now. */
+  private Outcome startOnce(Plan plan) {
+    try {
+      return Cancellation.runWithCheck(operation::checkNotInterrupted, () -> startPlan(plan));
+    } catch (LinealException e) {
+      JobStatus earlierJob = plan.hasCommand() ? findEarlierJob() : null;
+      if (earlierJob == null) {
+        throw e;
+      }
+      return new Job(earlierJob, List.of());
+    }
+  }
+
+  private @Nullable JobStatus findEarlierJob() {
+    try {
+      return operation.jobs.findJobByKey(operation.key);
+    } catch (LinealException e) {
+      throw e.getCode() == ErrorCode.STORE_UNAVAILABLE
+          ? new LinealException(ErrorCode.OUTCOME_UNKNOWN, String.valueOf(e.getMessage()), e)
+          : e;
+    }
+  }
+
+  private Outcome startPlan(Plan plan) {
+    if (plan.hasRoot()) {
+      return startQuery(plan.getRoot());
+    }
+    if (!plan.hasCommand()) {
+      throw createRefusal("A compressed or empty plan");
+    }
+    if (operation.session.getRecord().operationIds().contains(operation.getId())) {
+      return new Rows(ArrowRows.EMPTY);
+    }
+    Command command = plan.getCommand();
+    if (command.hasSqlCommand()) {
+      return startSql(getInput(command.getSqlCommand()));
+    }
+    String sql = translator.translateCommand(command);
+    return startCommand(sql, ScriptAnalysis.parseScript(sql));
+  }
+
+  private Outcome startQuery(Relation relation) {
+    ArrowRows rows =
+        relation.hasCatalog()
+            ? new CatalogRequests(operation).handleRequest(relation.getCatalog())
+            : findLocalRows(relation);
+    if (rows != null) {
+      return new Rows(rows);
+    }
+    String sql = translator.translateRelation(relation);
+    if (relation.hasSql() && !isQuery(ScriptAnalysis.parseScript(sql))) {
+      throw createRefusal("A statement other than a query, as a relation,");
+    }
+    return startJob(sql);
+  }
+
+  private Outcome startSql(Relation input) {
+    ArrowRows properties =
+        PropertyStatements.tryExecute(operation.session, input.getSql().getQuery());
+    if (properties != null) {
+      return new Rows(properties);
+    }
+    String sql = translator.translateRelation(input);
+    List<Statement> statements = ScriptAnalysis.parseScript(sql);
+    if (isQuery(statements)) {
+      operation.analyzeScript(sql);
+      return new LazyQuery(input);
+    }
+    if (statements.size() == 1 && statements.getFirst() instanceof Statement.Inspect) {
+      return new Rows(new CatalogRequests(operation).inspectCatalog(sql));
+    }
+    // The parser divides some statements into several.
+    boolean isOneStatement =
+        (statements.size() == 1 && !isAssignment(statements.getFirst()))
+            || (statements.size() == 2
+                && statements.getFirst() instanceof Statement.CreateView
+                && statements.getLast() instanceof Statement.Cache)
+            || (!statements.isEmpty()
+                && statements.stream().allMatch(TableStatement.class::isInstance));
+    if (!isOneStatement) {
+      throw new LinealException(ErrorCode.SQL_SYNTAX, "The text must be exactly one statement");
+    }
+    return startCommand(sql, statements);
+  }
+
+  /** The SET statements and views in the script of a job end with that job. */
+  private Outcome startCommand(String sql, List<Statement> statements) {
+    if (!statements.stream().allMatch(this::isSessionStatement)) {
+      return startJob(sql);
+    }
+    operation.session.updateOnce(
+        operation.getId(),
+        record -> {
+          SessionState state = operation.analyzeScript(sql).session();
+          SessionRecord changed = record.withSqlState(state);
+          for (Statement statement : statements) {
+            if (statement instanceof Statement.Cache cache) {
+              changed = new Caching(operation).cacheTable(changed, cache.name().names);
+            } else if (statement instanceof Statement.Uncache uncache
+                && sql.matches("(?is).*\\bUNCACHE\\b.*")) {
+              changed = Caching.uncacheTable(changed, uncache.name().names);
+            }
+          }
+          return changed;
+        });
+    return new Rows(ArrowRows.EMPTY);
+  }
+
+  /** Metrics that were collected after an earlier copy's write could describe other rows. */
+  private Job startJob(String sql) {
+    List<ObservedMetrics> metrics = translator.collectMetrics();
+    JobStatus job = operation.submitJob(sql);
+    return new Job(job, job.attached() && job.resultSchema() == null ? List.of() : metrics);
+  }
+
+  private boolean isSessionStatement(Statement statement) {
+    return switch (statement) {
+      case Statement.CreateView _,
+          Statement.Use _,
+          Statement.Cache _,
+          Statement.Uncache _,
+          Statement.Commit _ ->
+          true;
+      case ViewStatement.Drop drop ->
+          CatalogRequests.isTemporaryView(operation.session.getRecord(), drop.name().names);
+      default -> false;
+    };
+  }
+
+  private static boolean isAssignment(Statement statement) {
+    return statement instanceof Statement.SetTimeZone
+        || statement instanceof Statement.SetOverwriteMode;
+  }
+
+  private static boolean isQuery(List<Statement> statements) {
+    return statements.size() == 1 && statements.getFirst() instanceof Statement.Query;
+  }
+
+  /** Clients before Spark 4 send the fields of the relation. */
+  @SuppressWarnings("deprecation")
+  private static Relation getInput(SqlCommand command) {
+    return command.hasInput()
+        ? command.getInput()
+        : Relation.newBuilder()
+            .setSql(
+                SQL.newBuilder()
+                    .setQuery(command.getSql())
+                    .putAllArgs(command.getArgsMap())
+                    .addAllPosArgs(command.getPosArgsList())
+                    .putAllNamedArguments(command.getNamedArgumentsMap())
+                    .addAllPosArguments(command.getPosArgumentsList()))
+            .build();
+  }
+}

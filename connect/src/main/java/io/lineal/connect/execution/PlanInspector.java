@@ -1,0 +1,115 @@
+package io.lineal.connect.execution;
+
+import io.lineal.connect.arrow.ArrowRows;
+import io.lineal.connect.session.Session;
+import io.lineal.connect.translation.PlanTranslator;
+import io.lineal.core.table.ColumnDescription;
+import io.lineal.core.type.TypeKind;
+import io.lineal.planner.explain.Explainer;
+import io.lineal.planner.inspection.SchemaTree;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.apache.spark.connect.proto.AnalyzePlanRequest;
+import org.apache.spark.connect.proto.AnalyzePlanResponse;
+import org.apache.spark.connect.proto.DataType;
+import org.apache.spark.connect.proto.Relation;
+
+/** Answers questions about a plan without running it. */
+record PlanInspector(Operation operation) {
+  /** The release of Spark whose results this server has. */
+  private static final String SPARK_VERSION = "4.1.2";
+
+  AnalyzePlanResponse.Builder analyzePlan(AnalyzePlanRequest request) {
+    AnalyzePlanResponse.Builder response = AnalyzePlanResponse.newBuilder();
+    Session session = operation.session;
+    return switch (request.getAnalyzeCase()) {
+      case SCHEMA ->
+          response.setSchema(
+              AnalyzePlanResponse.Schema.newBuilder()
+                  .setSchema(
+                      ProtoTypes.convertColumns(
+                          describeRelation(request.getSchema().getPlan().getRoot()))));
+      case TREE_STRING ->
+          response.setTreeString(
+              AnalyzePlanResponse.TreeString.newBuilder()
+                  .setTreeString(formatTree(request.getTreeString())));
+      case EXPLAIN ->
+          response.setExplain(
+              AnalyzePlanResponse.Explain.newBuilder()
+                  .setExplainString(explainRelation(request.getExplain().getPlan().getRoot())));
+      case IS_LOCAL ->
+          response.setIsLocal(
+              AnalyzePlanResponse.IsLocal.newBuilder()
+                  .setIsLocal(request.getIsLocal().getPlan().getRoot().hasLocalRelation()));
+      case IS_STREAMING -> {
+        // The translation refuses a stream.
+        describeRelation(request.getIsStreaming().getPlan().getRoot());
+        yield response.setIsStreaming(AnalyzePlanResponse.IsStreaming.getDefaultInstance());
+      }
+      case SPARK_VERSION ->
+          response.setSparkVersion(
+              AnalyzePlanResponse.SparkVersion.newBuilder().setVersion(SPARK_VERSION));
+      case DDL_PARSE ->
+          response.setDdlParse(
+              AnalyzePlanResponse.DDLParse.newBuilder()
+                  .setParsed(parseDdl(request.getDdlParse().getDdlString())));
+      case PERSIST -> {
+        String sql = translateRelation(request.getPersist().getRelation());
+        session.updateRecord(
+            record ->
+                new Caching(operation)
+                    .cacheQuery(record, sql, request.getPersist().getStorageLevel()));
+        yield response.setPersist(AnalyzePlanResponse.Persist.getDefaultInstance());
+      }
+      case UNPERSIST -> {
+        String sql = translateRelation(request.getUnpersist().getRelation());
+        session.updateRecord(record -> Caching.uncacheQuery(record, sql));
+        yield response.setUnpersist(AnalyzePlanResponse.Unpersist.getDefaultInstance());
+      }
+      case GET_STORAGE_LEVEL ->
+          response.setGetStorageLevel(
+              AnalyzePlanResponse.GetStorageLevel.newBuilder()
+                  .setStorageLevel(
+                      Caching.getStorageLevel(
+                          session.getRecord(),
+                          translateRelation(request.getGetStorageLevel().getRelation()))));
+      default -> throw PlanExecutor.createRefusal("The analysis " + request.getAnalyzeCase());
+    };
+  }
+
+  private static DataType parseDdl(String text) {
+    var type = PlanTranslator.parseDdl(text);
+    return type.kind() == TypeKind.STRUCT
+        ? ProtoTypes.convertColumns(PlanTranslator.parseColumns(text))
+        : ProtoTypes.convertType(type);
+  }
+
+  private List<ColumnDescription> describeRelation(Relation relation) {
+    ArrowRows rows = PlanExecutor.findLocalRows(relation);
+    return rows != null
+        ? ProtoTypes.describeFields(rows.fields())
+        : operation.describeQuery(translateRelation(relation));
+  }
+
+  /** A line at depth {@code n} has its marker after {@code n - 1} indents of five characters. */
+  private String formatTree(AnalyzePlanRequest.TreeString request) {
+    int maxDepth = request.getLevel() > 0 ? request.getLevel() : Integer.MAX_VALUE;
+    return SchemaTree.formatColumns(describeRelation(request.getPlan().getRoot()))
+        .lines()
+        .filter(line -> line.indexOf("|--") / 5 < maxDepth)
+        .collect(Collectors.joining("\n", "", "\n"));
+  }
+
+  private String explainRelation(Relation relation) {
+    return Explainer.formatText(
+        operation.jobs.previewPlan(
+            operation.session.createRequest(translateRelation(relation)),
+            operation.session.getRecord().sqlState(),
+            Instant.now()));
+  }
+
+  private String translateRelation(Relation relation) {
+    return new PlanTranslator(operation).translateRelation(relation);
+  }
+}

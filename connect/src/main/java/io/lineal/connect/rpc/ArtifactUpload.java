@@ -1,0 +1,124 @@
+package io.lineal.connect.rpc;
+
+import com.google.protobuf.ByteString;
+import io.grpc.stub.StreamObserver;
+import io.lineal.connect.session.Session;
+import io.lineal.connect.session.SessionStore;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import java.util.Objects;
+import org.apache.spark.connect.proto.AddArtifactsRequest;
+import org.apache.spark.connect.proto.AddArtifactsResponse;
+import org.jspecify.annotations.Nullable;
+
+/** Receives the parts of large local data, each of which is named by its SHA-256. */
+final class ArtifactUpload implements StreamObserver<AddArtifactsRequest> {
+  static final String NAME_PREFIX = "cache/";
+  private static final long MAX_ARTIFACT_BYTES = 32 << 20;
+
+  private final SessionStore sessions;
+  private final StreamObserver<AddArtifactsResponse> observer;
+  private final AddArtifactsResponse.Builder response = AddArtifactsResponse.newBuilder();
+  private @Nullable Session session;
+  private String name = "";
+  private ByteString content = ByteString.EMPTY;
+  private long missingChunkCount;
+  private boolean hasFailed;
+
+  ArtifactUpload(SessionStore sessions, StreamObserver<AddArtifactsResponse> observer) {
+    this.sessions = sessions;
+    this.observer = observer;
+  }
+
+  @Override
+  public void onNext(AddArtifactsRequest request) {
+    runStep(() -> handleRequest(request));
+  }
+
+  @Override
+  public void onError(Throwable failure) {
+    hasFailed = true;
+  }
+
+  @Override
+  public void onCompleted() {
+    runStep(
+        () -> {
+          checkComplete();
+          observer.onNext(response.build());
+          observer.onCompleted();
+        });
+  }
+
+  private void runStep(Runnable step) {
+    try {
+      if (!hasFailed) {
+        step.run();
+      }
+    } catch (RuntimeException e) {
+      hasFailed = true;
+      observer.onError(RpcErrors.convertFailure(e));
+    }
+  }
+
+  private void handleRequest(AddArtifactsRequest request) {
+    if (session == null) {
+      session =
+          sessions.openSession(
+              request.getUserContext().getUserId(),
+              request.getSessionId(),
+              request.getClientObservedServerSideSessionId());
+      response.setSessionId(session.id()).setServerSideSessionId(session.serverId());
+    }
+    if (request.hasBeginChunk()) {
+      beginArtifact(request.getBeginChunk().getName(), request.getBeginChunk().getNumChunks());
+      appendChunk(request.getBeginChunk().getInitialChunk().getData());
+    } else if (request.hasChunk()) {
+      appendChunk(request.getChunk().getData());
+    }
+    for (AddArtifactsRequest.SingleChunkArtifact artifact : request.getBatch().getArtifactsList()) {
+      beginArtifact(artifact.getName(), 1);
+      appendChunk(artifact.getData().getData());
+    }
+  }
+
+  private void beginArtifact(String newName, long chunkCount) {
+    checkComplete();
+    if (!newName.startsWith(NAME_PREFIX)) {
+      throw new LinealException(
+          ErrorCode.SQL_UNSUPPORTED,
+          "The artifact '%s' is not supported; only local data can be uploaded".formatted(newName));
+    }
+    name = newName;
+    missingChunkCount = chunkCount;
+  }
+
+  private void appendChunk(ByteString data) {
+    content = content.concat(data);
+    if (--missingChunkCount < 0 || content.size() > MAX_ARTIFACT_BYTES) {
+      throw createError(
+          "has an unannounced chunk, or over %d MiB".formatted(MAX_ARTIFACT_BYTES >> 20));
+    }
+    if (missingChunkCount == 0) {
+      if (!name.equals(
+          NAME_PREFIX
+              + sessions.writeArtifact(Objects.requireNonNull(session), content.toByteArray()))) {
+        throw createError("does not match its SHA-256");
+      }
+      response.addArtifacts(
+          AddArtifactsResponse.ArtifactSummary.newBuilder().setName(name).setIsCrcSuccessful(true));
+      content = ByteString.EMPTY;
+    }
+  }
+
+  private void checkComplete() {
+    if (missingChunkCount != 0) {
+      throw createError("lacks %d chunks".formatted(missingChunkCount));
+    }
+  }
+
+  private LinealException createError(String problem) {
+    return new LinealException(
+        ErrorCode.INVALID_ARGUMENT, "The artifact '%s' %s".formatted(name, problem));
+  }
+}

@@ -1,0 +1,119 @@
+package io.lineal.connect.rpc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.Any;
+import com.google.rpc.ErrorInfo;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.lineal.connect.execution.JobFailedException;
+import io.lineal.connect.session.ConnectException;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Converts a failure to the status from which a client builds Spark's exception, or retries. */
+final class RpcErrors {
+  private static final Metadata.Key<byte[]> DETAILS_KEY =
+      Metadata.Key.of("grpc-status-details-bin", Metadata.BINARY_BYTE_MARSHALLER);
+  private static final Set<ErrorCode> RETRIED_CODES =
+      Set.of(
+          ErrorCode.NOT_LEADER,
+          ErrorCode.COORDINATOR_UNAVAILABLE,
+          ErrorCode.OUTCOME_UNKNOWN,
+          ErrorCode.TOO_MANY_JOBS);
+
+  /** The trailers have the message twice, escaped, and clients accept 8 KiB of them. */
+  private static final int MAX_MESSAGE_BYTES = 1500;
+
+  private static final String ANALYSIS_EXCEPTION = "org.apache.spark.sql.AnalysisException";
+  private static final String RUNTIME_EXCEPTION = "org.apache.spark.SparkRuntimeException";
+  private static final String SPARK_EXCEPTION = "org.apache.spark.SparkException";
+
+  private record SparkError(String className, String condition) {}
+
+  private RpcErrors() {}
+
+  static StatusRuntimeException convertFailure(Throwable failure) {
+    return switch (failure) {
+      case StatusRuntimeException status -> status;
+      case ConnectException e ->
+          createStatus(
+              new SparkError(
+                  e.getCondition().equals(ConnectException.PROPERTY_NOT_FOUND)
+                      ? "org.apache.spark.SparkNoSuchElementException"
+                      : SPARK_EXCEPTION,
+                  e.getCondition()),
+              e.getMessage());
+      case LinealException e
+          when RETRIED_CODES.contains(e.getCode()) && !(e instanceof JobFailedException) ->
+          Status.UNAVAILABLE
+              .withDescription(abbreviateMessage(e.getCode() + ": " + e.getMessage()))
+              .asRuntimeException();
+      case LinealException e -> createStatus(classifyCode(e.getCode()), e.getMessage());
+      case StackOverflowError _ ->
+          createStatus(classifyCode(ErrorCode.SQL_UNSUPPORTED), "The plan nests too deeply");
+      default -> {
+        System.getLogger(RpcErrors.class.getName())
+            .log(System.Logger.Level.ERROR, "A Spark Connect request failed", failure);
+        yield createStatus(classifyCode(ErrorCode.INTERNAL), failure.toString());
+      }
+    };
+  }
+
+  private static SparkError classifyCode(ErrorCode code) {
+    return switch (code) {
+      case SQL_SYNTAX ->
+          new SparkError(
+              "org.apache.spark.sql.catalyst.parser.ParseException", "PARSE_SYNTAX_ERROR");
+      case TABLE_NOT_FOUND -> new SparkError(ANALYSIS_EXCEPTION, "TABLE_OR_VIEW_NOT_FOUND");
+      case SQL_INVALID, SQL_UNSUPPORTED, TABLE_UNSUPPORTED ->
+          new SparkError(ANALYSIS_EXCEPTION, code.name());
+      case INVALID_ARGUMENT -> new SparkError("java.lang.IllegalArgumentException", code.name());
+      case ARITHMETIC_OVERFLOW, DIVIDE_BY_ZERO ->
+          new SparkError("java.lang.ArithmeticException", code.name());
+      case INVALID_CAST -> new SparkError("java.lang.NumberFormatException", "CAST_INVALID_INPUT");
+      case SUBQUERY_MULTIPLE_ROWS ->
+          new SparkError(RUNTIME_EXCEPTION, "SCALAR_SUBQUERY_TOO_MANY_ROWS");
+      case INVALID_FUNCTION_ARGUMENT, MERGE_CARDINALITY_VIOLATION ->
+          new SparkError(RUNTIME_EXCEPTION, code.name());
+      case CANCELLED -> new SparkError(SPARK_EXCEPTION, "OPERATION_CANCELED");
+      default -> new SparkError(SPARK_EXCEPTION, code.name());
+    };
+  }
+
+  private static StatusRuntimeException createStatus(SparkError error, @Nullable String problem) {
+    String message = abbreviateMessage("[" + error.condition() + "] " + problem);
+    ErrorInfo.Builder info =
+        ErrorInfo.newBuilder()
+            .setReason(error.className())
+            .setDomain("org.apache.spark")
+            .putMetadata("classes", "[\"" + error.className() + "\"]");
+    // Given a condition, the JVM client would replace the message by Spark's template for it.
+    if (TokenCheck.isPythonClient()) {
+      info.putMetadata("errorClass", error.condition());
+    }
+    Metadata trailers = new Metadata();
+    trailers.put(
+        DETAILS_KEY,
+        com.google.rpc.Status.newBuilder()
+            .setCode(Status.Code.INTERNAL.value())
+            .setMessage(message)
+            .addDetails(
+                Any.newBuilder()
+                    .setTypeUrl("type.googleapis.com/google.rpc.ErrorInfo")
+                    .setValue(info.build().toByteString()))
+            .build()
+            .toByteArray());
+    return Status.INTERNAL.withDescription(message).asRuntimeException(trailers);
+  }
+
+  private static String abbreviateMessage(String message) {
+    byte[] bytes = message.strip().getBytes(UTF_8);
+    return bytes.length <= MAX_MESSAGE_BYTES
+        ? new String(bytes, UTF_8)
+        : new String(bytes, 0, MAX_MESSAGE_BYTES, UTF_8) + "...";
+  }
+}

@@ -1,0 +1,44 @@
+package io.lineal.connect.rpc;
+
+import io.grpc.Context;
+import io.grpc.Contexts;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import io.lineal.protocol.Secret;
+
+/**
+ * Refuses a call without the client token before its request is read, and notes the caller's kind.
+ */
+record TokenCheck(Secret token) implements ServerInterceptor {
+  private static final Metadata.Key<String> AUTHORIZATION =
+      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+  private static final Metadata.Key<String> USER_AGENT =
+      Metadata.Key.of("user-agent", Metadata.ASCII_STRING_MARSHALLER);
+  private static final Context.Key<Boolean> IS_PYTHON = Context.keyWithDefault("is-python", false);
+  private static final String SCHEME = "Bearer ";
+
+  static boolean isPythonClient() {
+    return IS_PYTHON.get();
+  }
+
+  @Override
+  public <Q, R> ServerCall.Listener<Q> interceptCall(
+      ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    String credential = headers.get(AUTHORIZATION);
+    if (credential == null
+        || !credential.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
+        || !token.matchesText(credential.substring(SCHEME.length()))) {
+      call.close(
+          Status.UNAUTHENTICATED.withDescription(
+              "The client token is missing or wrong; connect to sc://HOST:PORT/;token=TOKEN"),
+          new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+    boolean isPython = String.valueOf(headers.get(USER_AGENT)).contains("grpc-python");
+    return Contexts.interceptCall(
+        Context.current().withValue(IS_PYTHON, isPython), call, headers, next);
+  }
+}

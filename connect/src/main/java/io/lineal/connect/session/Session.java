@@ -1,0 +1,57 @@
+package io.lineal.connect.session;
+
+import io.lineal.client.JobRequest;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's session. Each change is durable when its method returns.
+ *
+ * @param id chosen by the client
+ * @param key the name of the session's directory
+ */
+public record Session(SessionStore store, String id, String key, String serverId) {
+  public SessionRecord getRecord() {
+    return store.getRecord(this);
+  }
+
+  /** Applies a change that has the same effect if a client repeats it. */
+  public void updateRecord(UnaryOperator<SessionRecord> change) {
+    store.updateRecord(this, change);
+  }
+
+  /** Applies {@code change} unless the operation already has. */
+  public void updateOnce(String operationId, UnaryOperator<SessionRecord> change) {
+    updateRecord(
+        record ->
+            record.operationIds().contains(operationId)
+                ? record
+                : change.apply(record).addOperation(operationId));
+  }
+
+  public void updateProperties(Consumer<Map<String, String>> change) {
+    updateRecord(
+        record -> {
+          Map<String, String> properties = new HashMap<>(record.properties());
+          change.accept(properties);
+          return record.withProperties(properties);
+        });
+  }
+
+  /** Returns the defaults, overridden by what the client has set. */
+  public Map<String, String> listProperties() {
+    return SparkProperties.addDefaults(getRecord().properties(), store.getDefaultWarehouse());
+  }
+
+  public @Nullable String findProperty(String name) {
+    return listProperties().get(name);
+  }
+
+  public JobRequest createRequest(String sql) {
+    return SparkProperties.createRequest(
+        sql, getRecord().properties(), store.getDefaultWarehouse());
+  }
+}

@@ -1,0 +1,40 @@
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.StringJoiner;
+
+/** Prints what Spark's JDBC driver returns. */
+public class JdbcClient {
+  public static void main(String[] arguments) throws SQLException {
+    try (Connection connection = DriverManager.getConnection("jdbc:" + System.getenv("SPARK_REMOTE"));
+        Statement statement = connection.createStatement()) {
+      statement.executeUpdate("CREATE TABLE items (id BIGINT, name STRING, price DECIMAL(5, 2), day DATE)");
+      statement.execute("INSERT INTO items VALUES (1, 'a', 1.5, DATE '2026-01-02'), (2, NULL, NULL, NULL)");
+      ResultSet items = statement.executeQuery("SELECT * FROM items ORDER BY id");
+      ResultSetMetaData columns = items.getMetaData();
+      StringJoiner header = new StringJoiner(", ");
+      for (int index = 1; index <= columns.getColumnCount(); index++) {
+        header.add(columns.getColumnName(index) + " " + columns.getColumnTypeName(index));
+      }
+      System.out.println(header);
+      while (items.next()) {
+        System.out.println(
+            items.getLong(1) + " " + items.getString(2) + " " + items.getBigDecimal(3) + " " + items.getDate(4));
+      }
+      ResultSet ids = statement.executeQuery("SELECT id FROM range(300000) ORDER BY id");
+      long rowCount = 0;
+      while (ids.next() && ids.getLong(1) == rowCount) {
+        rowCount++;
+      }
+      System.out.println("rows " + rowCount);
+      try {
+        statement.executeQuery("SELECT * FROM missing");
+      } catch (Exception e) {
+        System.out.println("error " + e.getMessage().split(" ")[0]);
+      }
+    }
+  }
+}
