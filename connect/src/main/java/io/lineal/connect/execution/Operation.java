@@ -2,6 +2,7 @@ package io.lineal.connect.execution;
 
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
+import io.lineal.connect.arrow.ArrowRows;
 import io.lineal.connect.session.Session;
 import io.lineal.connect.translation.QueryRunner;
 import io.lineal.coordinator.service.SessionJobService;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.apache.spark.connect.proto.Catalog;
 import org.jspecify.annotations.Nullable;
 
 /** One request of a session, and the jobs that it runs. */
@@ -100,6 +102,11 @@ final class Operation implements QueryRunner {
           rows.add(row);
         });
     return rows;
+  }
+
+  @Override
+  public ArrowRows readCatalog(Catalog request) {
+    return new CatalogRequests(this).handleRequest(request);
   }
 
   @Override

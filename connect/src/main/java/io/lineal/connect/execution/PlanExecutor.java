@@ -100,7 +100,7 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
   private Outcome startQuery(Relation relation) {
     ArrowRows rows =
         relation.hasCatalog()
-            ? new CatalogRequests(operation).handleRequest(relation.getCatalog())
+            ? operation.readCatalog(relation.getCatalog())
             : findLocalRows(relation);
     if (rows != null) {
       return new Rows(rows);

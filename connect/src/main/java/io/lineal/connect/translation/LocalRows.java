@@ -62,6 +62,11 @@ final class LocalRows {
     return new ColumnDescription(name, type, false, null);
   }
 
+  static Step createStep(ArrowRows rows) {
+    return createStep(
+        Lists.map(rows.fields(), field -> createColumn(field.name(), field.type())), rows.rows());
+  }
+
   static Step createSingleRow() {
     return createStep(List.of(), List.of(List.of()));
   }

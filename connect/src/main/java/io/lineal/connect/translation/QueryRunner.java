@@ -1,7 +1,9 @@
 package io.lineal.connect.translation;
 
+import io.lineal.connect.arrow.ArrowRows;
 import io.lineal.core.table.ColumnDescription;
 import java.util.List;
+import org.apache.spark.connect.proto.Catalog;
 import org.jspecify.annotations.Nullable;
 
 /** What a translation needs from its session. */
@@ -11,6 +13,11 @@ public interface QueryRunner {
 
   /** Runs a query with a small result, and returns its rows as {@code JavaValues}. */
   List<List<@Nullable Object>> collectRows(String sql);
+
+  /**
+   * Returns the result of a {@code spark.catalog} request that is the input of another relation.
+   */
+  ArrowRows readCatalog(Catalog request);
 
   /** Returns the data that the client has uploaded under the SHA-256 {@code hash}. */
   byte[] readArtifact(String hash);

@@ -103,6 +103,7 @@ final class RelationTranslator {
       case READ -> ReadTranslator.translateRead(relation.getRead(), runner);
       case LOCAL_RELATION, CACHED_LOCAL_RELATION, CHUNKED_CACHED_LOCAL_RELATION ->
           LocalRows.translateRelation(relation, runner);
+      case CATALOG -> LocalRows.createStep(runner.readCatalog(relation.getCatalog()));
       case RANGE -> translateRange(relation.getRange());
       case SQL -> Step.createQuery(getQuery(relation.getSql()));
       case WITH_RELATIONS -> translateWithRelations(relation);

@@ -57,8 +57,7 @@ public final class SparkClients {
             "-XX:+UseSerialGC",
             "--add-opens=java.base/java.nio=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
-            "-Dio.netty.tryReflectionSetAccessible=true",
-            "-Dorg.sparkproject.io.netty.noUnsafe=false",
+            "--add-opens=java.base/sun.util.calendar=ALL-UNNAMED",
             "-cp",
             jars + "/connect-repl/*:" + jars + "/*",
             sourceFile.toString()));
