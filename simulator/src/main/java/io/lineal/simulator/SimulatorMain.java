@@ -5,6 +5,7 @@ import io.lineal.simulator.model.Counter;
 import io.lineal.simulator.model.RemovedProtection;
 import io.lineal.simulator.timed.Calibration;
 import io.lineal.simulator.timed.LeaderBenchmark;
+import io.lineal.simulator.timed.LossStudy;
 import io.lineal.simulator.timed.MessageStudy;
 import io.lineal.simulator.timed.PreemptionStudy;
 import java.util.EnumSet;
@@ -19,6 +20,7 @@ public final class SimulatorMain {
              trace SEED [REMOVED_PROTECTION]
              protections SEED_COUNT THREAD_COUNT
              preemption SEED_COUNT [SETTING VALUE]
+             losses PHASE_COUNT
              calibration
              messages
              leader""";
@@ -45,6 +47,10 @@ public final class SimulatorMain {
             PreemptionStudy.printStudy(
                 Integer.parseInt(arguments[1]),
                 arguments.length == 2 ? Map.of() : Map.of(arguments[2], arguments[3]));
+            yield true;
+          }
+          case "losses/1" -> {
+            LossStudy.printStudy(Integer.parseInt(arguments[1]));
             yield true;
           }
           case "calibration/0" -> {

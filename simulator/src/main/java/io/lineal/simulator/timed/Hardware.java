@@ -12,7 +12,18 @@ public record Hardware(
     double linkBytesPerSecond,
     double storeBytesPerSecond,
     double storeRequestsPerSecond,
-    Disk disk) {
+    Disk disk,
+    Overheads overheads) {
+  /**
+   * The CPU time of a worker beside its tasks.
+   *
+   * @param secondsPerPeerRequest the cost of one fetch from one source, for both sides
+   * @param warmUpSeconds what a replacement worker spends on loading and compiling the job's code
+   */
+  public record Overheads(double secondsPerPeerRequest, double warmUpSeconds) {
+    static final Overheads ASSUMED = new Overheads(0.8e-3, 0);
+  }
+
   /** The disk of one worker. No read is served from the page cache. */
   public record Disk(double bytesPerSecond, double readsPerSecond) {
     public static final Disk LOCAL_SSD = new Disk(2e9, 400_000);
@@ -20,6 +31,20 @@ public record Hardware(
     double getBusySeconds(double byteCount, double readCount) {
       return Math.max(byteCount / bytesPerSecond, readCount / readsPerSecond);
     }
+  }
+
+  Hardware withOverheads(Overheads newOverheads) {
+    return new Hardware(workerCount, slotCount, linkBytesPerSecond, storeBytesPerSecond, storeRequestsPerSecond, disk, newOverheads);
+  }
+
+  public Hardware(
+      int workerCount,
+      int slotCount,
+      double linkBytesPerSecond,
+      double storeBytesPerSecond,
+      double storeRequestsPerSecond,
+      Disk disk) {
+    this(workerCount, slotCount, linkBytesPerSecond, storeBytesPerSecond, storeRequestsPerSecond, disk, Overheads.ASSUMED);
   }
 
   public Hardware(

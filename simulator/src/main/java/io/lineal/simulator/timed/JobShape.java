@@ -1,5 +1,6 @@
 package io.lineal.simulator.timed;
 
+import io.lineal.core.plan.StageInput;
 import io.lineal.core.plan.Determinism;
 import io.lineal.simulator.plan.PlanBuilder;
 import java.util.List;
@@ -30,7 +31,7 @@ public enum JobShape {
       new StageCost(29, 0, 0, 3930e6, 568e6, 2, 5),
       new StageCost(184, 13_700e6, 0, 588e6, 11_850e6, 6)),
 
-  /** The default plan for the same rows: the random and the last stage look the clicks up. */
+  /** The plan of release 0.3.0 for the same rows: the random and the last stage look the clicks up. */
   CACHED_LOOKUPS(
       4,
       new StageCost(64, 13_700e6, 0, 0, 2140e6),
@@ -40,7 +41,32 @@ public enum JobShape {
       new StageCost(23, 0, 0, 1890e6, 238e6, 3, 4),
       new StageCost(3.6, 0, 0, 238e6, 134e6, 5),
       new StageCost(19, 0, 0, 2020e6, 410e6, 4, 6),
-      new StageCost(170, 0, 13_700e6, 430e6, 11_470e6, 7));
+      new StageCost(170, 0, 13_700e6, 430e6, 11_470e6, 7)),
+  /**
+   * The default plan, from journal/exception-rows.md: one wide shuffle of keys, whose exceptions
+   * pass through the random stage and the joins. Stage 4 stands for the four small broadcasts.
+   */
+  EXCEPTION_ROWS(
+      7,
+      new StageCost(4, 200e6, 0, 0, 0.15e6).withKind(StageKind.SAMPLE),
+      new StageCost(0.07, 0, 0, 0.15e6, 1e3, 1).withKind(StageKind.BROADCAST),
+      new StageCost(154, 13_700e6, 0, 0, 5580e6, 2),
+      new StageCost(0.2, 16e3, 0, 0, 130e3).withKind(StageKind.BROADCAST),
+      new StageCost(6, 140e6, 0, 0, 128e6, 4),
+      new StageCost(54, 0, 0, 5690e6, 600e6, 3, 4, 5),
+      new StageCost(9, 0, 0, 600e6, 560e6, 4, 6),
+      new StageCost(13, 0, 0, 616e6, 177e6, 5, 7),
+      new StageCost(5, 0, 0, 177e6, 135e6, 8),
+      new StageCost(8, 0, 0, 645e6, 60e6, 7, 9),
+      new StageCost(262, 0, 13_700e6, 97e6, 10_730e6, 6, 10));
+
+  enum StageKind {
+    PARTITIONED,
+    /** It reads a sixteenth of the files, and writes one partition. */
+    SAMPLE,
+    /** It has one task, whose costs do not grow with the clicks. */
+    BROADCAST
+  }
 
   /**
    * The costs of one stage. A consumer reads only its columns, so inputs differ from outputs.
@@ -53,7 +79,8 @@ public enum JobShape {
       double lookupBytes,
       double shuffleReadBytes,
       double outputBytes,
-      List<Integer> producerIds) {
+      List<Integer> producerIds,
+      StageKind kind) {
     StageCost(
         double cpuSeconds,
         double scanBytes,
@@ -61,7 +88,35 @@ public enum JobShape {
         double shuffleReadBytes,
         double outputBytes,
         Integer... producerIds) {
-      this(cpuSeconds, scanBytes, lookupBytes, shuffleReadBytes, outputBytes, List.of(producerIds));
+      this(cpuSeconds, scanBytes, lookupBytes, shuffleReadBytes, outputBytes, List.of(producerIds), StageKind.PARTITIONED);
+    }
+
+    StageCost withKind(StageKind newKind) {
+      return new StageCost(cpuSeconds, scanBytes, lookupBytes, shuffleReadBytes, outputBytes, producerIds, newKind);
+    }
+
+    StageCost multiply(double factor, double cpuFactor) {
+      return new StageCost(
+          factor * cpuFactor * cpuSeconds,
+          factor * scanBytes,
+          factor * lookupBytes,
+          factor * shuffleReadBytes,
+          factor * outputBytes,
+          producerIds,
+          kind);
+    }
+
+    int getTaskCount(int partitionCount) {
+      return switch (kind) {
+        case PARTITIONED -> partitionCount;
+        case SAMPLE -> Math.ceilDiv(partitionCount, 16);
+        case BROADCAST -> 1;
+      };
+    }
+
+    /** Returns the partitions of the stage's output. */
+    int getPartitionCount(int partitionCount) {
+      return kind == StageKind.PARTITIONED ? partitionCount : 1;
     }
   }
 
@@ -83,10 +138,18 @@ public enum JobShape {
     return costs;
   }
 
-  /** Returns the bytes of the input tables: the clicks of stage 1, and the orders. */
+  StageCost getCost(int stageId) {
+    return costs.get(stageId - 1);
+  }
+
+  boolean isBroadcast(int stageId) {
+    return getCost(stageId).kind() == StageKind.BROADCAST;
+  }
+
+  /** Returns the bytes of the input tables: the clicks and the orders. */
   double getInputBytes() {
     return costs.stream()
-        .filter(cost -> cost.producerIds().isEmpty())
+        .filter(cost -> cost.kind() == StageKind.PARTITIONED && cost.shuffleReadBytes() == 0)
         .mapToDouble(StageCost::scanBytes)
         .sum();
   }
@@ -94,9 +157,13 @@ public enum JobShape {
   PlanBuilder createBuilder(int taskCount) {
     PlanBuilder builder = new PlanBuilder(taskCount);
     for (int stageId = 1; stageId <= costs.size(); stageId++) {
-      builder.addStage(
-          stageId == randomStageId ? Determinism.RANDOM : Determinism.DETERMINISTIC,
-          costs.get(stageId - 1).producerIds().stream().mapToInt(Integer::intValue).toArray());
+      StageCost cost = getCost(stageId);
+      PlanBuilder.Stage stage =
+          builder
+              .addStage(stageId == randomStageId ? Determinism.RANDOM : Determinism.DETERMINISTIC)
+              .setTaskCount(cost.getTaskCount(taskCount))
+              .setPartitionCount(cost.getPartitionCount(taskCount));
+      cost.producerIds().forEach(id -> stage.addInput(new StageInput(id, isBroadcast(id), false)));
     }
     builder.getStage(costs.size()).writeTable("attributed_clicks", 0);
     return builder;

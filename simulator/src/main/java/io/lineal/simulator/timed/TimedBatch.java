@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class TimedBatch {
   // The costs that are assumed, not measured.
   private static final double SECONDS_PER_SLICE = 20e-6;
-  private static final double SECONDS_PER_PEER_REQUEST = 0.8e-3;
   private static final double CPU_TIME_SIGMA = 0.15;
   private static final double STEPS_PER_CPU_SECOND = 1000;
 
@@ -34,11 +33,15 @@ final class TimedBatch {
   private final List<TimedInput> inputs = new ArrayList<>();
   private final Map<StageAttempt, TimedPrefetch> prefetches = new LinkedHashMap<>();
   private final double cpuSeconds;
+  private final double warmUpSeconds;
+  private final ProcessCaches caches;
+
   private @Nullable Operation computation;
 
   TimedBatch(
       TimedCluster cluster,
       Machine machine,
+      ProcessCaches caches,
       CoordinatorMessage.RunBatch run,
       Map<StageAttempt, TimedPrefetch> workerPrefetches,
       Runnable listener) {
@@ -48,8 +51,12 @@ final class TimedBatch {
     this.cost = cluster.workload.getBatchCost(run.batch());
     this.listener = listener;
     this.startMillis = cluster.loop.getNowMillis();
+    this.caches = caches;
     int segmentCount = 0;
     for (StageAttempt input : run.inputs()) {
+      if (isBroadcast(input) && caches.broadcasts.contains(input)) {
+        continue;
+      }
       segmentCount += cluster.segmentLists.getSources(input).segmentCount();
       TimedPrefetch prefetch = workerPrefetches.get(input);
       if (prefetch != null && prefetch.covers(run.getPartitions())) {
@@ -61,9 +68,13 @@ final class TimedBatch {
     }
     this.cpuSeconds =
         cost.cpuSeconds() * StrictMath.exp(CPU_TIME_SIGMA * cluster.random.nextGaussian())
-            + SECONDS_PER_SLICE * segmentCount
-            + SECONDS_PER_PEER_REQUEST * Math.min(segmentCount, cluster.hardware.workerCount());
+            + SECONDS_PER_SLICE * segmentCount;
+    this.warmUpSeconds = caches.takeWarmUpSeconds(run.batch().stage().stageId(), cpuSeconds);
     startComputation();
+  }
+
+  private boolean isBroadcast(StageAttempt input) {
+    return cluster.workload.shape().isBroadcast(input.stageId());
   }
 
   private void startInput(StageAttempt input, Supplier<SharedSegmentLists.Sources> sources) {
@@ -74,6 +85,7 @@ final class TimedBatch {
             input,
             sources,
             cluster.workload.getInputBytes(run, input),
+            sources.get().segmentCount(),
             this::startComputation));
   }
 
@@ -89,13 +101,14 @@ final class TimedBatch {
     if (computation == null
         && inputs.stream().allMatch(TimedInput::isComplete)
         && prefetches.values().stream().allMatch(TimedPrefetch::isComplete)) {
+      run.inputs().stream().filter(this::isBroadcast).forEach(caches.broadcasts::add);
       double tableBytes = run.outputDirectory() == null ? 0 : cost.outputBytes();
       double hitShare = run.immediate() ? 0 : cluster.getCacheHitShare();
       double readBytes = cost.scanBytes() + (1 - hitShare) * cost.lookupBytes();
       double cacheBytes = hitShare * cost.lookupBytes() + (hitShare > 0 ? cost.scanBytes() : 0);
       computation =
           new Operation(cluster.loop, listener)
-              .addRequest(machine.processor, cpuSeconds)
+              .addRequest(machine.processor, cpuSeconds + warmUpSeconds)
               .addRequest(machine.ingress, readBytes)
               .addRequest(machine.egress, tableBytes)
               .addRequest(cluster.store.bytes, readBytes + tableBytes);
@@ -130,7 +143,7 @@ final class TimedBatch {
   }
 
   private double getCpuNanos() {
-    return 1e9 * cpuSeconds * machine.getCpuTimeFactor();
+    return 1e9 * (cpuSeconds + warmUpSeconds) * machine.getCpuTimeFactor();
   }
 
   WorkerMessage.BatchSucceeded createReport() {
@@ -161,7 +174,7 @@ final class TimedBatch {
     if (run.outputDirectory() != null) {
       return PartitionSizes.NONE;
     }
-    int bucketCount = PartitionSizes.getBucketCount(cluster.workload.taskCount());
+    int bucketCount = PartitionSizes.getBucketCount(cluster.workload.getPartitionCount(run.batch().stage()));
     long[] bucketBytes = new long[bucketCount];
     Arrays.fill(bucketBytes, (long) (cost.outputBytes() / bucketCount));
     return new PartitionSizes(

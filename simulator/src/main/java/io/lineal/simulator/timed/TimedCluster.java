@@ -41,7 +41,9 @@ public final class TimedCluster {
 
   private static final String JOB_ID = "job";
   private static final long MESSAGE_MILLIS = 1;
-  private static final long LOG_WRITE_MILLIS = 30;
+
+  /** The measured time from a leader's SIGKILL until the workers reach its successor. */
+  private static final long TAKEOVER_MILLIS = 1500;
 
   final EventLoop loop = new EventLoop();
   final SharedSegmentLists segmentLists = new SharedSegmentLists();
@@ -52,17 +54,15 @@ public final class TimedCluster {
   double newReaderRequestCount;
 
   private final SchedulerConfig config;
-  private final Scheduler scheduler;
+  private final TimedLeader leader;
   private final List<TimedWorker> workersByConnection = new ArrayList<>();
   private final List<TimedWorker> liveWorkers = new ArrayList<>();
   private final List<GrayFailure> pendingFailures = new ArrayList<>();
   private Runnable commitListener = () -> {};
   private Consumer<List<Command>> commandListener = _ -> {};
   private int killCount;
-  private long recordCount;
   private long batchCount;
   private long deliveryCount;
-  private long schedulerNanos;
   private boolean ended;
 
   public TimedCluster(Workload workload, Hardware hardware, SchedulerConfig config, long seed) {
@@ -71,7 +71,7 @@ public final class TimedCluster {
     this.config = config;
     this.random = new SplittableRandom(seed);
     this.store = new TimedStore(loop, hardware, JobLayout.CHECKPOINT_PREFIX_COUNT);
-    this.scheduler = new Scheduler(config);
+    this.leader = new TimedLeader(loop, config, this::executeCommands);
   }
 
   /** Runs the listener before the commit, when the leader's state is at its largest. */
@@ -90,35 +90,56 @@ public final class TimedCluster {
     return this;
   }
 
+  /**
+   * Takes random workers from the coming run, once.
+   *
+   * @param noticeMillis the time from their SIGTERM at {@code timeMillis} to their death, or 0 for
+   *     no signal
+   * @param replacementMillis the time from {@code timeMillis} until new workers register
+   */
+  TimedCluster addLoss(long timeMillis, int workerCount, long noticeMillis, long replacementMillis) {
+    loop.scheduleAction(timeMillis, () -> removeWorkers(workerCount, noticeMillis, replacementMillis));
+    return this;
+  }
+
+  TimedCluster addLeaderKill(long timeMillis) {
+    loop.scheduleAction(timeMillis, leader::killProcess);
+    loop.scheduleAction(
+        timeMillis + TAKEOVER_MILLIS,
+        () -> {
+          leader.startTerm();
+          workersByConnection.forEach(worker -> worker.machine.process.runAction(worker::registerWithLeader));
+        });
+    return this;
+  }
+
   /** Runs the job until it ends, or until the timeout, after which its state is not terminal. */
   public Result runJob(Map<String, String> settings, KillPattern kills, long timeoutMillis) {
     return runJob(settings, kills.createSchedule(hardware.workerCount()), timeoutMillis);
   }
 
   Result runJob(Map<String, String> settings, KillSchedule kills, long timeoutMillis) {
-    scheduler.becomeLeader(1, 0);
+    leader.startTerm();
     for (int index = 0; index < hardware.workerCount(); index++) {
-      addWorker();
+      addWorker(0);
     }
     injectFailures(GrayFailure.DISK_2_MEBIBYTES::equals);
-    new PausableExecutor(loop)
-        .repeatAction(SchedulerConfig.TICK_INTERVAL_MILLIS, () -> handleEvent(new Event.Tick()));
     loop.scheduleAction(random.nextLong(kills.intervalMillis()), () -> killWorkers(kills));
     handleEvent(
         new Event.SubmitJob(0, workload.createPlan(settings).createSubmission(JOB_ID, null, 0)));
     loop.runUntil(() -> ended, timeoutMillis);
     return new Result(
-        Objects.requireNonNull(scheduler.findJobStatus(JOB_ID, loop.getNowMillis())),
+        leader.getStatus(JOB_ID),
         batchCount,
         deliveryCount,
         store.bytes.getTotalUnits(),
         store.getSliceRequestCount(),
         newReaderRequestCount,
-        schedulerNanos);
+        leader.getSchedulerNanos());
   }
 
-  private void addWorker() {
-    TimedWorker worker = new TimedWorker(this, workersByConnection.size());
+  private void addWorker(double warmUpSeconds) {
+    TimedWorker worker = new TimedWorker(this, workersByConnection.size(), warmUpSeconds);
     workersByConnection.add(worker);
     liveWorkers.add(worker);
     worker.startProcess(config.heartbeatIntervalMillis());
@@ -153,47 +174,50 @@ public final class TimedCluster {
   }
 
   private void killWorkers(KillSchedule kills) {
-    for (int index = 0; index < kills.killCount(); index++) {
-      TimedWorker killedWorker = liveWorkers.remove(random.nextInt(liveWorkers.size()));
-      killedWorker.killProcess();
-      killCount++;
-      segmentLists.markImpaired(killedWorker.getId());
-      loop.scheduleAction(kills.replacementMillis(), this::addWorker);
-    }
+    removeWorkers(kills.killCount(), 0, kills.replacementMillis());
     loop.scheduleAction(kills.intervalMillis(), () -> killWorkers(kills));
   }
 
-  void handleEvent(Event event) {
-    long startNanos = System.nanoTime();
-    scheduler.handleEvent(event, loop.getNowMillis());
-    List<LogRecord> records = scheduler.takeLogRecords();
-    List<Command> commands = scheduler.takeCommands();
-    schedulerNanos += System.nanoTime() - startNanos;
-    if (!records.isEmpty()) {
-      recordCount += records.size();
-      postEvent(new Event.LogDurable(recordCount));
+  private void removeWorkers(int count, long noticeMillis, long replacementMillis) {
+    for (int index = 0; index < count; index++) {
+      TimedWorker worker = liveWorkers.remove(random.nextInt(liveWorkers.size()));
+      if (noticeMillis == 0) {
+        killWorker(worker);
+      } else {
+        worker.startDraining();
+        loop.scheduleAction(noticeMillis, () -> killWorker(worker));
+      }
+      loop.scheduleAction(replacementMillis, () -> addWorker(hardware.overheads().warmUpSeconds()));
     }
-    commandListener.accept(commands);
-    commands.forEach(this::executeCommand);
   }
 
-  /** Delivers an event after one write to the store. */
-  private void postEvent(Event event) {
-    loop.scheduleAction(LOG_WRITE_MILLIS, () -> handleEvent(event));
+  private void killWorker(TimedWorker worker) {
+    worker.killProcess();
+    killCount++;
+    segmentLists.markImpaired(worker.getId());
+  }
+
+  void handleEvent(Event event) {
+    leader.handleEvent(event);
+  }
+
+  private void executeCommands(List<Command> commands) {
+    commandListener.accept(commands);
+    commands.forEach(this::executeCommand);
   }
 
   private void executeCommand(Command command) {
     switch (command) {
       case Command.SendMessage send -> sendMessage(send);
       case Command.CheckVolumes check ->
-          postEvent(new Event.VolumesChecked(JOB_ID, check.requestId()));
+          leader.postEvent(new Event.VolumesChecked(JOB_ID, check.requestId()));
       case Command.RunTransaction run -> {
         commitListener.run();
         List<TableCommit> commits =
             run.updates().stream()
                 .map(update -> new TableCommit(update.target().name(), 1, 0, "", false))
                 .toList();
-        postEvent(
+        leader.postEvent(
             run.goal() == Command.RunTransaction.Goal.COMMIT
                 ? new Event.TransactionCommitted(JOB_ID, run.requestId(), commits)
                 : new Event.TransactionAborted(JOB_ID, run.requestId(), ErrorCode.CANCELLED, ""));

@@ -43,12 +43,14 @@ final class TimedInput {
   private final Transfer firstTransfer;
   private Sources sources;
 
+  /** The reader sends one request for each of {@code requestedSegmentCount}, or for each worker. */
   TimedInput(
       TimedCluster cluster,
       Machine reader,
       StageAttempt attempt,
       Supplier<Sources> sourceList,
       double byteCount,
+      int requestedSegmentCount,
       Runnable listener) {
     this.cluster = cluster;
     this.reader = reader;
@@ -59,6 +61,10 @@ final class TimedInput {
     this.sources = sourceList.get();
     cluster.newReaderRequestCount += TimedStore.REQUESTS_PER_SLICE * sources.store().segmentCount();
     this.firstTransfer = startTransfer(sources.healthy(), sources.store());
+    firstTransfer.operation.addRequest(
+        reader.processor,
+        Math.min(requestedSegmentCount, cluster.hardware.workerCount())
+            * cluster.hardware.overheads().secondsPerPeerRequest());
     sources.impaired().forEach(this::startTransfer);
   }
 

@@ -58,6 +58,10 @@ final class TimedPrefetch {
               command.stage(),
               () -> getWorkerSources(index),
               cluster.workload.getPartitionBytes(command.stage(), command.partitions()),
+              // Only the last round of requests, one to each source, delays the consumer.
+              lists.isSealed(command.stage()) && incrementCount == lists.getIncrementCount(command.stage())
+                  ? lists.getSources(command.stage()).segmentCount()
+                  : 0,
               () -> machine.process.runAction(this::reviewCompletion)));
     }
     return fetches.stream().filter(fetch -> !fetch.updateSources()).count() == 0

@@ -1,5 +1,7 @@
 package io.lineal.simulator.timed;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
@@ -31,7 +33,13 @@ final class TimedWorker {
   private final Map<BatchId, TimedBatch> runningBatches = new LinkedHashMap<>();
   private final Map<StageAttempt, TimedPrefetch> prefetches = new LinkedHashMap<>();
 
-  TimedWorker(TimedCluster cluster, long connectionId) {
+  private final ProcessCaches caches;
+  private final Set<BatchId> segments = new LinkedHashSet<>();
+  private final Set<String> jobIds = new LinkedHashSet<>();
+  private boolean draining;
+
+  TimedWorker(TimedCluster cluster, long connectionId, double warmUpSeconds) {
+    this.caches = new ProcessCaches(cluster.workload, warmUpSeconds);
     this.cluster = cluster;
     this.connectionId = connectionId;
     this.machine = new Machine(cluster.loop, cluster.hardware);
@@ -43,6 +51,13 @@ final class TimedWorker {
   }
 
   void startProcess(long heartbeatIntervalMillis) {
+    registerWithLeader();
+    machine.process.repeatAction(
+        heartbeatIntervalMillis, () -> sendHeartbeat(heartbeatIntervalMillis));
+  }
+
+  void registerWithLeader() {
+    List.copyOf(prefetches.keySet()).forEach(this::dropPrefetch);
     sendMessage(
         new WorkerMessage.Register(
             new WorkerAddress(getId(), "simulated", 0),
@@ -50,13 +65,16 @@ final class TimedWorker {
             cluster.hardware.slotCount(),
             SLOT_MEMORY_BYTES * cluster.hardware.slotCount(),
             0,
-            false,
+            draining,
+            List.copyOf(jobIds),
             List.of(),
-            List.of(),
-            List.of(),
-            List.of()));
-    machine.process.repeatAction(
-        heartbeatIntervalMillis, () -> sendHeartbeat(heartbeatIntervalMillis));
+            List.copyOf(segments),
+            List.copyOf(assignments.keySet())));
+  }
+
+  void startDraining() {
+    draining = true;
+    sendMessage(new WorkerMessage.Draining());
   }
 
   void killProcess() {
@@ -74,6 +92,9 @@ final class TimedWorker {
   }
 
   private void sendMessage(WorkerMessage message) {
+    if (message instanceof WorkerMessage.CopyFinished copy && copy.succeeded()) {
+      segments.add(copy.segment());
+    }
     cluster.handleEvent(new Event.MessageReceived(connectionId, message));
   }
 
@@ -89,6 +110,8 @@ final class TimedWorker {
       case CoordinatorMessage.CheckpointSegments request -> copies.uploadSegments(request);
       case CoordinatorMessage.CopySegment request -> copies.downloadSegment(request);
       case CoordinatorMessage.PrefetchPartitions command -> replacePrefetch(command);
+      case CoordinatorMessage.StartJob start -> jobIds.add(start.jobId());
+      case CoordinatorMessage.FreeSegments free -> free.segments().forEach(segments::remove);
       default -> {}
     }
   }
@@ -104,6 +127,7 @@ final class TimedWorker {
             new TimedBatch(
                 cluster,
                 machine,
+                caches,
                 run,
                 prefetches,
                 () -> machine.process.runAction(() -> finishBatch(id))));
@@ -112,13 +136,17 @@ final class TimedWorker {
     }
   }
 
-  private void replacePrefetch(CoordinatorMessage.PrefetchPartitions command) {
-    StageAttempt stage = command.stage();
-    TimedPrefetch previous = prefetches.remove(stage);
-    if (previous != null) {
-      previous.cancelTransfers();
+  private void dropPrefetch(StageAttempt stage) {
+    TimedPrefetch prefetch = prefetches.remove(stage);
+    if (prefetch != null) {
+      prefetch.cancelTransfers();
       runningBatches.values().forEach(batch -> batch.dropPrefetch(stage));
     }
+  }
+
+  private void replacePrefetch(CoordinatorMessage.PrefetchPartitions command) {
+    StageAttempt stage = command.stage();
+    dropPrefetch(stage);
     if (command.partitions().getTaskCount() > 0) {
       prefetches.put(
           stage, new TimedPrefetch(cluster, machine, command, () -> finishPrefetch(stage)));
@@ -142,6 +170,9 @@ final class TimedWorker {
     if (batch != null) {
       assignments.remove(id);
       startBatches();
+      if (id.stage().stageId() < cluster.workload.shape().getCosts().size()) {
+        segments.add(id);
+      }
       sendMessage(batch.createReport());
     }
   }

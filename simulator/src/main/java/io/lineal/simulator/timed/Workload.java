@@ -26,19 +26,19 @@ public record Workload(JobShape shape, double scale, int taskCount, double cpuFa
   }
 
   StageCost getBatchCost(BatchId batch) {
-    StageCost cost = shape.getCosts().get(batch.stage().stageId() - 1);
-    double share = scale * batch.tasks().getTaskCount() / taskCount;
-    return new StageCost(
-        share * cpuFactor * cost.cpuSeconds(),
-        share * cost.scanBytes(),
-        share * cost.lookupBytes(),
-        share * cost.shuffleReadBytes(),
-        share * cost.outputBytes(),
-        cost.producerIds());
+    StageCost cost = getStageCost(batch.stage().stageId());
+    return cost.multiply((double) batch.tasks().getTaskCount() / cost.getTaskCount(taskCount), cpuFactor);
+  }
+
+  private StageCost getStageCost(int stageId) {
+    return shape.getCost(stageId).multiply(shape.isBroadcast(stageId) ? 1 : scale, 1);
   }
 
   /** Divides a batch's shuffle input between its producers, in the ratio of their outputs. */
   double getInputBytes(CoordinatorMessage.RunBatch run, StageAttempt input) {
+    if (shape.isBroadcast(input.stageId())) {
+      return getOutputBytes(input);
+    }
     return getBatchCost(run.batch()).shuffleReadBytes()
         * getOutputBytes(input)
         / run.inputs().stream().mapToDouble(this::getOutputBytes).sum();
@@ -46,24 +46,34 @@ public record Workload(JobShape shape, double scale, int taskCount, double cpuFa
 
   /** Returns the size of some partitions with all their columns. */
   double getPartitionBytes(StageAttempt attempt, TaskRange partitions) {
-    return scale * getOutputBytes(attempt) * partitions.getTaskCount() / taskCount;
+    return getOutputBytes(attempt) * partitions.getTaskCount() / getPartitionCount(attempt);
   }
 
   private double getOutputBytes(StageAttempt attempt) {
-    return shape.getCosts().get(attempt.stageId() - 1).outputBytes();
+    return getStageCost(attempt.stageId()).outputBytes();
+  }
+
+  int getPartitionCount(StageAttempt attempt) {
+    return shape.getCost(attempt.stageId()).getPartitionCount(taskCount);
+  }
+
+  /** Returns the share of the job's CPU time, which stands for the stage's share of the hot code. */
+  double getCpuShare(int stageId) {
+    return shape.getCost(stageId).cpuSeconds()
+        / shape.getCosts().stream().mapToDouble(StageCost::cpuSeconds).sum();
   }
 
   SimulatedPlan createPlan(Map<String, String> settings) {
     PlanBuilder builder = shape.createBuilder(taskCount);
     settings.forEach(builder::setSetting);
     for (int stageId = 1; stageId <= shape.getCosts().size(); stageId++) {
-      StageCost cost = shape.getCosts().get(stageId - 1);
+      StageCost cost = getStageCost(stageId);
       // The planner estimates uncompressed bytes, about three times the stored ones.
       builder
           .getStage(stageId)
           .setEstimatedBytes(
               (long)
-                  (3 * scale * (cost.scanBytes() + cost.lookupBytes() + cost.shuffleReadBytes())));
+                  (3 * (cost.scanBytes() + cost.lookupBytes() + cost.shuffleReadBytes())));
     }
     return builder.buildPlan();
   }
