@@ -116,7 +116,7 @@ class RecoveryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"checkpoint.target, store", "rollback.limit, 0"})
+  @CsvSource({"checkpoint.target, auto", "checkpoint.target, store", "rollback.limit, 0"})
   void lastRandomBatchesWaitForLateUploads(String key, String value) {
     // On 20 workers, a short job copies its random stage without an earlier outage.
     LongStream.range(0, 16).forEach(_ -> cluster.addWorker());
@@ -218,20 +218,6 @@ class RecoveryTest {
     assertThat(cluster.getStage(1).completedTaskCount()).isZero();
     cluster.completeCheckpoints();
     assertThat(cluster.getStage(1).completedTaskCount()).isEqualTo(320);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"auto,true", "store,false"})
-  void peersHedgeTheLateUploadsOfARandomStage(String target, boolean expectedHedges) {
-    submitRandomStageAfterOutage(new PlanBuilder(320).setSetting("checkpoint.target", target));
-    cluster.completeBatches(_ -> true);
-    cluster.advanceTime(500);
-    assertThat(cluster.getMessages(CoordinatorMessage.CopySegment.class)).isEmpty();
-
-    cluster.advanceTime(500);
-    cluster.completePeerCopies();
-
-    assertThat(cluster.getStage(1).completedTaskCount() > 0).isEqualTo(expectedHedges);
   }
 
   @Test

@@ -92,7 +92,7 @@ final class Ownership {
           prefetch != null
               && prefetch.completeWorkers().contains(worker)
               && prefetch.partitions().getOrDefault(worker, NO_PARTITIONS).contains(tasks);
-      if (!prefetched && (!replicas.isReadable(producer) || replicas.isWaitingForRestores(run))) {
+      if (!prefetched && (!replicas.isReadable(producer) || replicas.getStage(producer).isBeingRestored())) {
         return false;
       }
     }

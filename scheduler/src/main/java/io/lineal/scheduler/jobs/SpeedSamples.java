@@ -16,23 +16,22 @@ public final class SpeedSamples {
     }
   }
 
-  private final BatchSizer sizer;
   private final Map<Worker, Sample> samples = new LinkedHashMap<>();
-
-  SpeedSamples(BatchSizer sizer) {
-    this.sizer = sizer;
-  }
+  private Sample total = new Sample(0, 0);
 
   void addBatch(Worker worker, long weight, long wallNanos) {
-    samples.merge(worker, new Sample(weight, wallNanos), Sample::add);
+    Sample sample = new Sample(weight, wallNanos);
+    samples.merge(worker, sample, Sample::add);
+    total = total.add(sample);
   }
 
   /** Moves the samples into the speeds of their workers. */
   public void updateSpeeds() {
+    double nanosPerWeight = (double) total.wallNanos() / Math.max(1, total.weight());
     samples.forEach(
         (worker, sample) ->
             worker.speed.addMeasurement(
-                sizer.getNanosPerWeight() * (double) sample.weight() / worker.getSlotCount(),
+                nanosPerWeight * (double) sample.weight() / worker.getSlotCount(),
                 (double) sample.wallNanos() / worker.getSlotCount()));
     samples.clear();
   }

@@ -4,6 +4,9 @@ package io.lineal.scheduler.jobs;
 public final class StageReplication {
   public boolean copied;
 
+  /** Whether it is copied because that costs little. Only the store then takes its segments. */
+  public boolean narrow;
+
   /** Whether one segment is uploaded to measure the cost of a copy. */
   public boolean probed;
 

@@ -39,7 +39,7 @@ public final class StageRun {
   public final AttemptState attempt;
   public final TaskWeights weights;
   public final BatchSizer sizer;
-  public final SpeedSamples speedSamples;
+  public final SpeedSamples speedSamples = new SpeedSamples();
   public final TaskClaims claims;
   public final RetryCounts failureCounts;
   public final RetryCounts crashCounts;
@@ -66,6 +66,7 @@ public final class StageRun {
 
   private final StageProgress newTaskProgress = new StageProgress();
   private final StepCost stepCost = new StepCost();
+  private final InputWaits inputWaits = new InputWaits();
 
   /** The tasks that were taken from a slow worker, which happens to each at most once. */
   private final BitSet reassignedTasks = new BitSet();
@@ -89,7 +90,6 @@ public final class StageRun {
             weights.getTotalWeight(),
             config.minSliceBytes(),
             stage.getPlan().inputs().stream().anyMatch(input -> !input.broadcast()));
-    this.speedSamples = new SpeedSamples(sizer);
     this.failureCounts = new RetryCounts(attempt.getTaskCount());
     this.crashCounts = new RetryCounts(attempt.getTaskCount());
     this.interruptionCounts = new RetryCounts(attempt.getTaskCount());
@@ -120,6 +120,8 @@ public final class StageRun {
     execution.recordProgress(progress);
     if (progress.stepCount() > 0) {
       recordAdvance(execution.getBatch().tasks(), progress.stepCount());
+    } else if (!attempt.getInputs().isEmpty()) {
+      inputWaits.recordWait(execution, execution.getAgeMillis(job.timers.getNowMillis()));
     }
   }
 
@@ -190,10 +192,18 @@ public final class StageRun {
     return active ? claims.pending.getCount() + claims.getClaimedTaskCount() - unacceptedCount : 0;
   }
 
-  public void addMeasurement(Worker worker, TaskRange tasks, BatchMetrics metrics) {
-    long weight = weights.getWeight(tasks);
+  /** Must precede the estimates for an execution that was just accepted. */
+  public void recordInputWait(Execution execution) {
+    inputWaits.recordAcceptance(execution);
+  }
+
+  public void addMeasurement(Execution execution, BatchMetrics metrics) {
+    long weight = weights.getWeight(execution.getBatch().tasks());
     sizer.addMeasurement(weight, metrics);
-    speedSamples.addBatch(worker, weight, metrics.wallNanos());
+    speedSamples.addBatch(
+        execution.getWorker(),
+        weight,
+        Math.max(metrics.cpuNanos(), metrics.wallNanos() - 1_000_000 * inputWaits.getCommonMillis(execution)));
     if (attempt.isSealed()) {
       speedSamples.updateSpeeds();
     }
@@ -206,13 +216,15 @@ public final class StageRun {
 
   /**
    * Returns the part of an execution's age that its work explains: its CPU time up to the expected
-   * one, and beyond that only as far as its steps show more work.
+   * one, and beyond that only as far as its steps show more work. The wait for input that all workers have counts too.
    */
   public double estimateComputationMillis(Execution execution, long cpuNanos) {
     double millis = BreakEvenRule.estimateComputationTime(cpuNanos, attempt.getMetrics());
-    return Math.max(
-        Math.min(millis, estimateMillis(execution.getBatch().tasks())),
-        millis * computeEfficiency(execution));
+    double workMillis =
+        Math.max(
+            Math.min(millis, estimateMillis(execution.getBatch().tasks())),
+            millis * computeEfficiency(execution));
+    return Math.max(workMillis, (double) inputWaits.getCommonMillis(execution) + Math.min(workMillis, cpuNanos / 1e6));
   }
 
   public double computeEfficiency(Execution execution) {

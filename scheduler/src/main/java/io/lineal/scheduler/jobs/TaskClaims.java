@@ -101,9 +101,22 @@ public final class TaskClaims {
     }
   }
 
-  /** Takes back the executions that pass a filter. */
-  public void revokeExecutions(Predicate<Execution> filter) {
-    listExecutions().stream().filter(filter).toList().forEach(this::revokeExecution);
+  /** Takes back an execution whose input is being repaired or restored. */
+  public void postponeExecution(Execution execution) {
+    revokeExecution(execution);
+    returnToOwner(execution);
+  }
+
+  /**
+   * Leaves the tasks of an execution that has ended for lack of input to its worker, if that has
+   * prefetched the rest. Any other worker would fetch all of it again.
+   */
+  public void returnToOwner(Execution execution) {
+    TaskRange tasks = execution.getBatch().tasks();
+    if (execution.isOwned() && pending.containsAll(tasks)) {
+      pending.owners.removeTasks(tasks);
+      pending.assignOwner(tasks, execution.getWorker());
+    }
   }
 
   /**

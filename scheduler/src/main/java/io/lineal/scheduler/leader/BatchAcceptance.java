@@ -151,9 +151,10 @@ final class BatchAcceptance {
     workers.removeExecution(execution);
     outbox.emitRecord(
         new LogRecord.BatchAccepted(job.getId(), report, worker.getId(), timers.getNowMillis()));
+    run.recordInputWait(execution);
     recordSlowdowns(run, execution, report.metrics());
     run.claims.completeClaim(execution);
-    run.addMeasurement(worker, tasks, report.metrics());
+    run.addMeasurement(execution, report.metrics());
     run.resetRetryCounts(tasks);
     if (replaced == null) {
       job.markProgress();

@@ -80,10 +80,11 @@ final class BatchFailures {
     BatchId batch = execution.getBatch();
     StageRun run = jobs.findCurrentRun(batch.stage());
 
-    if (run == null
-        || execution.isCancelled()
-        || code == ErrorCode.CANCELLED
-        || (code == ErrorCode.SEGMENT_UNAVAILABLE && !replicas.areInputsReadable(run))) {
+    if (run == null || execution.isCancelled() || code == ErrorCode.CANCELLED) {
+      return;
+    }
+    if (code == ErrorCode.SEGMENT_UNAVAILABLE && !replicas.areInputsReadable(run)) {
+      run.claims.returnToOwner(execution);
       return;
     }
     Worker worker = execution.getWorker();

@@ -1,5 +1,7 @@
 package io.lineal.scheduler.leader;
 
+import io.lineal.scheduler.workers.Execution;
+import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.scheduler.effects.Outbox;
@@ -45,6 +47,13 @@ final class Drains {
           TimelineKind.WORKER_DRAINING, null, "Worker " + worker.getAddress() + " is draining.");
     }
     replicas.requireAllUploads(worker);
+    // A queued batch would be the least likely to finish, and its output would need a copy too.
+    for (Execution queued : worker.getQueuedExecutions()) {
+      StageRun run = jobs.findCurrentRun(queued.getBatch().stage());
+      if (run != null && !queued.isCancelled()) {
+        run.claims.revokeExecution(queued);
+      }
+    }
   }
 
   /** A worker with a segment that has no copy keeps serving it until its own deadline. */

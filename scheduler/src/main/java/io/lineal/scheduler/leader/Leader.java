@@ -223,7 +223,6 @@ public final class Leader {
     drains.finishDrains();
     replicaReconciler.restoreSegments();
     reconcileState();
-    replicaReconciler.hedgeLateUploads(detector.getRule());
     isolation.updateReservations();
     replicas.publishDueChanges();
     long intervalMillis = timers.getNowMillis() - reviewTimeMillis;

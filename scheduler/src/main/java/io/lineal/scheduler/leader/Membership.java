@@ -83,13 +83,7 @@ final class Membership {
   }
 
   void checkTimeouts() {
-    detector
-        .takeSilentWorkers()
-        .forEach(
-            (worker, lastContactMillis) -> {
-              setCondition(worker, Worker.Condition.SILENT, true);
-              cancelDirectReaders(lastContactMillis);
-            });
+    detector.takeSilentWorkers().forEach(worker -> setCondition(worker, Worker.Condition.SILENT, true));
     for (Worker worker : detector.findExpiredLeases()) {
       closeConnection(worker);
       handleClosedConnection(worker);
@@ -107,20 +101,17 @@ final class Membership {
   }
 
   /**
-   * A batch that started after the worker's last message, or still fetches its input, would read
-   * each of that worker's segments from the store. It has computed little, so it restarts after the
-   * restores.
+   * A batch whose source resets its connection would read each of that worker's segments from the
+   * store. One that still fetches has computed nothing, so it restarts after the restores.
    */
-  private void cancelDirectReaders(long lastContactMillis) {
+  private void postponeDirectReaders() {
     reconciler.restoreSegments();
     for (JobRun job : jobs.getJobs()) {
       for (StageRun run : job.runnableStages) {
         if (replicas.isWaitingForRestores(run)) {
-          run.claims.revokeExecutions(
-              execution ->
-                  execution.findReport() == null
-                      && (!execution.hasStartedBefore(lastContactMillis)
-                          || execution.getStepCount() == 0));
+          run.claims.listExecutions().stream()
+              .filter(execution -> execution.findReport() == null && execution.getStepCount() == 0)
+              .forEach(run.claims::postponeExecution);
         }
       }
     }
@@ -157,7 +148,9 @@ final class Membership {
     disconnections.put(worker, interruptedBatches);
     workers.disconnectWorker(worker);
     replicas.updateAvailability(worker);
-    cancelDirectReaders(timers.getNowMillis());
+    if (!worker.hasCondition(Worker.Condition.SILENT)) {
+      postponeDirectReaders();
+    }
   }
 
   /** A task that an older execution still runs is not what has killed the duplicate's worker. */

@@ -9,7 +9,7 @@ import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
 
 /**
- * The rule of {@code checkpoint=auto}: copy a stage when the expected outages, times the delay that
+ * The rule of {@code checkpoint=auto} beyond {@link DefaultCopies}: copy a stage when the expected outages, times the delay that
  * one causes without a copy, exceed the time of the copy. See journal/checkpoint-policy.md.
  *
  * @param estimates of each stage, in the order of ids
@@ -27,8 +27,8 @@ public record ReplicationPolicy(
   /** The time of a copy of any size, which keeps short jobs on a quiet cluster free of copies. */
   private static final double COPY_LATENCY_SECONDS = 0.1;
 
-  /** The factor that promise P5 names. */
-  private static final double MAX_SLOWDOWN = 2.5;
+  /** The share of a job's time that its store may spend on a nondeterministic stage's copy. */
+  private static final double MAX_STORE_SHARE = 0.25;
 
   /** The two sides of the rule, in seconds of the job's time. */
   public record Comparison(double outageCount, double redoSeconds, double copySeconds) {
@@ -45,16 +45,14 @@ public record ReplicationPolicy(
   }
 
   /**
-   * Compares a copy of the stage with its losses. Those of a deterministic stage count until its
-   * last consumer ends. A copy of any other stage protects all its descendants from a rollback.
+   * Compares a copy of a deterministic stage with its losses until its last consumer ends.
    *
    * @param peerCopyCount the copies on peers that replace one in the store, or 0 if none may
    * @param uploadSeconds the measured time of the stage's uploads, if all slots shared it
    */
   public Comparison compareCopy(int stageId, int peerCopyCount, OptionalDouble uploadSeconds) {
     StageEstimate stage = getEstimate(stageId);
-    int lastConsumerId =
-        isDeterministic.test(stageId) ? graph.getConsumers(stageId).length() - 1 : estimates.size();
+    int lastConsumerId = graph.getConsumers(stageId).length() - 1;
     double readSeconds =
         listDescendants(stageId, lastConsumerId).stream()
             .mapToDouble(StageEstimate::remainingSeconds)
@@ -82,10 +80,6 @@ public record ReplicationPolicy(
             lastConsumerId,
             forecast.lostShare(),
             lost -> stallProbability * lost.batchSeconds());
-    if (!isDeterministic.test(stageId)) {
-      // The first rollback makes the copy mandatory, so its time is part of the delay.
-      return new Comparison(forecast.outageCount(), redoSeconds + copySeconds, copySeconds);
-    }
     // Repairs prolong the consumers, which then meet more outages, without end if they overlap.
     // The rate is that of the whole job, because one recent outage inflates a short forecast.
     double jobSeconds = getJobSeconds();
@@ -107,29 +101,22 @@ public record ReplicationPolicy(
     return new Comparison(outageCount, redoSeconds, copySeconds);
   }
 
-  /**
-   * Returns whether one silent loss at the job's end would break P5, however unlikely it is: a
-   * rollback waits for the lease, and may repeat the whole job.
-   */
-  public boolean mayExceedSlowdownBound() {
-    double jobSeconds = getJobSeconds();
-    return 2 * jobSeconds + leaseSeconds > MAX_SLOWDOWN * jobSeconds;
-  }
-
-  private double getJobSeconds() {
+  public double getJobSeconds() {
     return estimates.stream().mapToDouble(StageEstimate::seconds).sum();
   }
 
   /**
-   * Returns whether the first batches of a nondeterministic stage should wait for their copies: if
-   * the rollbacks that are expected during that wait would take longer than it.
+   * Returns whether the rollbacks that a job must expect, each of which waits for the lease and may
+   * repeat the job, take longer than one small copy.
    */
-  public boolean shouldAwaitCopies(int stageId) {
-    // After a rollback the stage waits for its copy in the store.
-    double rollbackSeconds =
-        leaseSeconds + getEstimate(stageId).seconds() + getStoreSeconds(stageId);
-    return forecasts.apply(COPY_LATENCY_SECONDS).outageCount() * rollbackSeconds
-        > COPY_LATENCY_SECONDS;
+  public boolean expectsRollback() {
+    double jobSeconds = getJobSeconds() + COPY_LATENCY_SECONDS;
+    return forecasts.apply(jobSeconds).outageCount() * (leaseSeconds + jobSeconds) > COPY_LATENCY_SECONDS;
+  }
+
+  /** Returns whether the stage's copy in the store would take much of the job's time. */
+  public boolean overloadsStore(int stageId) {
+    return getStoreSeconds(stageId) > MAX_STORE_SHARE * getJobSeconds();
   }
 
   /**

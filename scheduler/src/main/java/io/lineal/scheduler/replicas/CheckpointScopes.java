@@ -1,5 +1,6 @@
 package io.lineal.scheduler.replicas;
 
+import io.lineal.scheduler.policy.DefaultCopies;
 import io.lineal.client.TimelineEvent;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.settings.RecoverySettings;
@@ -26,12 +27,15 @@ import java.util.Locale;
 
 /**
  * Decides which stages are copied: those that the settings require, those that {@link
- * ReplicationPolicy} chooses, and whole classes of stages once a job has had to repeat work, so
+ * DefaultCopies} and {@link ReplicationPolicy} choose, and whole classes of stages once a job has had to repeat work, so
  * that it ends whatever the estimates say.
  */
 public final class CheckpointScopes {
   /** The smallest cluster in which one worker is at most the 5% that promise P5 names. */
   private static final int MIN_BOUNDED_WORKER_COUNT = 20;
+
+  /** A shorter job is recomputed in about the time that the detection of a loss takes. */
+  private static final double MIN_NARROW_COPY_JOB_SECONDS = 2;
 
   private final SchedulerConfig config;
   private final Timers timers;
@@ -114,23 +118,23 @@ public final class CheckpointScopes {
     }
     ReplicationPolicy policy = createPolicy(job);
     for (StageRun run : job.getRuns()) {
-      if (run.stage.isShuffle() && run.isNeeded() && run.attempt.getAcceptedTaskCount() > 0) {
+      if (run.stage.isShuffle() && run.isNeeded()) {
         evaluateStage(policy, run);
-      } else if (run.stage.isShuffle() && run.isNeeded() && !run.stage.isDeterministic()) {
-        protectFirstBatches(policy, run);
       }
     }
   }
 
-  /** The comparison needs an accepted batch, whose loss would already be a rollback. */
-  private void protectFirstBatches(ReplicationPolicy policy, StageRun run) {
-    int stageId = run.stage.getId();
-    if (!isCheckpointed(run) && !lossRate.isEmpty() && policy.shouldAwaitCopies(stageId)) {
-      run.replication.copied = true;
-      run.job.addTimelineEvent(
-          TimelineKind.CHECKPOINT,
-          stageId,
-          "Copying the stage, because outages come faster than it could be rolled back.");
+  /** Decides before a nondeterministic stage's first batch, whose loss would be a rollback. */
+  void evaluateNewStages(JobRun job) {
+    if (jobs.isRunning(job)
+        && job.getRuns().stream()
+            .anyMatch(
+                run ->
+                    run.stage.isShuffle()
+                        && !run.stage.isDeterministic()
+                        && run.attempt.getAcceptedTaskCount() == 0
+                        && !isCheckpointed(run))) {
+      evaluatePolicy(job);
     }
   }
 
@@ -161,21 +165,68 @@ public final class CheckpointScopes {
 
   /** A decision to copy is final for the attempt, because a partial copy prevents no rollback. */
   private void evaluateStage(ReplicationPolicy policy, StageRun run) {
+    boolean measured = run.attempt.getAcceptedTaskCount() > 0;
+    if (measured && !run.replication.narrow) {
+      updatePeerShare(policy, run);
+    }
+    if (isCheckpointed(run)) {
+      return;
+    }
+    if (!run.stage.isDeterministic()) {
+      protectFromRollback(policy, run);
+    } else if (measured && isNarrow(policy, run)) {
+      run.replication.narrow = true;
+      startCopying(run, "Copying the stage, because its output is small beside the job's input.");
+    } else if (measured) {
+      compareCopy(policy, run);
+    }
+  }
+
+  /** Peers die together, so they take a nondeterministic stage only if the store cannot. */
+  private void updatePeerShare(ReplicationPolicy policy, StageRun run) {
     int stageId = run.stage.getId();
     if (run.replication.peerShare > 0
-        || policy.isStoreLagging(stageId, (double) copySpeeds.getPendingBytes())) {
+        || (policy.isStoreLagging(stageId, (double) copySpeeds.getPendingBytes())
+            && (run.stage.isDeterministic() || policy.overloadsStore(stageId)))) {
       run.replication.peerShare = policy.computePeerShare(stageId);
     }
     if (run.stage.isDeterministic()) {
       comparePeersWithStore(run);
     }
+  }
+
+  private void protectFromRollback(ReplicationPolicy policy, StageRun run) {
     // Either the suspected holder returns and was no outage, or the rollback follows anyway.
-    if (!run.stage.isDeterministic() && replicas.getStage(run).hasUnreadableSegments()) {
-      return;
+    if (!replicas.getStage(run).hasUnreadableSegments()
+        && (isProtectedByDefault(run.job)
+            || workers.getConnectedWorkerCount() >= MIN_BOUNDED_WORKER_COUNT
+            || policy.expectsRollback())) {
+      startCopying(run, "Copying the stage, because the loss of its output would be a rollback.");
     }
-    if (!isCheckpointed(run)) {
-      compareCopy(policy, run);
-    }
+  }
+
+  private boolean isNarrow(ReplicationPolicy policy, StageRun run) {
+    return isProtectedByDefault(run.job)
+        && policy.getJobSeconds() >= MIN_NARROW_COPY_JOB_SECONDS
+        && DefaultCopies.isNarrowStage(
+            run.job.state,
+            run.stage.getId(),
+            stageId -> {
+              StageRun other = run.job.findRun(stageId);
+              return other != null && other.replication.narrow;
+            });
+  }
+
+  /** A lone worker is usually the process of a standalone run, which no copy would outlive. */
+  private boolean isProtectedByDefault(JobRun job) {
+    return (workers.getConnectedWorkerCount() > 1 || workers.expectsReplacement())
+        && DefaultCopies.isLargeJob(job.state);
+  }
+
+  private void startCopying(StageRun run, String description) {
+    run.replication.copied = true;
+    run.job.addTimelineEvent(TimelineKind.CHECKPOINT, run.stage.getId(), description);
+    markSegmentsChanged(run);
   }
 
   /**
@@ -206,18 +257,12 @@ public final class CheckpointScopes {
     ReplicationPolicy.Comparison comparison =
         policy.compareCopy(
             stageId,
-            // A batch waits only for its first copy.
-            Math.min(1, CheckpointTargets.getPeerCopyCount(run)),
+            CheckpointTargets.getPeerCopyCount(run),
             copySpeeds.estimateUploadMillis(run.getId(), bytesPerSlot).stream()
                 .map(millis -> millis / 1000)
                 .findFirst());
-    if (comparison.isCopyCheaper()
-        || (!run.stage.isDeterministic()
-            && workers.getConnectedWorkerCount() >= MIN_BOUNDED_WORKER_COUNT
-            && policy.mayExceedSlowdownBound())) {
-      run.replication.copied = true;
-      run.job.addTimelineEvent(TimelineKind.CHECKPOINT, stageId, describeDecision(comparison));
-      markSegmentsChanged(run);
+    if (comparison.isCopyCheaper()) {
+      startCopying(run, describeDecision(comparison));
     } else if (comparison.isWorthMeasuring() && !run.replication.probed) {
       startProbe(run);
     }
@@ -247,10 +292,9 @@ public final class CheckpointScopes {
                 comparison.redoSeconds());
     return String.format(
         Locale.ROOT,
-        "Copying the stage, which takes about %.1f s, because %s%s.",
+        "Copying the stage, which takes about %.1f s, because %s.",
         comparison.copySeconds(),
-        reason,
-        comparison.isCopyCheaper() ? "" : ", which is too long for a job this short");
+        reason);
   }
 
   /** Makes {@code checkpoint=auto} copy all of the job's existing and future segments. */

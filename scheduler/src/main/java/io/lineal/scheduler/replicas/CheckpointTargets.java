@@ -75,6 +75,9 @@ public final class CheckpointTargets {
       return true;
     }
     StageReplication replication = run.replication;
+    if (replication.narrow) {
+      return false;
+    }
     double peerShare = replication.prefersPeers ? 1 : replication.peerShare;
     replication.peerCredit += peerShare;
     if (replication.peerCredit < 1) {

@@ -1,5 +1,8 @@
 package io.lineal.scheduler.replicas;
 
+import io.lineal.scheduler.policy.RecomputationCost;
+import java.util.ArrayList;
+import java.util.Comparator;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.settings.RecoverySettings;
@@ -26,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * copy or deletion: it collects the changes for {@link ReplicaReconciler}.
  */
 public final class ReplicaMap {
-  private static final int MAX_DIRECT_READ_COUNT = 16;
+  static final int MAX_DIRECT_READ_COUNT = 16;
 
   private final Timers timers;
   private final RunningJobs jobs;
@@ -134,15 +137,36 @@ public final class ReplicaMap {
         });
   }
 
-  /** Requires a checkpoint of all that a worker holds, needed segments first. */
+  /**
+   * Requires a checkpoint of all that a worker holds. A preempted worker may not finish, so what
+   * would cause a rollback goes first, then what is needed, and of that the most expensive to
+   * recompute per byte. Small segments precede large ones, of which a part would be useless.
+   */
   public void requireAllUploads(Worker worker) {
-    requireUploads(worker, StageRun::isNeeded);
-    requireUploads(worker, _ -> true);
+    Map<StageRun, List<Segment>> segmentsByRun = new LinkedHashMap<>();
+    forEachSegment(
+        worker, (run, segment) -> segmentsByRun.computeIfAbsent(run, _ -> new ArrayList<>()).add(segment));
+    List<StageRun> runs = new ArrayList<>(segmentsByRun.keySet());
+    runs.sort(
+        Comparator.comparing(StageRun::isRecomputable)
+            .thenComparing(run -> !run.isNeeded())
+            .thenComparingDouble(run -> -RecomputationCost.estimateNanosPerByte(run.job.state, run.stage.getId())));
+    for (StageRun run : runs) {
+      Objects.requireNonNull(segmentsByRun.get(run)).stream()
+          .sorted(Comparator.comparingLong(segment -> segment.sizes().sumBytes()))
+          .forEach(segment -> requireUpload(run, segment, worker));
+    }
   }
 
   /** Requires a checkpoint of those of a worker's segments whose loss would be a rollback. */
   public void requireIrreplaceableUploads(Worker worker) {
-    requireUploads(worker, run -> !run.isRecomputable());
+    forEachSegment(
+        worker,
+        (run, segment) -> {
+          if (!run.isRecomputable()) {
+            requireUpload(run, segment, worker);
+          }
+        });
   }
 
   /** Returns whether a peer of {@code holder} has a copy that replaces the segment's checkpoint. */
@@ -150,16 +174,6 @@ public final class ReplicaMap {
     return CheckpointTargets.mayUsePeers(run)
         && getStage(run).getHolders(segment).stream()
             .anyMatch(peer -> !peer.equals(holder) && peer.isServing());
-  }
-
-  private void requireUploads(Worker worker, Predicate<StageRun> filter) {
-    forEachSegment(
-        worker,
-        (run, segment) -> {
-          if (filter.test(run)) {
-            requireUpload(run, segment, worker);
-          }
-        });
   }
 
   boolean mayRequireUpload(StageRun run, Segment segment, Worker holder) {

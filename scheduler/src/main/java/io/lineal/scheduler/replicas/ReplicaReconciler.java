@@ -36,7 +36,6 @@ public final class ReplicaReconciler {
   private final CheckpointScopes scopes;
   private final UploadRelays relays;
   private final Restores restores;
-  private final UploadHedges hedges;
 
   public ReplicaReconciler(
       SchedulerConfig config,
@@ -55,7 +54,6 @@ public final class ReplicaReconciler {
     this.copySpeeds = copySpeeds;
     this.peerCopies = peerCopies;
     this.scopes = scopes;
-    this.hedges = new UploadHedges(timers, workers, jobs, peerCopies);
     this.relays = new UploadRelays(config, timers, workers, jobs, replicas, peerCopies);
   }
 
@@ -65,6 +63,7 @@ public final class ReplicaReconciler {
         changes = replicas.takeChanges()) {
       deleteFiles(changes.obsoleteFiles);
       changes.changedJobs.forEach(this::freeDispensableStages);
+      changes.changedJobs.forEach(scopes::evaluateNewStages);
       changes.fullWorkers.forEach(this::evictSegments);
       changes.heldBatches.forEach(this::copyHeldBatch);
       for (BatchId id : changes.changedSegments) {
@@ -145,7 +144,7 @@ public final class ReplicaReconciler {
   private void copyHeldBatch(Execution execution, boolean peerAllowed) {
     BatchId id = execution.getBatch();
     Worker writer = execution.getWorker();
-    if (!writer.getExecutions().containsKey(id.executionId()) || hedges.findSource(id) != null) {
+    if (!writer.getExecutions().containsKey(id.executionId())) {
       return;
     }
     StageRun run = jobs.getHeldRun(id);
@@ -153,7 +152,6 @@ public final class ReplicaReconciler {
         || !CheckpointTargets.choosePeers(run)
         || !peerCopies.tryStartCopy(run, id, writer, List.of(writer))) {
       sendUpload(run, id, writer);
-      hedges.addUpload(id, writer);
       startMeasurement(id, Objects.requireNonNull(execution.findReport()).partitionSizes());
     }
   }
@@ -166,11 +164,6 @@ public final class ReplicaReconciler {
       return;
     }
     BatchId id = segment.id();
-    // The upload of a held batch began before its acceptance.
-    if (justAccepted && holder.equals(hedges.findSource(id))) {
-      replicas.requireUpload(run, segment, holder);
-      Objects.requireNonNull(replicas.getWorker(holder).uploads.get(id)).inFlight = true;
-    }
     boolean alreadyUploading = replicas.getPendingUploads(holder).contains(id);
     if (!alreadyUploading
         && (holder.hasCondition(Worker.Condition.DRAINING)
@@ -182,10 +175,6 @@ public final class ReplicaReconciler {
       if (upload != null && !upload.inFlight) {
         upload.inFlight = true;
         sendUpload(run, id, source);
-        if (CheckpointScopes.isRequiredBeforeAcceptance(run)
-            && stage.getHolders(segment).size() == 1) {
-          hedges.addUpload(id, source);
-        }
       }
     }
     // Old segments wait for each other, which would make the store look slow.
@@ -221,7 +210,7 @@ public final class ReplicaReconciler {
     run.job.markLateWritesPossible();
     run.job.channel.sendAfterDecisions(
         holder,
-        new CoordinatorMessage.CheckpointSegments(List.of(segment), !run.stage.isDeterministic()));
+        new CoordinatorMessage.CheckpointSegments(List.of(segment), !run.stage.isDeterministic() || run.replication.narrow));
   }
 
   private void startMeasurement(BatchId segment, PartitionSizes sizes) {
@@ -238,22 +227,13 @@ public final class ReplicaReconciler {
     relays.relayUploads();
   }
 
-  public void hedgeLateUploads(BreakEvenRule rule) {
-    hedges.hedgeLateUploads(this::isUploading, rule);
-  }
-
-  private boolean isUploading(Worker worker, BatchId id) {
-    return replicas.getPendingUploads(worker).contains(id)
-        || worker.getExecutions().containsKey(id.executionId());
-  }
-
   private boolean hasServingUploader(BatchId id) {
-    Worker source = hedges.findSource(id);
-    if (source != null) {
-      return source.isServing();
-    }
     StageRun run = jobs.findCurrentRun(id.stage());
     Segment segment = run == null ? null : run.findAcceptedSegment(id);
+    if (run != null && segment == null) {
+      return run.claims.getExecutions(id.tasks()).stream()
+          .anyMatch(held -> held.getBatch().equals(id) && held.getWorker().isServing());
+    }
     return run != null
         && segment != null
         && replicas.getStage(run).getHolders(segment).stream()

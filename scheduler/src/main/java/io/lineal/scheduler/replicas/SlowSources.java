@@ -98,7 +98,7 @@ public final class SlowSources {
       }
       if (isBeingReplaced(producer, source)) {
         // Repairs of repairs would otherwise find every slot taken by a batch that waits for them.
-        consumer.claims.revokeExecution(execution);
+        consumer.claims.postponeExecution(execution);
         return;
       }
       ReadRate rate = readRates.get(consumer);
@@ -167,7 +167,7 @@ public final class SlowSources {
     for (JobRun job : jobs.getJobs()) {
       for (StageRun run : job.getRuns()) {
         sampleReadRate(run);
-        if (isBlocked(run)) {
+        if (isBlocked(run) && !replicas.isWaitingForRestores(run)) {
           long sinceMillis = previous.getOrDefault(run, timers.getNowMillis());
           if (timers.getNowMillis() - sinceMillis < detector.getLeaseMillis()) {
             blockedSinceMillis.put(run, sinceMillis);

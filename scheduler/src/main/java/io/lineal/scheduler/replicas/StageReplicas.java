@@ -65,6 +65,12 @@ public final class StageReplicas {
 
   private int awaitedRestoreCount;
 
+  /**
+   * The silent holders that stay listed while many segments are restored. Their readers then wait
+   * and keep what they have fetched, instead of each reading the checkpoints.
+   */
+  private final Map<BatchId, Worker> awaitedHolders = new LinkedHashMap<>();
+
   StageReplicas(Timers timers, ReplicaMap map, StageRun run) {
     this.map = map;
     this.job = run.job;
@@ -114,6 +120,9 @@ public final class StageReplicas {
 
   /** Returns the holder to which readers are sent. A slow one stays if nothing else is planned. */
   private @Nullable Worker findListedHolder(Segment segment) {
+    if (awaitedHolders.containsKey(segment.id()) && storeOnlySegments.contains(segment.id())) {
+      return awaitedHolders.get(segment.id());
+    }
     Worker holder = findHolder(segment);
     boolean replaceable = segment.checkpointed() || withheldSegments.contains(segment.id());
     return holder != null && replaceable && !isPrompt(segment, holder) ? null : holder;
@@ -277,6 +286,23 @@ public final class StageReplicas {
       awaitedRestoreCount = count;
       job.markChanged();
     }
+    if (isBeingRestored()) {
+      for (BatchId id : storeOnlySegments) {
+        holders.getOrDefault(id, List.of()).stream()
+            .filter(holder -> holder.hasCondition(Worker.Condition.SILENT))
+            .forEach(holder -> awaitedHolders.putIfAbsent(id, holder));
+      }
+    } else {
+      awaitedHolders.keySet().stream()
+          .filter(storeOnlySegments::contains)
+          .forEach(id -> publisher.markChanged(id.tasks().start(), true));
+      awaitedHolders.clear();
+    }
+  }
+
+  /** Returns whether its readers should wait for the restores. */
+  public boolean isBeingRestored() {
+    return awaitedRestoreCount > ReplicaMap.MAX_DIRECT_READ_COUNT;
   }
 
   boolean isUnreadable(Segment segment) {

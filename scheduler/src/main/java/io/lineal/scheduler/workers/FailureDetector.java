@@ -64,13 +64,12 @@ public final class FailureDetector {
     disconnectionMillis.remove(worker);
   }
 
-  /** Returns the workers that have just become silent, each with the time of its last message. */
-  public Map<Worker, Long> takeSilentWorkers() {
-    Map<Worker, Long> silent = new LinkedHashMap<>();
-    for (Worker worker : findExpired(lastMessageMillis, getReactionMillis())) {
-      silent.put(worker, Objects.requireNonNull(lastMessageMillis.remove(worker)));
+  /** Returns the workers that have just become silent. */
+  public List<Worker> takeSilentWorkers() {
+    List<Worker> silent = findExpired(lastMessageMillis, getReactionMillis());
+    for (Worker worker : silent) {
+      silentSinceMillis.put(worker, Objects.requireNonNull(lastMessageMillis.remove(worker)));
     }
-    silentSinceMillis.putAll(silent);
     return silent;
   }
 

@@ -76,12 +76,12 @@ class ReplicationPolicyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"100000, '[]'", "2500, '[3]'", "100, '[2, 3]'", "10, '[1, 2, 3]'"})
+  @CsvSource({"100000, '[]'", "2500, '[3]'", "100, '[3]'", "10, '[1, 3]'"})
   void copiesMoreStagesAsOutagesGetMoreFrequent(double secondsPerOutage, String expectedIds) {
     ReplicationPolicy policy = createPolicy(1 / secondsPerOutage, STORE_BYTES_PER_SECOND, Set.of());
 
     assertThat(
-            IntStream.of(SCAN_ID, RANDOM_ID, SMALL_ID)
+            IntStream.of(SCAN_ID, SMALL_ID)
                 .filter(stageId -> policy.compareCopy(stageId, 0, UNMEASURED).isCopyCheaper())
                 .boxed()
                 .toList())
@@ -126,8 +126,8 @@ class ReplicationPolicyTest {
   void peersBoundTheCostOfASlowStore() {
     ReplicationPolicy policy = createPolicy(1 / 300.0, STORE_BYTES_PER_SECOND / 100, Set.of());
 
-    assertThat(policy.compareCopy(RANDOM_ID, 0, UNMEASURED).isCopyCheaper()).isFalse();
-    assertThat(policy.compareCopy(RANDOM_ID, 2, UNMEASURED).isCopyCheaper()).isTrue();
+    assertThat(policy.compareCopy(SMALL_ID, 0, UNMEASURED).isCopyCheaper()).isFalse();
+    assertThat(policy.compareCopy(SMALL_ID, 1, UNMEASURED).isCopyCheaper()).isTrue();
   }
 
   @ParameterizedTest
@@ -149,14 +149,18 @@ class ReplicationPolicyTest {
         .isCloseTo(expectedSeconds + 0.1, within(1e-9));
   }
 
+  /** The job takes 300 s, so a rollback costs up to 310 s, and a small copy 0.1 s. */
   @ParameterizedTest
-  @CsvSource({"71, false", "69, true"})
-  void awaitsTheFirstCopiesOnlyIfOutagesAreMoreFrequentThanARollbackIsLong(
-      double secondsPerOutage, boolean expected) {
-    assertThat(
-            createPolicy(1 / secondsPerOutage, STORE_BYTES_PER_SECOND, Set.of())
-                .shouldAwaitCopies(RANDOM_ID))
+  @CsvSource({"1000000, false", "900000, true"})
+  void expectsARollbackOnceItsRiskExceedsTheLatencyOfACopy(double secondsPerOutage, boolean expected) {
+    assertThat(createPolicy(1 / secondsPerOutage, STORE_BYTES_PER_SECOND, Set.of()).expectsRollback())
         .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2.7e8, false", "2.6e8, true"})
+  void aCopyOverloadsTheStoreAboveAQuarterOfTheJobsTime(double storeBytesPerSecond, boolean expected) {
+    assertThat(createPolicy(1, storeBytesPerSecond, Set.of()).overloadsStore(RANDOM_ID)).isEqualTo(expected);
   }
 
   @ParameterizedTest

@@ -23,6 +23,7 @@ final class TimedCopies {
   private final Deque<BatchId> waitingUploads = new ArrayDeque<>();
   private final Deque<CoordinatorMessage.CopySegment> waitingDownloads = new ArrayDeque<>();
   private int uploadCount;
+  private int urgentUploadCount;
   private int downloadCount;
 
   /** A running download, which ends once, by its transfer or by its timeout. */
@@ -85,23 +86,27 @@ final class TimedCopies {
 
   private void startCopies() {
     int uploadLimit = Math.max(MIN_UPLOAD_LIMIT, cluster.hardware.slotCount() / 2);
-    for (Deque<BatchId> queue : List.of(urgentUploads, waitingUploads)) {
-      for (; uploadCount < uploadLimit && !queue.isEmpty(); uploadCount++) {
-        startUpload(queue.removeFirst());
-      }
+    while (!urgentUploads.isEmpty() && (uploadCount < uploadLimit || urgentUploadCount == 0)) {
+      startUpload(urgentUploads.removeFirst(), true);
+    }
+    while (!waitingUploads.isEmpty() && uploadCount < uploadLimit) {
+      startUpload(waitingUploads.removeFirst(), false);
     }
     for (; downloadCount < MAX_DOWNLOAD_COUNT && !waitingDownloads.isEmpty(); downloadCount++) {
       Download _ = new Download(waitingDownloads.removeFirst());
     }
   }
 
-  private void startUpload(BatchId segment) {
+  private void startUpload(BatchId segment, boolean urgent) {
+    uploadCount++;
+    urgentUploadCount += urgent ? 1 : 0;
     double byteCount = getSegmentBytes(segment);
     Operation operation =
         new Operation(
             cluster.loop,
             () -> {
               uploadCount--;
+              urgentUploadCount -= urgent ? 1 : 0;
               reportResult(new WorkerMessage.CheckpointSucceeded(segment));
             });
     machine.addDiskAccess(operation, byteCount, 0);

@@ -92,7 +92,7 @@ class FirstJobTest {
   }
 
   @Test
-  void fourWorkersCopyNothingInAJobOfSeconds() {
+  void fourWorkersCopyTheRandomStageButNoWideScanInAJobOfSeconds() {
     TimedCluster cluster =
         new TimedCluster(
             new Workload(JobShape.REALISTIC_ROWS, 0.5, 500, 1),
@@ -103,7 +103,11 @@ class FirstJobTest {
     JobStatus status = runJob(cluster, Map.of());
 
     assertThat(status.wallSeconds()).isBetween(5.0, 15.0);
-    assertThat(status.timeline()).noneMatch(event -> event.kind().equals("CHECKPOINT"));
+    assertThat(status.stages())
+        .filteredOn(StageStatus::checkpointed)
+        .extracting(StageStatus::id)
+        .contains(2)
+        .doesNotContain(1);
   }
 
   @ParameterizedTest
@@ -145,13 +149,6 @@ class FirstJobTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.SLOW_RECOVERY,
-      trigger = "5% of the workers are lost at once",
-      effect = "A rollback in 4 of 400 runs")
-  @ExpectedToFail(
-      value = "A burst takes both holders before the second copy is complete",
-      withExceptions = AssertionError.class)
   void aBurstOfSilentLossesCausesNoRollbackWithAnySeed() {
     KillSchedule kills = new KillSchedule(3, (long) (1000 * getBaseSeconds() / 2), 2000);
 

@@ -32,6 +32,7 @@ public final class CheckpointQueue {
     final BatchId segment;
     final Checkpoints checkpoints;
     final Runnable storeCheck;
+    final boolean urgent;
     final Consumer<WorkerMessage> reporter;
     volatile boolean cancelled;
     volatile boolean readsDisk;
@@ -43,10 +44,12 @@ public final class CheckpointQueue {
         BatchId segment,
         Checkpoints checkpoints,
         Runnable storeCheck,
+        boolean urgent,
         Consumer<WorkerMessage> reporter) {
       this.segment = segment;
       this.checkpoints = checkpoints;
       this.storeCheck = storeCheck;
+      this.urgent = urgent;
       this.reporter = reporter;
     }
 
@@ -96,7 +99,7 @@ public final class CheckpointQueue {
       Consumer<WorkerMessage> reporter) {
 
     (urgent ? urgentRequests : backgroundRequests)
-        .add(new Request(segment, checkpoints, storeCheck, reporter));
+        .add(new Request(segment, checkpoints, storeCheck, urgent, reporter));
     startUploads();
   }
 
@@ -110,8 +113,10 @@ public final class CheckpointQueue {
   }
 
   private void startUploads() {
-    while (uploads.size() < maxUploadCount
-        && !(urgentRequests.isEmpty() && backgroundRequests.isEmpty())) {
+    // Background uploads can take minutes, so an urgent one does not wait for their end.
+    while (urgentRequests.isEmpty()
+        ? !backgroundRequests.isEmpty() && uploads.size() < maxUploadCount
+        : uploads.size() < maxUploadCount || uploads.stream().noneMatch(upload -> upload.urgent)) {
       Request request = (urgentRequests.isEmpty() ? backgroundRequests : urgentRequests).remove();
       uploads.add(request);
       Thread.ofPlatform().name("checkpoint").daemon().start(() -> runUpload(request));
