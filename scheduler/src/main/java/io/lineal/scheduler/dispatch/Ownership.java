@@ -92,7 +92,8 @@ final class Ownership {
           prefetch != null
               && prefetch.completeWorkers().contains(worker)
               && prefetch.partitions().getOrDefault(worker, NO_PARTITIONS).contains(tasks);
-      if (!prefetched && (!replicas.isReadable(producer) || replicas.getStage(producer).isBeingRestored())) {
+      if (!prefetched
+          && (!replicas.isReadable(producer) || replicas.getStage(producer).isBeingRestored())) {
         return false;
       }
     }

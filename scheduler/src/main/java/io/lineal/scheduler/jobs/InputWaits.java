@@ -1,10 +1,11 @@
 package io.lineal.scheduler.jobs;
 
 import io.lineal.scheduler.workers.Execution;
+import io.lineal.scheduler.workers.Worker;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.WeakHashMap;
-import io.lineal.scheduler.workers.Worker;
+
 /**
  * The time for which the batches of one stage attempt wait for their shuffle input. On a large
  * cluster it follows from the number of sources, or from a repair, and not from a batch's size. A

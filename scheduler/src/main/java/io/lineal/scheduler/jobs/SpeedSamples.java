@@ -1,6 +1,5 @@
 package io.lineal.scheduler.jobs;
 
-import io.lineal.scheduler.policy.BatchSizer;
 import io.lineal.scheduler.workers.Worker;
 import java.util.LinkedHashMap;
 import java.util.Map;

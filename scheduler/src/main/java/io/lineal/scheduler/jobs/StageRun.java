@@ -203,7 +203,9 @@ public final class StageRun {
     speedSamples.addBatch(
         execution.getWorker(),
         weight,
-        Math.max(metrics.cpuNanos(), metrics.wallNanos() - 1_000_000 * inputWaits.getCommonMillis(execution)));
+        Math.max(
+            metrics.cpuNanos(),
+            metrics.wallNanos() - 1_000_000 * inputWaits.getCommonMillis(execution)));
     if (attempt.isSealed()) {
       speedSamples.updateSpeeds();
     }
@@ -216,7 +218,8 @@ public final class StageRun {
 
   /**
    * Returns the part of an execution's age that its work explains: its CPU time up to the expected
-   * one, and beyond that only as far as its steps show more work. The wait for input that all workers have counts too.
+   * one, and beyond that only as far as its steps show more work. The wait for input that all
+   * workers have counts too.
    */
   public double estimateComputationMillis(Execution execution, long cpuNanos) {
     double millis = BreakEvenRule.estimateComputationTime(cpuNanos, attempt.getMetrics());
@@ -224,7 +227,9 @@ public final class StageRun {
         Math.max(
             Math.min(millis, estimateMillis(execution.getBatch().tasks())),
             millis * computeEfficiency(execution));
-    return Math.max(workMillis, (double) inputWaits.getCommonMillis(execution) + Math.min(workMillis, cpuNanos / 1e6));
+    return Math.max(
+        workMillis,
+        (double) inputWaits.getCommonMillis(execution) + Math.min(workMillis, cpuNanos / 1e6));
   }
 
   public double computeEfficiency(Execution execution) {

@@ -1,15 +1,15 @@
 package io.lineal.scheduler.leader;
 
-import io.lineal.scheduler.workers.Execution;
-import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.scheduler.effects.Outbox;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
+import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.scheduler.jobs.TimelineKind;
 import io.lineal.scheduler.replicas.ReplicaMap;
+import io.lineal.scheduler.workers.Execution;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
 import java.util.LinkedHashSet;

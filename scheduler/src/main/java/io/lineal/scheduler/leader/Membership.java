@@ -83,7 +83,9 @@ final class Membership {
   }
 
   void checkTimeouts() {
-    detector.takeSilentWorkers().forEach(worker -> setCondition(worker, Worker.Condition.SILENT, true));
+    detector
+        .takeSilentWorkers()
+        .forEach(worker -> setCondition(worker, Worker.Condition.SILENT, true));
     for (Worker worker : detector.findExpiredLeases()) {
       closeConnection(worker);
       handleClosedConnection(worker);

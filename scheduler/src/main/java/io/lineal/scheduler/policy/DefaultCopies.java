@@ -1,11 +1,10 @@
 package io.lineal.scheduler.policy;
 
-import io.lineal.scheduler.state.AttemptState;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.scheduler.state.DurableJob;
-import java.util.function.IntPredicate;
 import io.lineal.scheduler.state.StageState;
-import java.util.function.ToLongFunction;
+import java.util.function.IntPredicate;
+
 /**
  * Finds the stages that {@code checkpoint=auto} copies although it expects no outage. A forecast
  * cannot foresee the first burst of preemptions, which may take most workers. See
@@ -23,7 +22,9 @@ public final class DefaultCopies {
 
   /** Uses the planner's estimates, so that the answer is known before the first batch. */
   public static boolean isLargeJob(DurableJob job) {
-    return job.getStages().stream().mapToDouble(stage -> (double) stage.getPlan().estimatedBytes()).sum()
+    return job.getStages().stream()
+            .mapToDouble(stage -> (double) stage.getPlan().estimatedBytes())
+            .sum()
         >= MIN_JOB_BYTES;
   }
 
@@ -37,10 +38,17 @@ public final class DefaultCopies {
     double readBytes = 0;
     double copiedBytes = 0;
     for (StageState stage : job.getStages()) {
-      readBytes += StageEstimate.projectTotal(stage, metrics -> metrics.scanBytes() + metrics.shuffleReadBytes());
-      copiedBytes += isNarrow.test(stage.getId()) ? StageEstimate.projectTotal(stage, BatchMetrics::outputBytes) : 0;
+      readBytes +=
+          StageEstimate.projectTotal(
+              stage, metrics -> metrics.scanBytes() + metrics.shuffleReadBytes());
+      copiedBytes +=
+          isNarrow.test(stage.getId())
+              ? StageEstimate.projectTotal(stage, BatchMetrics::outputBytes)
+              : 0;
     }
-    double outputBytes = StageEstimate.projectTotal(job.getStage(stageId), BatchMetrics::outputBytes);
-    return outputBytes < MAX_STAGE_SHARE * readBytes && copiedBytes + outputBytes < MAX_TOTAL_SHARE * readBytes;
+    double outputBytes =
+        StageEstimate.projectTotal(job.getStage(stageId), BatchMetrics::outputBytes);
+    return outputBytes < MAX_STAGE_SHARE * readBytes
+        && copiedBytes + outputBytes < MAX_TOTAL_SHARE * readBytes;
   }
 }

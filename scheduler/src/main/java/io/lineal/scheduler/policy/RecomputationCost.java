@@ -1,10 +1,11 @@
 package io.lineal.scheduler.policy;
 
-import io.lineal.scheduler.state.AttemptState;
 import io.lineal.core.message.BatchMetrics;
-import java.util.BitSet;
+import io.lineal.scheduler.state.AttemptState;
 import io.lineal.scheduler.state.DurableJob;
 import io.lineal.scheduler.state.StageState;
+import java.util.BitSet;
+
 /** Ranks outputs for a worker that can upload only a part of them before it is preempted. */
 public final class RecomputationCost {
   private RecomputationCost() {}
@@ -22,10 +23,14 @@ public final class RecomputationCost {
       StageState stage = job.getStage(id);
       AttemptState attempt = stage.findAttempt();
       if (attempt != null && (id == stageId || !attempt.isFullyCheckpointed())) {
-        nanos += stage.isDeterministic() ? StageEstimate.projectTotal(stage, BatchMetrics::wallNanos) : Double.POSITIVE_INFINITY;
+        nanos +=
+            stage.isDeterministic()
+                ? StageEstimate.projectTotal(stage, BatchMetrics::wallNanos)
+                : Double.POSITIVE_INFINITY;
         stageIds.or(job.getGraph().getProducers(id));
       }
     }
-    return nanos / Math.max(1, StageEstimate.projectTotal(job.getStage(stageId), BatchMetrics::outputBytes));
+    return nanos
+        / Math.max(1, StageEstimate.projectTotal(job.getStage(stageId), BatchMetrics::outputBytes));
   }
 }

@@ -9,8 +9,9 @@ import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
 
 /**
- * The rule of {@code checkpoint=auto} beyond {@link DefaultCopies}: copy a stage when the expected outages, times the delay that
- * one causes without a copy, exceed the time of the copy. See journal/checkpoint-policy.md.
+ * The rule of {@code checkpoint=auto} beyond {@link DefaultCopies}: copy a stage when the expected
+ * outages, times the delay that one causes without a copy, exceed the time of the copy. See
+ * journal/checkpoint-policy.md.
  *
  * @param estimates of each stage, in the order of ids
  * @param forecasts the outages within a number of seconds from now
@@ -111,7 +112,8 @@ public record ReplicationPolicy(
    */
   public boolean expectsRollback() {
     double jobSeconds = getJobSeconds() + COPY_LATENCY_SECONDS;
-    return forecasts.apply(jobSeconds).outageCount() * (leaseSeconds + jobSeconds) > COPY_LATENCY_SECONDS;
+    return forecasts.apply(jobSeconds).outageCount() * (leaseSeconds + jobSeconds)
+        > COPY_LATENCY_SECONDS;
   }
 
   /** Returns whether the stage's copy in the store would take much of the job's time. */

@@ -1,12 +1,12 @@
 package io.lineal.scheduler.policy;
 
 import io.lineal.core.message.BatchMetrics;
-import java.util.function.ToLongFunction;
 import io.lineal.scheduler.state.AttemptState;
 import io.lineal.scheduler.state.DurableJob;
 import io.lineal.scheduler.state.StageState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /**
  * The projected size of one stage.
@@ -60,12 +60,16 @@ public record StageEstimate(
     return estimates;
   }
 
-  /** Extrapolates a counter of the accepted batches to all tasks. It is 0 before the first batch. */
+  /**
+   * Extrapolates a counter of the accepted batches to all tasks. It is 0 before the first batch.
+   */
   static double projectTotal(StageState stage, ToLongFunction<BatchMetrics> counter) {
     AttemptState attempt = stage.findAttempt();
     return attempt == null || attempt.getAcceptedTaskCount() == 0
         ? 0
-        : (double) counter.applyAsLong(attempt.getMetrics()) * attempt.getTaskCount() / attempt.getAcceptedTaskCount();
+        : (double) counter.applyAsLong(attempt.getMetrics())
+            * attempt.getTaskCount()
+            / attempt.getAcceptedTaskCount();
   }
 
   private static StageEstimate projectAttempt(AttemptState attempt, int slotCount) {

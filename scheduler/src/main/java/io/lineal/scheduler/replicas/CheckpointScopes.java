@@ -1,6 +1,5 @@
 package io.lineal.scheduler.replicas;
 
-import io.lineal.scheduler.policy.DefaultCopies;
 import io.lineal.client.TimelineEvent;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.settings.RecoverySettings;
@@ -14,6 +13,7 @@ import io.lineal.scheduler.jobs.StageReplication;
 import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.scheduler.jobs.TimelineKind;
 import io.lineal.scheduler.policy.CopySpeeds;
+import io.lineal.scheduler.policy.DefaultCopies;
 import io.lineal.scheduler.policy.LossRate;
 import io.lineal.scheduler.policy.ReplicationPolicy;
 import io.lineal.scheduler.policy.StageEstimate;
@@ -27,8 +27,8 @@ import java.util.Locale;
 
 /**
  * Decides which stages are copied: those that the settings require, those that {@link
- * DefaultCopies} and {@link ReplicationPolicy} choose, and whole classes of stages once a job has had to repeat work, so
- * that it ends whatever the estimates say.
+ * DefaultCopies} and {@link ReplicationPolicy} choose, and whole classes of stages once a job has
+ * had to repeat work, so that it ends whatever the estimates say.
  */
 public final class CheckpointScopes {
   /** The smallest cluster in which one worker is at most the 5% that promise P5 names. */

@@ -1,8 +1,5 @@
 package io.lineal.scheduler.replicas;
 
-import io.lineal.scheduler.policy.RecomputationCost;
-import java.util.ArrayList;
-import java.util.Comparator;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.settings.RecoverySettings;
@@ -10,10 +7,13 @@ import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRun;
+import io.lineal.scheduler.policy.RecomputationCost;
 import io.lineal.scheduler.state.Segment;
 import io.lineal.scheduler.workers.Execution;
 import io.lineal.scheduler.workers.Worker;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,12 +144,14 @@ public final class ReplicaMap {
   public void requireAllUploads(Worker worker) {
     Map<StageRun, List<Segment>> segmentsByRun = new LinkedHashMap<>();
     forEachSegment(
-        worker, (run, segment) -> segmentsByRun.computeIfAbsent(run, _ -> new ArrayList<>()).add(segment));
+        worker,
+        (run, segment) -> segmentsByRun.computeIfAbsent(run, _ -> new ArrayList<>()).add(segment));
     List<StageRun> runs = new ArrayList<>(segmentsByRun.keySet());
     runs.sort(
         Comparator.comparing(StageRun::isRecomputable)
             .thenComparing(run -> !run.isNeeded())
-            .thenComparingDouble(run -> -RecomputationCost.estimateNanosPerByte(run.job.state, run.stage.getId())));
+            .thenComparingDouble(
+                run -> -RecomputationCost.estimateNanosPerByte(run.job.state, run.stage.getId())));
     for (StageRun run : runs) {
       Objects.requireNonNull(segmentsByRun.get(run)).stream()
           .sorted(Comparator.comparingLong(segment -> segment.sizes().sumBytes()))

@@ -8,7 +8,6 @@ import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRun;
-import io.lineal.scheduler.policy.BreakEvenRule;
 import io.lineal.scheduler.policy.CopySpeeds;
 import io.lineal.scheduler.policy.RetentionPolicy;
 import io.lineal.scheduler.state.Segment;
@@ -210,7 +209,8 @@ public final class ReplicaReconciler {
     run.job.markLateWritesPossible();
     run.job.channel.sendAfterDecisions(
         holder,
-        new CoordinatorMessage.CheckpointSegments(List.of(segment), !run.stage.isDeterministic() || run.replication.narrow));
+        new CoordinatorMessage.CheckpointSegments(
+            List.of(segment), !run.stage.isDeterministic() || run.replication.narrow));
   }
 
   private void startMeasurement(BatchId segment, PartitionSizes sizes) {

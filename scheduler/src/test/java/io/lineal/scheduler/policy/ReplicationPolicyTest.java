@@ -152,15 +152,19 @@ class ReplicationPolicyTest {
   /** The job takes 300 s, so a rollback costs up to 310 s, and a small copy 0.1 s. */
   @ParameterizedTest
   @CsvSource({"1000000, false", "900000, true"})
-  void expectsARollbackOnceItsRiskExceedsTheLatencyOfACopy(double secondsPerOutage, boolean expected) {
-    assertThat(createPolicy(1 / secondsPerOutage, STORE_BYTES_PER_SECOND, Set.of()).expectsRollback())
+  void expectsARollbackOnceItsRiskExceedsTheLatencyOfACopy(
+      double secondsPerOutage, boolean expected) {
+    assertThat(
+            createPolicy(1 / secondsPerOutage, STORE_BYTES_PER_SECOND, Set.of()).expectsRollback())
         .isEqualTo(expected);
   }
 
   @ParameterizedTest
   @CsvSource({"2.7e8, false", "2.6e8, true"})
-  void aCopyOverloadsTheStoreAboveAQuarterOfTheJobsTime(double storeBytesPerSecond, boolean expected) {
-    assertThat(createPolicy(1, storeBytesPerSecond, Set.of()).overloadsStore(RANDOM_ID)).isEqualTo(expected);
+  void aCopyOverloadsTheStoreAboveAQuarterOfTheJobsTime(
+      double storeBytesPerSecond, boolean expected) {
+    assertThat(createPolicy(1, storeBytesPerSecond, Set.of()).overloadsStore(RANDOM_ID))
+        .isEqualTo(expected);
   }
 
   @ParameterizedTest

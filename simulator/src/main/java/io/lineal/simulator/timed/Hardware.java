@@ -34,7 +34,14 @@ public record Hardware(
   }
 
   Hardware withOverheads(Overheads newOverheads) {
-    return new Hardware(workerCount, slotCount, linkBytesPerSecond, storeBytesPerSecond, storeRequestsPerSecond, disk, newOverheads);
+    return new Hardware(
+        workerCount,
+        slotCount,
+        linkBytesPerSecond,
+        storeBytesPerSecond,
+        storeRequestsPerSecond,
+        disk,
+        newOverheads);
   }
 
   public Hardware(
@@ -44,7 +51,14 @@ public record Hardware(
       double storeBytesPerSecond,
       double storeRequestsPerSecond,
       Disk disk) {
-    this(workerCount, slotCount, linkBytesPerSecond, storeBytesPerSecond, storeRequestsPerSecond, disk, Overheads.ASSUMED);
+    this(
+        workerCount,
+        slotCount,
+        linkBytesPerSecond,
+        storeBytesPerSecond,
+        storeRequestsPerSecond,
+        disk,
+        Overheads.ASSUMED);
   }
 
   public Hardware(

@@ -1,7 +1,7 @@
 package io.lineal.simulator.timed;
 
-import io.lineal.core.plan.StageInput;
 import io.lineal.core.plan.Determinism;
+import io.lineal.core.plan.StageInput;
 import io.lineal.simulator.plan.PlanBuilder;
 import java.util.List;
 
@@ -31,7 +31,9 @@ public enum JobShape {
       new StageCost(29, 0, 0, 3930e6, 568e6, 2, 5),
       new StageCost(184, 13_700e6, 0, 588e6, 11_850e6, 6)),
 
-  /** The plan of release 0.3.0 for the same rows: the random and the last stage look the clicks up. */
+  /**
+   * The plan of release 0.3.0 for the same rows: the random and the last stage look the clicks up.
+   */
   CACHED_LOOKUPS(
       4,
       new StageCost(64, 13_700e6, 0, 0, 2140e6),
@@ -88,11 +90,19 @@ public enum JobShape {
         double shuffleReadBytes,
         double outputBytes,
         Integer... producerIds) {
-      this(cpuSeconds, scanBytes, lookupBytes, shuffleReadBytes, outputBytes, List.of(producerIds), StageKind.PARTITIONED);
+      this(
+          cpuSeconds,
+          scanBytes,
+          lookupBytes,
+          shuffleReadBytes,
+          outputBytes,
+          List.of(producerIds),
+          StageKind.PARTITIONED);
     }
 
     StageCost withKind(StageKind newKind) {
-      return new StageCost(cpuSeconds, scanBytes, lookupBytes, shuffleReadBytes, outputBytes, producerIds, newKind);
+      return new StageCost(
+          cpuSeconds, scanBytes, lookupBytes, shuffleReadBytes, outputBytes, producerIds, newKind);
     }
 
     StageCost multiply(double factor, double cpuFactor) {

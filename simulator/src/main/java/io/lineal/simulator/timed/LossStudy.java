@@ -1,13 +1,14 @@
 package io.lineal.simulator.timed;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
+import io.lineal.scheduler.api.SchedulerConfig;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import io.lineal.scheduler.api.SchedulerConfig;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /**
  * Predicts a job of about a minute on the 400 one-core VMs of journal/mass-loss.md, under the
  * faults of those runs. The hardware is fitted to their stage times without faults.
@@ -43,12 +44,17 @@ public final class LossStudy {
       return switch (this) {
         case REPEATED_LOSSES -> {
           for (int round = 0; round < 6; round++) {
-            cluster.addLoss((timeMillis + (long) (1000 * baseSeconds * round)) / 6, workerCount / 20, 0, REPLACEMENT_MILLIS);
+            cluster.addLoss(
+                (timeMillis + (long) (1000 * baseSeconds * round)) / 6,
+                workerCount / 20,
+                0,
+                REPLACEMENT_MILLIS);
           }
           yield cluster;
         }
         case MASS_LOSS -> cluster.addLoss(timeMillis, workerCount * 3 / 10, 0, REPLACEMENT_MILLIS);
-        case MASS_NOTICE -> cluster.addLoss(timeMillis, workerCount * 3 / 10, NOTICE_MILLIS, REPLACEMENT_MILLIS);
+        case MASS_NOTICE ->
+            cluster.addLoss(timeMillis, workerCount * 3 / 10, NOTICE_MILLIS, REPLACEMENT_MILLIS);
         case LEADER_KILL -> cluster.addLeaderKill(timeMillis);
       };
     }
@@ -77,7 +83,10 @@ public final class LossStudy {
           fault,
           IntStream.range(0, phaseCount)
               .parallel()
-              .mapToObj(index -> fault.addTo(createCluster(workload, index), baseSeconds, (index + 0.5) / phaseCount))
+              .mapToObj(
+                  index ->
+                      fault.addTo(
+                          createCluster(workload, index), baseSeconds, (index + 0.5) / phaseCount))
               .map(cluster -> formatSlowdown(runJob(cluster, Map.of()), baseSeconds))
               .collect(Collectors.joining(" ")));
     }
@@ -93,7 +102,11 @@ public final class LossStudy {
 
   private static String formatSlowdown(JobStatus status, double baseSeconds) {
     return status.state() == JobState.SUCCEEDED
-        ? String.format(Locale.ROOT, "%.2f%s", status.wallSeconds() / baseSeconds, status.rollbackCount() > 0 ? "*" : " ")
+        ? String.format(
+            Locale.ROOT,
+            "%.2f%s",
+            status.wallSeconds() / baseSeconds,
+            status.rollbackCount() > 0 ? "*" : " ")
         : "miss ";
   }
 }

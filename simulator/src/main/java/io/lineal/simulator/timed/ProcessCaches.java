@@ -1,10 +1,11 @@
 package io.lineal.simulator.timed;
 
+import io.lineal.core.message.StageAttempt;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import io.lineal.core.message.StageAttempt;
+
 /** What a worker's process keeps between batches: its compiled code and its broadcasts. */
 final class ProcessCaches {
   /** The share of the warm-up that loads classes, which each stage's first batch pays in part. */

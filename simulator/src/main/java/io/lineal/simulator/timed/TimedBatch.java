@@ -174,7 +174,8 @@ final class TimedBatch {
     if (run.outputDirectory() != null) {
       return PartitionSizes.NONE;
     }
-    int bucketCount = PartitionSizes.getBucketCount(cluster.workload.getPartitionCount(run.batch().stage()));
+    int bucketCount =
+        PartitionSizes.getBucketCount(cluster.workload.getPartitionCount(run.batch().stage()));
     long[] bucketBytes = new long[bucketCount];
     Arrays.fill(bucketBytes, (long) (cost.outputBytes() / bucketCount));
     return new PartitionSizes(

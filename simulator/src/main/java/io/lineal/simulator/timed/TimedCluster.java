@@ -5,17 +5,13 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
-import io.lineal.scheduler.Scheduler;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;
-import io.lineal.scheduler.api.LogRecord;
 import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.simulator.engine.EventLoop;
-import io.lineal.simulator.engine.PausableExecutor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -97,8 +93,10 @@ public final class TimedCluster {
    *     no signal
    * @param replacementMillis the time from {@code timeMillis} until new workers register
    */
-  TimedCluster addLoss(long timeMillis, int workerCount, long noticeMillis, long replacementMillis) {
-    loop.scheduleAction(timeMillis, () -> removeWorkers(workerCount, noticeMillis, replacementMillis));
+  TimedCluster addLoss(
+      long timeMillis, int workerCount, long noticeMillis, long replacementMillis) {
+    loop.scheduleAction(
+        timeMillis, () -> removeWorkers(workerCount, noticeMillis, replacementMillis));
     return this;
   }
 
@@ -108,7 +106,8 @@ public final class TimedCluster {
         timeMillis + TAKEOVER_MILLIS,
         () -> {
           leader.startTerm();
-          workersByConnection.forEach(worker -> worker.machine.process.runAction(worker::registerWithLeader));
+          workersByConnection.forEach(
+              worker -> worker.machine.process.runAction(worker::registerWithLeader));
         });
     return this;
   }

@@ -5,7 +5,6 @@ import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.WorkerMessage;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.function.Consumer;
 
 /** One worker's uploads and downloads of whole segments, as many at once as a real worker has. */

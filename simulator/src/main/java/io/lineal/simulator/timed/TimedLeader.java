@@ -1,17 +1,18 @@
 package io.lineal.simulator.timed;
 
-import java.util.ArrayList;
-import io.lineal.scheduler.api.Command;
-import java.util.function.Consumer;
-import io.lineal.scheduler.api.Event;
-import io.lineal.simulator.engine.EventLoop;
 import io.lineal.client.JobStatus;
-import java.util.List;
-import io.lineal.scheduler.api.LogRecord;
-import java.util.Objects;
-import io.lineal.simulator.engine.PausableExecutor;
 import io.lineal.scheduler.Scheduler;
+import io.lineal.scheduler.api.Command;
+import io.lineal.scheduler.api.Event;
+import io.lineal.scheduler.api.LogRecord;
 import io.lineal.scheduler.api.SchedulerConfig;
+import io.lineal.simulator.engine.EventLoop;
+import io.lineal.simulator.engine.PausableExecutor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+
 /** The production scheduler with its log, which a standby replays after the leader's death. */
 final class TimedLeader {
   private static final long LOG_WRITE_MILLIS = 30;

@@ -59,7 +59,8 @@ final class TimedPrefetch {
               () -> getWorkerSources(index),
               cluster.workload.getPartitionBytes(command.stage(), command.partitions()),
               // Only the last round of requests, one to each source, delays the consumer.
-              lists.isSealed(command.stage()) && incrementCount == lists.getIncrementCount(command.stage())
+              lists.isSealed(command.stage())
+                      && incrementCount == lists.getIncrementCount(command.stage())
                   ? lists.getSources(command.stage()).segmentCount()
                   : 0,
               () -> machine.process.runAction(this::reviewCompletion)));

@@ -1,7 +1,5 @@
 package io.lineal.simulator.timed;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
@@ -13,8 +11,10 @@ import io.lineal.core.message.WorkerMessage;
 import io.lineal.scheduler.api.Event;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** A worker that models time and no data. */

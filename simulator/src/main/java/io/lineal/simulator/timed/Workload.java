@@ -27,7 +27,8 @@ public record Workload(JobShape shape, double scale, int taskCount, double cpuFa
 
   StageCost getBatchCost(BatchId batch) {
     StageCost cost = getStageCost(batch.stage().stageId());
-    return cost.multiply((double) batch.tasks().getTaskCount() / cost.getTaskCount(taskCount), cpuFactor);
+    return cost.multiply(
+        (double) batch.tasks().getTaskCount() / cost.getTaskCount(taskCount), cpuFactor);
   }
 
   private StageCost getStageCost(int stageId) {
@@ -57,7 +58,9 @@ public record Workload(JobShape shape, double scale, int taskCount, double cpuFa
     return shape.getCost(attempt.stageId()).getPartitionCount(taskCount);
   }
 
-  /** Returns the share of the job's CPU time, which stands for the stage's share of the hot code. */
+  /**
+   * Returns the share of the job's CPU time, which stands for the stage's share of the hot code.
+   */
   double getCpuShare(int stageId) {
     return shape.getCost(stageId).cpuSeconds()
         / shape.getCosts().stream().mapToDouble(StageCost::cpuSeconds).sum();
@@ -72,8 +75,7 @@ public record Workload(JobShape shape, double scale, int taskCount, double cpuFa
       builder
           .getStage(stageId)
           .setEstimatedBytes(
-              (long)
-                  (3 * (cost.scanBytes() + cost.lookupBytes() + cost.shuffleReadBytes())));
+              (long) (3 * (cost.scanBytes() + cost.lookupBytes() + cost.shuffleReadBytes())));
     }
     return builder.buildPlan();
   }
