@@ -69,7 +69,6 @@ It includes the portable encodings and the wider row clustering, and was not div
 | Idea | Evidence |
 | --- | --- |
 | Keep identifiers packed from the scan to the exceptions | String decoding is half of that stage's shuffle reading. Hashing strings is half of each probe |
-| Deduplicate without the wide columns, and verify in the last stage | A prototype without verification saved 13 CPU s |
 | Fewer tasks after the exceptions | The joins inherit 1,072 partitions from the shuffle of all keys, for a seventh of the rows |
 | `ROW_NUMBER` as a deduplication; jobs that end in an aggregation; several outputs of one view | The rule does not apply to them |
 | Delete the masking form of the [shared filter](shared-plan-reduction.md) | It still serves the plans without exceptions |

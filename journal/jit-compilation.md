@@ -134,3 +134,16 @@ What did not help:
   truncated zstd file without an error, which `TextSplitTest.failsOnDamagedCompressedFiles` caught.
 
 A cache trained on a worker alone was not tried.
+
+## Workers of many cores
+
+All settings above were tuned on one to four cores. The main job on 26 million realistic clicks, in fresh processes on 16 cores of an idle machine; six alternating runs each, unverified:
+
+| Thresholds | One process: CPU s | Wall s | Four workers of four cores: CPU s | Wall s |
+| --- | --- | --- | --- | --- |
+| As above | 156 (142 to 218) | 11.7 | 151 (140 to 167) | 10.9 |
+| The JDK's defaults | 135 (129 to 143) | 10.4 | 155 (147 to 172) | 10.9 |
+| **Only tier 4 lowered to the defaults, and loops notified at 2^16** | 138 (130 to 138) | 10.6 | 152 (140 to 165) | 10.8 |
+
+The stage that finds exceptions showed the cause best: 17 to 25 CPU s against 13. Its loops are short and shared by all threads, which increment the same profile counters until C2 replaces the code.
+The launcher sets the last row from 8 cores per worker. The JDK's defaults were as good there, but they also apply to the coordinator, and delayed the first stage by 0.15 s.

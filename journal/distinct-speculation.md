@@ -1,0 +1,38 @@
+# Deduplication without the wide columns
+
+## Problem
+
+The first scan of the main job decompressed every URL only to hash it: 41 of 170 CPU s, and two thirds of the bytes that the scan reads from the store. The last stage reads the URLs again anyway.
+Rows that agree in an identifier, a timestamp and five further columns almost always agree in the URL too, but the SQL does not say so.
+
+## Designs
+
+| Design | Verdict |
+| --- | --- |
+| Read the URLs of only the candidate duplicates | Exact, but 5% of the rows touch every page |
+| Let the last stage divert the candidates to a small exact deduplication | Exact only for rows that neither draw nor match. Two distinct clicks would need two draws |
+| Omit every column that no operator reads, and the digest too | The shuffle would shrink by 28%. But rows that agree only in their join keys are common, so the job would often restart |
+| **Omit only text columns of 64 bytes or more, and compare the dropped rows in the last stage** | Built |
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| How are two rows in different tasks compared? | One adds a hash of (duplicate's id, omitted values) to a sum per batch, and the other subtracts it. The leader requires zero at the seal | A further shuffle, which a stage that writes files cannot have |
+| Which hash? | SHA-256 of the keyed digest | The digest alone is linear in the id and the value, so two pairs that swap their URLs cancel. A test has that case |
+| What happens after a refutation? | The first scan and its consumers restart. Only attempt 1 omits columns, so a new leader needs no further state | Planning again: the log does not have the request |
+| When is it tried? | If the product of the other keys' estimated value counts reaches the square of the row count | A sample stage, which finds only systematic differences, and delays the scan |
+| A `LIMIT` above the lookup | Not speculated, since the sum needs every row | |
+
+## Measurements
+
+26 million realistic clicks, three warm workers of four cores on a heavily loaded machine; task CPU s, two alternating rounds, outputs verified.
+
+| `distinct.speculation` | First scan | Find exceptions | Last stage | Job |
+| --- | --- | --- | --- | --- |
+| `never` | 41.5 | 15.4 | 87.2 | 170, 182 |
+| `auto` | 22.8 | 17.5 | 85.8 | 159, 158 |
+
+The check's cost in the last stage was below the noise. The 0.6 million additional rows for survivors and their extra column cost 9 MB of shuffle.
+
+## What remains
+
+A verified attempt could also shorten the digest, since a collision only causes a restart. One word instead of two would take 14% from the shuffle of keys, about 2% of all bytes that the job moves.
