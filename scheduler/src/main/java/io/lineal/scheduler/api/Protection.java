@@ -15,6 +15,8 @@ public enum Protection {
   EXECUTION_IDS,
   /** Without it, a recomputed task is not compared with the original. */
   FINGERPRINT_CHECK,
+  /** A sealed stage whose duplicate sum is not zero restarts the deduplication. */
+  SPECULATION_CHECK,
   /** Without it, commands are released before the records that justify them are durable (F14). */
   WRITE_AHEAD,
   /** Without it, an ancestor of a published output is rolled back like any other stage (F10). */

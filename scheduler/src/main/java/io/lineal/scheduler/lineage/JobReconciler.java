@@ -6,6 +6,7 @@ import io.lineal.core.message.StageAttempt;
 import io.lineal.core.plan.StageInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.api.LogRecord;
+import io.lineal.scheduler.api.Protection;
 import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.scheduler.api.SplitPartition;
 import io.lineal.scheduler.effects.Timers;
@@ -88,7 +89,7 @@ public final class JobReconciler {
     job.runnableStages.clear();
     job.blockedStages.clear();
     for (StageRun run : job.getRuns()) {
-      if (run.attempt.refutesSpeculation()) {
+      if (run.attempt.refutesSpeculation() && config.isEnabled(Protection.SPECULATION_CHECK)) {
         rollbacks.rollBackSpeculation(run);
         return;
       }

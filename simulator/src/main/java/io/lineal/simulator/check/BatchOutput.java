@@ -2,6 +2,8 @@ package io.lineal.simulator.check;
 
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.task.HashSum;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
 import java.util.Arrays;
@@ -17,6 +19,7 @@ public final class BatchOutput {
   private final List<BatchOutput> inputs;
   private final long[] values;
   private final long valueSum;
+  private final boolean isRefuted;
 
   /**
    * Computes a value per task that depends on every value read, but not on how the producers' tasks
@@ -24,7 +27,12 @@ public final class BatchOutput {
    *
    * @param draw the execution's random choices, or 0 for a deterministic stage
    */
-  public BatchOutput(CoordinatorMessage.RunBatch assignment, List<BatchOutput> inputs, long draw) {
+  public BatchOutput(
+      CoordinatorMessage.RunBatch assignment, List<BatchOutput> inputs, long draw, PlanNode root) {
+    isRefuted =
+        (root.containsSpeculation()
+                && assignment.batch().stage().attempt() == PlanNode.Speculation.OPTIMISTIC_ATTEMPT)
+            || inputs.stream().anyMatch(BatchOutput::isRefuted);
     this.assignment = assignment;
     this.inputs = List.copyOf(inputs);
     long inputSum = draw;
@@ -54,7 +62,14 @@ public final class BatchOutput {
   public TaskResults createResults() {
     long[] rowCounts = new long[values.length];
     Arrays.fill(rowCounts, 1);
-    return new TaskResults(rowCounts, values.clone());
+    boolean findsDifference =
+        isRefuted && assignment.outputDirectory() != null && getBatch().tasks().start() == 0;
+    return new TaskResults(rowCounts, values.clone(), new HashSum(findsDifference ? 1 : 0, 0));
+  }
+
+  /** Returns whether its rows derive from a wrong speculation. */
+  boolean isRefuted() {
+    return isRefuted;
   }
 
   CoordinatorMessage.RunBatch getAssignment() {

@@ -47,6 +47,10 @@ public final class ConsistencyChecker {
       return;
     }
     int stageId = output.getStageId();
+    Violation.checkThat(
+        !output.isRefuted(),
+        "P2: published rows derive from a refuted speculation in %s",
+        output.getBatch());
     long attemptId = output.getAssignment().stageAttemptId();
     Violation.checkThat(
         plan.getStage(stageId).determinism() == Determinism.DETERMINISTIC

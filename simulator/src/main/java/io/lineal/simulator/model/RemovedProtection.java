@@ -13,6 +13,7 @@ public enum RemovedProtection {
   /** Workers and the store then name a segment by its stage attempt and tasks alone. */
   EXECUTION_IDS(Protection.EXECUTION_IDS),
   FINGERPRINT_CHECK(Protection.FINGERPRINT_CHECK),
+  SPECULATION_CHECK(Protection.SPECULATION_CHECK),
   WRITE_AHEAD(Protection.WRITE_AHEAD),
   PUBLISHED_CONSUMER_CHECK(Protection.PUBLISHED_CONSUMER_CHECK, Protection.COMMIT_VERIFICATION),
   COMMIT_RESOLUTION(Protection.COMMIT_RESOLUTION),

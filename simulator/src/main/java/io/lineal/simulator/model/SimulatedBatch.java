@@ -306,7 +306,11 @@ final class SimulatedBatch {
     SimulatedPlan plan = client.getPlan();
     int stageId = id.stage().stageId();
     BatchOutput output =
-        new BatchOutput(assignment, inputs, plan.isRandom(stageId) ? world.random.nextLong() : 0);
+        new BatchOutput(
+            assignment,
+            inputs,
+            plan.isRandom(stageId) ? world.random.nextLong() : 0,
+            plan.plan().getStage(stageId).root());
     OutputFiles files;
     if (assignment.outputDirectory() != null) {
       // A restored log repeats execution ids, so real names have a random part.

@@ -30,6 +30,7 @@ public final class PlanBuilder {
     private final List<StageInput> inputs = new ArrayList<>();
     private StageOutput output =
         new StageOutput.Shuffle(new Partitioning.Hash(List.of(), partitionCount));
+    private PlanNode root = NO_OPERATOR;
     private int taskCount = partitionCount;
     private int commitGroup = Integer.MAX_VALUE;
     private long estimatedBytes = 1000L * partitionCount;
@@ -83,6 +84,12 @@ public final class PlanBuilder {
       return this;
     }
 
+    /** The first attempt's rows are wrong, which task 0 of the job's only output detects. */
+    public Stage markRefuted() {
+      root = new PlanNode.Speculation(NO_OPERATOR, NO_OPERATOR, List.of());
+      return this;
+    }
+
     public Stage markSkewed() {
       skewedStageIds.add(id);
       return this;
@@ -98,7 +105,7 @@ public final class PlanBuilder {
       return new StagePlan(
           id,
           "stage " + id,
-          NO_OPERATOR,
+          root,
           taskCount,
           List.copyOf(inputs),
           output,

@@ -38,6 +38,9 @@ public final class RandomPlans {
       unreadIds.set(stageId);
     }
     int outputCount = random.nextInt(3) == 0 ? random.nextInt(2, 4) : 1;
+    if (outputCount == 1 && shuffleCount == 3) {
+      builder.getStage(1).markRefuted();
+    }
     int commitGroup = 0;
     Set<String> writes = new HashSet<>();
     for (int outputIndex = 1; outputIndex <= outputCount; outputIndex++) {
