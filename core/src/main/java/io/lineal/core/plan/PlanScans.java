@@ -12,8 +12,12 @@ public final class PlanScans {
   private PlanScans() {}
 
   public static List<TableScan> listScans(JobPlan plan) {
+    return plan.stages().stream().flatMap(stage -> listScans(stage).stream()).toList();
+  }
+
+  public static List<TableScan> listScans(StagePlan stage) {
     List<TableScan> scans = new ArrayList<>();
-    plan.stages().forEach(stage -> collectScans(stage.root(), scans));
+    collectScans(stage.root(), scans);
     return scans;
   }
 

@@ -20,10 +20,13 @@ final class BatchSelector {
     PendingTasks pending = run.claims.pending;
     int heavyTask = pending.findHeavyTask(getMinWeight(run));
     if (heavyTask >= 0) {
-      return new TaskRange(heavyTask, heavyTask + 1);
+      boolean hasFailed =
+          run.failureCounts.getCount(heavyTask) + run.crashCounts.getCount(heavyTask) > 0;
+      return pending.selectHeavyRange(
+          heavyTask, hasFailed ? heavyTask + 1 : run.attempt.getBatchLimit(heavyTask));
     }
     long targetWeight = getTargetWeight(run, worker, pending.getWeight());
-    int start = pending.getFirstTask();
+    int start = run.getNextTaskIndex();
     // Halving after repeated failures narrows down the task that causes them.
     int halvingCount =
         run.failureCounts.getCount(start) + Math.max(0, run.crashCounts.getCount(start) - 1);

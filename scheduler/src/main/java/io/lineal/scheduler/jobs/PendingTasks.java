@@ -102,6 +102,34 @@ public final class PendingTasks {
     return lowerBound;
   }
 
+  /**
+   * Like {@link #getFirstTask}, for tasks that are divided into equal stripes: returns the pending
+   * task nearest to the start of its stripe.
+   */
+  public int getNextTask(int stripeCount) {
+    int nextTask = getFirstTask();
+    if (nextTask < 0 || stripeCount == 1 || owners.getTaskCount() > 0) {
+      return nextTask;
+    }
+    int stripeLength = Math.ceilDiv(weights.getTaskCount(), stripeCount);
+    for (int task = nextTask;
+        task >= 0;
+        task = tasks.nextSetBit((task / stripeLength + 1) * stripeLength)) {
+      nextTask = task % stripeLength < nextTask % stripeLength ? task : nextTask;
+    }
+    return nextTask;
+  }
+
+  /** Returns a heavy task with the empty ones after it, which would otherwise be a batch. */
+  public TaskRange selectHeavyRange(int heavyTask, int limit) {
+    int maxEnd = Math.min(limit, owners.getNextOwnedTask(heavyTask));
+    int end = heavyTask + 1;
+    while (end < maxEnd && tasks.get(end) && weights.getWeight(end) == 1) {
+      end++;
+    }
+    return new TaskRange(heavyTask, end);
+  }
+
   /** Returns the pending run from {@code start}, below {@code limit}, nearest to a weight. */
   public TaskRange selectRange(int start, int limit, long targetWeight) {
     long remainingWeight = targetWeight - weights.getWeight(start);

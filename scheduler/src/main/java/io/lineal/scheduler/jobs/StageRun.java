@@ -1,5 +1,6 @@
 package io.lineal.scheduler.jobs;
 
+import io.lineal.core.plan.StageInput;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
@@ -33,6 +34,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StageRun {
   public static final long SMALL_STAGE_BYTES = 8L << 20;
+
+  private static final int MIN_STRIPED_WAVE_COUNT = 3;
+  private static final int SLOTS_PER_STRIPE = 64;
+  private static final int MAX_STRIPE_COUNT = 32;
 
   public final JobRun job;
   public final StageState stage;
@@ -184,7 +189,21 @@ public final class StageRun {
   public int getNextTaskIndex() {
     int heavyTask =
         claims.pending.findHeavyTask(sizer.getMinWeight(workers.getPlanningSlotCount()));
-    return heavyTask >= 0 ? heavyTask : claims.pending.getFirstTask();
+    return heavyTask >= 0 ? heavyTask : claims.pending.getNextTask(countStripes());
+  }
+
+  /**
+   * A scan's files are in key order, and S3 limits the requests to each range of keys. So a long
+   * scan on many slots advances through several parts of its table at once. Each stripe ends with a
+   * short batch, which a scan of few waves cannot afford.
+   */
+  private int countStripes() {
+    int slotCount = workers.getPlanningSlotCount();
+    boolean isLongScan =
+        stage.getPlan().inputs().stream().allMatch(StageInput::broadcast)
+            && weights.getTotalWeight() / slotCount
+                >= MIN_STRIPED_WAVE_COUNT * sizer.getMinWeight(slotCount);
+    return isLongScan ? Math.clamp(slotCount / SLOTS_PER_STRIPE, 1, MAX_STRIPE_COUNT) : 1;
   }
 
   public int getMissingTaskCount() {

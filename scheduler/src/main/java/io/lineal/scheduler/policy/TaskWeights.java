@@ -37,7 +37,7 @@ public final class TaskWeights {
     splits.values().forEach(split -> partCounts.merge(split.partition(), 1, Integer::sum));
     Map<Integer, long[]> inputBytes = estimateInputBytes(job, plan);
     if (inputBytes.isEmpty()) {
-      Arrays.fill(weights, plan.estimatedBytes() / Math.max(1, weights.length));
+      return new TaskWeights(ScanWeights.estimateWeights(plan, weights.length));
     }
     inputBytes.forEach(
         (producerId, partitionBytes) -> {
