@@ -54,6 +54,32 @@ class SlowServerTest {
   }
 
   @Test
+  void throttledJobWritesItsTableInOneWave() {
+    assertThat(countWriteBatches(true)).isLessThanOrEqualTo(4);
+    assertThat(countWriteBatches(false)).isGreaterThan(8);
+  }
+
+  /** Runs a scan and a write on four slots; one batch of the scan reports a wait. */
+  private static long countWriteBatches(boolean isThrottled) {
+    ManualCluster small = new ManualCluster(4);
+    PlanBuilder plan = new PlanBuilder(320).setSetting("checkpoint", "never");
+    plan.addStage(DETERMINISTIC);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    small.submitJob(plan);
+    reportWait(small, small.getAssignmentOn(1), new StoreWait("s3://input#0", 1, isThrottled));
+    small.completeBatches(_ -> true);
+    return small.getStage(2).batchCount();
+  }
+
+  private static void reportWait(ManualCluster target, Assignment assignment, StoreWait wait) {
+    BatchProgress progress =
+        new BatchProgress(assignment.getBatch().executionId(), 0, 0, List.of(), wait);
+    target.sendMessage(
+        assignment.workerId(),
+        new WorkerMessage.Heartbeat(0, Long.MAX_VALUE, 1L << 40, List.of(progress)));
+  }
+
+  @Test
   void batchesBehindSlowLinksAreAllReplacedAfterOneProbe() {
     waitForServer(3000, false, originals::contains);
 
@@ -88,12 +114,7 @@ class SlowServerTest {
       cluster.completeBatches(isBlocked.negate());
       for (Assignment assignment : List.copyOf(cluster.assignments)) {
         long waitNanos = waitMillis.merge(assignment, HEARTBEAT_MILLIS, Long::sum) * 1_000_000;
-        StoreWait wait = new StoreWait("s3://input#0", waitNanos, isThrottled);
-        BatchProgress progress =
-            new BatchProgress(assignment.getBatch().executionId(), 0, 0, List.of(), wait);
-        cluster.sendMessage(
-            assignment.workerId(),
-            new WorkerMessage.Heartbeat(0, Long.MAX_VALUE, 1L << 40, List.of(progress)));
+        reportWait(cluster, assignment, new StoreWait("s3://input#0", waitNanos, isThrottled));
       }
       cluster.advanceTime(HEARTBEAT_MILLIS);
       answerCancellations();

@@ -1,5 +1,8 @@
 package io.lineal.scheduler.dispatch;
 
+import io.lineal.core.plan.PlanScans;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.plan.StagePlan;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.jobs.PendingTasks;
 import io.lineal.scheduler.jobs.StageRun;
@@ -58,13 +61,26 @@ final class BatchSelector {
   /** A batch takes the same time on every worker, within the limits of memory. */
   long getTargetWeight(StageRun run, Worker worker, long pendingWeight) {
     return run.sizer.getTargetWeight(
-        pendingWeight,
+        isLimitedByRequests(run) ? 2 * run.weights.getTotalWeight() : pendingWeight,
         new BatchSizer.Slots(
             workers.getPlanningSlotCount(),
             workers.getFreeSlotCount(),
             workers.getSlotMemoryBytes()),
         run.attempt.isSealed(),
         workers.getSpeed(worker));
+  }
+
+  /**
+   * Each batch needs its own footers, column ranges and output files. Where requests are the
+   * bottleneck, batches therefore keep the size of one wave, as if twice the stage were pending. An
+   * idle slot costs nothing then, since the others get its requests.
+   */
+  private static boolean isLimitedByRequests(StageRun run) {
+    StagePlan plan = run.stage.getPlan();
+    return run.job.throttling.isActive()
+        && !run.attempt.isSealed()
+        && (plan.output() instanceof StageOutput.TableWrite
+            || !PlanScans.listScans(plan).isEmpty());
   }
 
   long getMinWeight(StageRun run) {

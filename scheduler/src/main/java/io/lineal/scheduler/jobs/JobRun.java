@@ -90,6 +90,7 @@ public final class JobRun {
   final long planBytes;
   private final Outbox outbox;
   final Timers timers;
+  public final StoreThrottling throttling;
   private final Consumer<JobRun> changeListener;
   private final CoordinatorMessage.StartJob startMessage;
   private final @Nullable StageRun[] runs;
@@ -110,6 +111,7 @@ public final class JobRun {
       Consumer<JobRun> changeListener) {
     this.outbox = outbox;
     this.timers = timers;
+    this.throttling = new StoreThrottling(timers);
     this.changeListener = changeListener;
     this.state = state;
     this.planBytes = planBytes;

@@ -122,6 +122,7 @@ public final class StageRun {
     stepCost.addProgress(
         progress.cpuNanos() - execution.getCpuNanos(),
         progress.stepCount() - execution.getStepCount());
+    job.throttling.recordWait(execution.findStoreWait(), progress.storeWait());
     execution.recordProgress(progress);
     if (progress.stepCount() > 0) {
       recordAdvance(execution.getBatch().tasks(), progress.stepCount());

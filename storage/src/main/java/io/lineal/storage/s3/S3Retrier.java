@@ -86,6 +86,8 @@ final class S3Retrier {
         }
         if (e instanceof S3Exception response && response.isThrottlingException()) {
           limiter.recordRefusal(isPaced);
+          // The limiter spaces the attempts. A backoff on top would leave its permits unused.
+          delayMillis = limiter.isLimited() ? FIRST_DELAY_MILLIS : delayMillis;
         }
         ErrorCode code = classifyFailure(e);
         if (code != ErrorCode.STORE_UNAVAILABLE
