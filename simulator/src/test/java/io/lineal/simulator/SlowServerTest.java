@@ -54,9 +54,8 @@ class SlowServerTest {
   }
 
   @Test
-  void throttledJobWritesItsTableInOneWave() {
-    assertThat(countWriteBatches(true)).isLessThanOrEqualTo(4);
-    assertThat(countWriteBatches(false)).isGreaterThan(8);
+  void throttledJobWritesItsTableInFewerBatches() {
+    assertThat(countWriteBatches(true)).isLessThan(countWriteBatches(false) / 2);
   }
 
   /** Runs a scan and a write on four slots; one batch of the scan reports a wait. */

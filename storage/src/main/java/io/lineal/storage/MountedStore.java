@@ -168,6 +168,11 @@ public final class MountedStore implements Store {
   }
 
   @Override
+  public boolean isThrottled(String uri) {
+    return delegate.isThrottled(uri);
+  }
+
+  @Override
   public int getServerIndex(String uri) {
     return delegate.getServerIndex(uri);
   }

@@ -1,11 +1,11 @@
 package io.lineal.scheduler.jobs;
 
-import io.lineal.core.plan.StageInput;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.BatchProgress;
 import io.lineal.core.message.StageAttempt;
+import io.lineal.core.plan.StageInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.api.Protection;
 import io.lineal.scheduler.api.SchedulerConfig;

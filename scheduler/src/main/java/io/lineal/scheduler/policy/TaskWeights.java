@@ -7,7 +7,6 @@ import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.state.AttemptState;
 import io.lineal.scheduler.state.DurableJob;
 import io.lineal.scheduler.state.StageState;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
