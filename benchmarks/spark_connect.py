@@ -55,7 +55,7 @@ def start_spark(stack, options, token):
     if options.spark_java_home:
         environment["JAVA_HOME"] = options.spark_java_home
     core_count = len(os.sched_getaffinity(0))
-    properties = ["ui.enabled=false", "driver.maxResultSize=0", "connect.grpc.binding.address=127.0.0.1",
+    properties = ["ui.enabled=false", "log.level=WARN", "driver.maxResultSize=0", "connect.grpc.binding.address=127.0.0.1",
                   f"connect.grpc.binding.port={port}", f"sql.shuffle.partitions={core_count}"]
     server = subprocess.Popen(
         [pathlib.Path(pyspark.__file__).parent / "bin/spark-submit", f"--master=local[{core_count}]", "--driver-memory=4g",

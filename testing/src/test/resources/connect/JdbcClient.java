@@ -11,6 +11,8 @@ public class JdbcClient {
   public static void main(String[] arguments) throws SQLException {
     try (Connection connection = DriverManager.getConnection("jdbc:" + System.getenv("SPARK_REMOTE"));
         Statement statement = connection.createStatement()) {
+      statement.execute("CREATE NAMESPACE store");
+      statement.execute("USE store");
       statement.executeUpdate("CREATE TABLE items (id BIGINT, name STRING, price DECIMAL(5, 2), day DATE)");
       statement.execute("INSERT INTO items VALUES (1, 'a', 1.5, DATE '2026-01-02'), (2, NULL, NULL, NULL)");
       ResultSet items = statement.executeQuery("SELECT * FROM items ORDER BY id");
@@ -30,11 +32,20 @@ public class JdbcClient {
         rowCount++;
       }
       System.out.println("rows " + rowCount);
+      printColumn("catalog", connection.getMetaData().getCatalogs(), "TABLE_CAT");
+      printColumn("table", connection.getMetaData().getTables(null, null, "item%", null), "TABLE_NAME");
+      printColumn("column", connection.getMetaData().getColumns(null, null, "items", null), "COLUMN_NAME");
       try {
         statement.executeQuery("SELECT * FROM missing");
       } catch (Exception e) {
         System.out.println("error " + e.getMessage().split(" ")[0]);
       }
+    }
+  }
+
+  private static void printColumn(String label, ResultSet rows, String columnName) throws SQLException {
+    while (rows.next()) {
+      System.out.println(label + " " + rows.getString(columnName));
     }
   }
 }

@@ -12,7 +12,7 @@ final class Step {
 
   Step(String operator, String... inputIds) {
     text = new StringBuilder(operator);
-    addList(inputIds);
+    addAll(List.of(inputIds));
   }
 
   /** Creates a step without inputs from a SQL query. */

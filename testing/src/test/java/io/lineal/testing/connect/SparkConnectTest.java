@@ -7,6 +7,8 @@ import io.lineal.testing.process.ProcessCluster;
 import io.lineal.testing.process.SparkClients;
 import io.lineal.testsupport.Slow;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,6 +31,9 @@ class SparkConnectTest {
               "1 a 1.50 2026-01-02",
               "2 null null null",
               "rows 300000",
+              "catalog spark_catalog",
+              "table items",
+              "column day",
               "error [TABLE_OR_VIEW_NOT_FOUND]");
     }
   }
@@ -38,6 +43,46 @@ class SparkConnectTest {
     try (ProcessCluster cluster = startCluster(2)) {
       new SparkClients(cluster, directory).runPython(PROGRAMS.resolve("test_failover.py"));
     }
+  }
+
+  @Test
+  void servesTls() {
+    Path keyStore = directory.resolve("keys.p12");
+    Path certificate = directory.resolve("certificate.pem");
+    runKeytool(
+        keyStore,
+        "-genkeypair",
+        "-keyalg",
+        "EC",
+        "-dname",
+        "CN=test",
+        "-ext",
+        "SAN=ip:127.0.0.1,dns:localhost");
+    runKeytool(keyStore, "-exportcert", "-rfc", "-file", certificate.toString());
+    try (ProcessCluster cluster =
+        new ProcessCluster(
+            new LinealCommand(Map.of("LINEAL_TLS_PASSWORD", "password")),
+            directory,
+            "--workers=1",
+            "--worker-cores=1",
+            "--tls-key-store=" + keyStore)) {
+      assertThat(
+              new SparkClients(cluster, directory)
+                  .runPython(PROGRAMS.resolve("test_tls.py"), certificate.toString()))
+          .isEqualTo("42\n");
+    }
+  }
+
+  private static void runKeytool(Path keyStore, String... arguments) {
+    LinealCommand.DEFAULT
+        .startProgram(
+            Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
+            Stream.concat(
+                    Stream.of(arguments),
+                    Stream.of("-storepass", "password", "-keystore", keyStore.toString()))
+                .toList())
+        .waitForExit()
+        .getCheckedOutput();
   }
 
   private ProcessCluster startCluster(int coordinatorCount) {

@@ -1,0 +1,111 @@
+package io.lineal.connect.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import io.lineal.coordinator.service.SessionJobService;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.storage.Stores;
+import io.lineal.storage.Uris;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SessionStoreTest {
+  @TempDir Path directory;
+  @AutoClose final Stores store = Stores.create();
+  private long latestEpoch;
+  private Duration clockShift = Duration.ZERO;
+
+  @Test
+  void formerLeaderCannotUndoAConfirmedChange() {
+    Session former = startLeader().openSession("user", "id", "");
+    former.updateProperties(properties -> properties.put("a", "1"));
+    Session current = startLeader().openSession("user", "id", former.serverId());
+    for (String value : new String[] {"2", "3", "4"}) {
+      current.updateProperties(properties -> properties.put("b", value));
+    }
+
+    assertThatThrownBy(() -> former.updateProperties(properties -> properties.put("b", "late")))
+        .hasMessage("replaced");
+
+    assertThat(startLeader().openSession("user", "id", former.serverId()).getRecord().properties())
+        .isEqualTo(Map.of("a", "1", "b", "4"));
+  }
+
+  @Test
+  void resentOperationAppliesOnceAfterAnUnconfirmedWrite() {
+    Session former = startLeader().openSession("user", "id", "");
+    Session current = startLeader().openSession("user", "id", "");
+
+    assertThatThrownBy(() -> former.updateOnce("operation", SessionStoreTest::appendMark))
+        .hasMessage("replaced");
+    current.updateOnce("operation", SessionStoreTest::appendMark);
+
+    assertThat(current.findProperty("marks")).isEqualTo("x");
+  }
+
+  @Test
+  void deletesOnlyIdleSessions() throws IOException {
+    SessionStore sessions = startLeader();
+    Session session = sessions.openSession("user", "id", "");
+    String hash = sessions.writeArtifact(session, new byte[] {1, 2});
+    clockShift = SessionStore.IDLE_TIMEOUT;
+    sessions.deleteIdleSessions();
+    assertThat(startLeader().readArtifact(session, hash)).containsExactly(1, 2);
+
+    clockShift = SessionStore.IDLE_TIMEOUT.plusHours(2);
+    SessionStore successor = startLeader();
+    successor.deleteIdleSessions();
+
+    assertThatThrownBy(() -> successor.openSession("user", "id", session.serverId()))
+        .isInstanceOf(ConnectException.class);
+    try (var paths = Files.walk(directory)) {
+      assertThat(paths.filter(Files::isRegularFile)).isEmpty();
+    }
+  }
+
+  @Test
+  void refusesADamagedRecord() throws IOException {
+    Session session = startLeader().openSession("user", "id", "");
+    session.updateProperties(properties -> properties.put("zone", "Tokyo"));
+    Path file = directory.resolve(session.key()).resolve("000000000001.json");
+    Files.writeString(file, Files.readString(file).replace("Tokyo", "Kyoto"));
+
+    assertThatThrownBy(() -> startLeader().openSession("user", "id", ""))
+        .hasMessageContaining("is damaged");
+  }
+
+  private static SessionRecord appendMark(SessionRecord record) {
+    return record.withProperties(
+        Map.of("marks", record.properties().getOrDefault("marks", "") + "x"));
+  }
+
+  /** A replaced leader notices its successor only when it checks the log. */
+  private SessionStore startLeader() {
+    long epoch = ++latestEpoch;
+    SessionJobService jobs =
+        Reflection.newProxy(
+            SessionJobService.class,
+            (_, method, _) -> {
+              if (method.getName().equals("checkLeadership") && epoch != latestEpoch) {
+                throw new LinealException(ErrorCode.NOT_LEADER, "replaced");
+              }
+              return epoch;
+            });
+    return new SessionStore(
+        store,
+        Uris.normalizeUri(directory.toString()),
+        jobs,
+        null,
+        () -> Instant.now().plus(clockShift));
+  }
+}
