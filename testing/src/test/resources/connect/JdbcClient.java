@@ -11,10 +11,10 @@ public class JdbcClient {
   public static void main(String[] arguments) throws SQLException {
     try (Connection connection = DriverManager.getConnection("jdbc:" + System.getenv("SPARK_REMOTE"));
         Statement statement = connection.createStatement()) {
-      statement.execute("CREATE NAMESPACE store");
-      statement.execute("USE store");
+      statement.executeUpdate("CREATE NAMESPACE store");
+      statement.executeUpdate("USE store");
       statement.executeUpdate("CREATE TABLE items (id BIGINT, name STRING, price DECIMAL(5, 2), day DATE)");
-      statement.execute("INSERT INTO items VALUES (1, 'a', 1.5, DATE '2026-01-02'), (2, NULL, NULL, NULL)");
+      statement.executeUpdate("INSERT INTO items VALUES (1, 'a', 1.5, DATE '2026-01-02'), (2, NULL, NULL, NULL)");
       ResultSet items = statement.executeQuery("SELECT * FROM items ORDER BY id");
       ResultSetMetaData columns = items.getMetaData();
       StringJoiner header = new StringJoiner(", ");
@@ -26,11 +26,13 @@ public class JdbcClient {
         System.out.println(
             items.getLong(1) + " " + items.getString(2) + " " + items.getBigDecimal(3) + " " + items.getDate(4));
       }
+      items.close();
       ResultSet ids = statement.executeQuery("SELECT id FROM range(300000) ORDER BY id");
       long rowCount = 0;
       while (ids.next() && ids.getLong(1) == rowCount) {
         rowCount++;
       }
+      ids.close();
       System.out.println("rows " + rowCount);
       printColumn("catalog", connection.getMetaData().getCatalogs(), "TABLE_CAT");
       printColumn("table", connection.getMetaData().getTables(null, null, "item%", null), "TABLE_NAME");
@@ -47,5 +49,6 @@ public class JdbcClient {
     while (rows.next()) {
       System.out.println(label + " " + rows.getString(columnName));
     }
+    rows.close();
   }
 }
