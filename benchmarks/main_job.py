@@ -15,6 +15,7 @@ from pathlib import Path
 
 import attribution
 import common
+import input_rewrites
 import realistic_logs
 from object_store import ObjectStore
 
@@ -133,6 +134,8 @@ def parse_arguments() -> argparse.Namespace:
                              f"or attribution.py ({common.SIMPLE_CLICK_COUNT})")
     parser.add_argument("--variant", type=int, help="selects the URL patterns and identifier formats; default: --seed")
     parser.add_argument("--id-type", choices=realistic_logs.ID_TYPES, help="default: string")
+    parser.add_argument("--rewrite", choices=input_rewrites.REWRITES,
+                        help="spark: Spark writes the input again; skewed: one visitor gets half of the clicks and orders")
     parser.add_argument("--rand-seed", type=int, help="Lineal runs RAND(RAND_SEED) in place of RAND(); peers are unaffected")
     parser.add_argument("--memory-per-core", type=int, default=2048, help="MiB")
     parser.add_argument("--engines", type=lambda text: text.split(","),
@@ -177,6 +180,8 @@ def main() -> None:
     args = parse_arguments()
     args.directory = args.directory.resolve()
     data_directory = prepare_input(args)
+    if args.rewrite:
+        data_directory = input_rewrites.prepare_rewrite(data_directory, args.rewrite)
     for engine in args.engines:
         if engine not in PEERS:
             # The first command builds the project and its start-up cache.
