@@ -9,6 +9,7 @@ import tempfile
 import unittest
 
 import pyarrow
+import pyarrow.compute
 import pyarrow.parquet
 from pyspark import StorageLevel, errors
 from pyspark.errors.exceptions.connect import SparkConnectGrpcException
@@ -60,6 +61,9 @@ class SqlTest(unittest.TestCase):
         self.assertGreater(table["id"].num_chunks, 2)
         self.assertEqual(table["id"].to_pylist(), list(range(700000)))
         self.assertEqual(table["text"].to_pylist(), [str(i % 7) if i % 7 else None for i in range(700000)])
+        sql = "SELECT repeat('x', IF(id BETWEEN 100000 AND 100200, 100000, 1)) AS text FROM range(200000) ORDER BY id"
+        lengths = pyarrow.compute.utf8_length(self.spark.sql(sql).toArrow()["text"]).to_pylist()
+        self.assertEqual(lengths, [100000 if 100000 <= i <= 100200 else 1 for i in range(200000)])
         self.assertEqual(list(self.spark.sql("SELECT 1 AS a WHERE false").toPandas().columns), ["a"])
 
     def test_runs_a_command_once_and_a_query_for_each_action(self):
@@ -73,6 +77,24 @@ class SqlTest(unittest.TestCase):
         self.assertEqual(self.read_rows("SELECT * FROM counted"), [(1, 2, None)])
         self.spark.sql("DROP TABLE counted")
         self.assertFalse(self.spark.catalog.tableExists("counted"))
+
+    def test_applies_a_command_once_if_its_responses_are_lost(self):
+        stub = self.spark.client._stub
+        execute, operation_ids = stub.ExecutePlan, []
+
+        def drop_first_responses(request, **options):
+            responses = list(execute(request, **options))
+            operation_ids.append(request.operation_id)
+            return responses if operation_ids.count(request.operation_id) > 1 else []
+
+        stub.ExecutePlan = drop_first_responses
+        self.spark.sql("CREATE TABLE resent AS SELECT 1 AS a")
+        self.spark.sql("INSERT INTO resent VALUES (2)")
+        self.spark.range(3, 4).selectExpr("int(id) AS a").writeTo("resent").append()
+        self.spark.sql("CREATE TEMP VIEW resent AS TABLE resent")
+        self.assertTrue(self.spark.catalog.dropTempView("resent"))
+        self.assertEqual(self.read_rows("SELECT * FROM resent ORDER BY a"), [(1,), (2,), (3,)])
+        self.assertEqual(len(operation_ids), 2 * len(set(operation_ids)))
 
     def test_keeps_views_and_the_namespace_in_their_session(self):
         self.spark.sql("CREATE NAMESPACE shop")

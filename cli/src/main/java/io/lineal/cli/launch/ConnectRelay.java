@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConnectRelay implements AutoCloseable {
   private static final int MAX_CONNECTION_COUNT = 256;
-  private static final int BUFFER_BYTES = 64 << 10;
+  private static final int BUFFER_BYTES = 256 << 10;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   /** Below the 20 s after which a gRPC client gives a connection up. */
@@ -159,9 +160,10 @@ final class ConnectRelay implements AutoCloseable {
 
   private static void copyBytes(SocketChannel source, SocketChannel target) {
     try (source;
-        target) {
+        target;
+        Arena arena = Arena.ofConfined()) {
       target.setOption(StandardSocketOptions.TCP_NODELAY, true);
-      ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+      ByteBuffer buffer = arena.allocate(BUFFER_BYTES).asByteBuffer();
       while (source.read(buffer.clear()) >= 0) {
         for (buffer.flip(); buffer.hasRemaining(); ) {
           target.write(buffer);

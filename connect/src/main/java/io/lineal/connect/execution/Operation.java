@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.spark.connect.proto.Catalog;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,17 @@ final class Operation implements QueryRunner {
     this.jobs = jobs;
     this.session = session;
     this.key = key;
+  }
+
+  /** Makes the client retry after an outage of the store, because its job may exist or go on. */
+  static <T extends @Nullable Object> T callResumable(Supplier<T> call) {
+    try {
+      return call.get();
+    } catch (LinealException e) {
+      throw e.getCode() == ErrorCode.STORE_UNAVAILABLE
+          ? new LinealException(ErrorCode.OUTCOME_UNKNOWN, String.valueOf(e.getMessage()), e)
+          : e;
+    }
   }
 
   String getId() {
@@ -67,7 +79,7 @@ final class Operation implements QueryRunner {
       if (isInterrupted) {
         jobs.cancelJob(job.jobId());
       }
-      job = jobs.waitForJob(job.jobId(), PROGRESS_INTERVAL);
+      job = callResumable(() -> jobs.waitForJob(firstStatus.jobId(), PROGRESS_INTERVAL));
       if (!job.state().isTerminal()) {
         progressListener.accept(job);
         // Renews the session, or fails if it has ended.

@@ -70,7 +70,7 @@ public final class Operations {
       new Responses(new Operation(jobs, session, key), sink).sendCompletion();
       return;
     }
-    JobStatus job = jobs.getJobStatus(position.jobId());
+    JobStatus job = Operation.callResumable(() -> jobs.getJobStatus(position.jobId()));
     String jobKey = job.submissionKey();
     if (jobKey == null || !jobKey.startsWith(key)) {
       throw new LinealException(

@@ -70,13 +70,8 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
   }
 
   private @Nullable JobStatus findEarlierJob() {
-    try {
-      return operation.jobs.findJobByKey(operation.key);
-    } catch (LinealException e) {
-      throw e.getCode() == ErrorCode.STORE_UNAVAILABLE
-          ? new LinealException(ErrorCode.OUTCOME_UNKNOWN, String.valueOf(e.getMessage()), e)
-          : e;
-    }
+    return Operation.<@Nullable JobStatus>callResumable(
+        () -> operation.jobs.findJobByKey(operation.key));
   }
 
   private Outcome startPlan(Plan plan) {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Responses(Operation operation, Consumer<ExecutePlanResponse> sink) {
   private static final String FINAL_ID = "end";
-  private static final long BATCH_BYTES = 4 << 20;
+  private static final long BATCH_BYTES = 2 << 20;
   private static final int MAX_BATCH_ROW_COUNT = 1 << 18;
   private static final int MAX_SLICE_ROW_COUNT = 1024;
 
@@ -152,6 +152,8 @@ record Responses(Operation operation, Consumer<ExecutePlanResponse> sink) {
     private final ArrowWriter writer;
     private PageBuilder builder;
     private long startIndex;
+    private int rowLimit = MAX_BATCH_ROW_COUNT;
+    private long byteLimit = BATCH_BYTES;
 
     Batcher(String jobId, List<Field> fields, long startIndex) {
       this.jobId = jobId;
@@ -167,10 +169,10 @@ record Responses(Operation operation, Consumer<ExecutePlanResponse> sink) {
         int count =
             Math.min(
                 Math.clamp(builder.getRowCount(), 1, MAX_SLICE_ROW_COUNT), page.rowCount() - start);
+        count = Math.min(count, rowLimit - builder.getRowCount());
         builder.appendRange(page, start, count);
         start += count;
-        if (builder.getRetainedBytes() >= BATCH_BYTES
-            || builder.getRowCount() >= MAX_BATCH_ROW_COUNT) {
+        if (builder.getRetainedBytes() >= byteLimit || builder.getRowCount() == rowLimit) {
           sendBatch(new Position(jobId, startIndex + builder.getRowCount()).formatId());
         }
       }
@@ -187,9 +189,23 @@ record Responses(Operation operation, Consumer<ExecutePlanResponse> sink) {
       operation.checkNotInterrupted();
       int rowCount = builder.getRowCount();
       byte[] stream = writer.encodePage(builder.build());
-      builder = new PageBuilder(builder.getTypes());
+      resetBuilder();
       sendResponse(responseId, createBatch(fields, startIndex, rowCount, stream));
       startIndex += rowCount;
+    }
+
+    /** The next batch reuses the arrays for as many rows, unless wide rows have enlarged them. */
+    private void resetBuilder() {
+      if (builder.getRowCount() >= MAX_SLICE_ROW_COUNT
+          && builder.getRetainedBytes() < 3 * BATCH_BYTES) {
+        rowLimit = builder.getRowCount();
+        byteLimit = 3 * BATCH_BYTES;
+        builder.clear();
+      } else {
+        rowLimit = MAX_BATCH_ROW_COUNT;
+        byteLimit = BATCH_BYTES;
+        builder = new PageBuilder(builder.getTypes());
+      }
     }
   }
 }
