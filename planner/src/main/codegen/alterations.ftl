@@ -17,11 +17,15 @@ Statement AlterTable() :
     final SqlIdentifier other;
     final String newName;
     final PropertyChange properties;
+    final SnapshotOperation operation;
     final List<TableAlteration> alterations = new ArrayList<TableAlteration>();
 }
 {
     name = CompoundIdentifier()
     (
+        LOOKAHEAD({ getToken(1).kind == CREATE || isNext("DROP|REPLACE BRANCH|TAG") }) operation = ChangeRef()
+        { return new TableStatement.ChangeRef(name, operation); }
+    |
         LOOKAHEAD({ isNext("RENAME TO") }) <IDENTIFIER> <IDENTIFIER> other = CompoundIdentifier()
         { return new TableStatement.Rename(name, other); }
     |

@@ -97,6 +97,11 @@ void AddStatement(List<Statement> statements) :
         LOOKAHEAD({ isNext("SET") })
         <IDENTIFIER> key = Text() <STRING_VALUE> { statement = SetStatements.parseAssignment(key, token); }
     |
+        LOOKAHEAD({ isNext("RESET") && ScriptParser.isWord(getToken(4), "wap") })
+        <IDENTIFIER> name = CompoundIdentifier() { statement = SetStatements.parseReset(name); }
+    |
+        LOOKAHEAD({ isNext("CALL") }) <IDENTIFIER> statement = CallProcedure()
+    |
         <INSERT> statement = Insert(null)
     |
         <CREATE> statement = Create()

@@ -4,7 +4,6 @@ import io.lineal.core.table.OutputFiles;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
-import io.lineal.core.table.TableUpdate;
 import java.util.List;
 import java.util.Map;
 
@@ -24,10 +23,9 @@ public record CommitRequest(
     List<TableScan> inputs,
     Map<Integer, Long> stageAttemptIds,
     List<TableCommit> earlierCommits,
-    String branch,
     boolean isForced) {
 
-  /** Describes a commit to the main branch. */
+  /** Describes a commit that is not forced. */
   public CommitRequest(
       String jobId,
       TableTarget target,
@@ -35,15 +33,7 @@ public record CommitRequest(
       List<TableScan> inputs,
       Map<Integer, Long> stageAttemptIds,
       List<TableCommit> earlierCommits) {
-    this(
-        jobId,
-        target,
-        files,
-        inputs,
-        stageAttemptIds,
-        earlierCommits,
-        TableUpdate.MAIN_BRANCH,
-        false);
+    this(jobId, target, files, inputs, stageAttemptIds, earlierCommits, false);
   }
 
   /** Describes the first commit of a job. */

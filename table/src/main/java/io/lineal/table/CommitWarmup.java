@@ -30,7 +30,6 @@ public final class CommitWarmup {
       TableUpdate update =
           new TableUpdate.DataChange(
               target,
-              TableUpdate.MAIN_BRANCH,
               OutputFiles.createForTable(BatchManifests.writeSample(store, jobId), List.of()),
               Map.of(1, 1L));
       new Transaction(context, uri)

@@ -200,7 +200,12 @@ public final class JobCleaner {
       return;
     }
     List<TableCommit> commits = transactions.listCommits(target);
-    boolean hasAllRecords = true;
+    // The snapshots that operations add, such as a cherry-pick, have no record.
+    boolean hasOperations =
+        job.targets().stream()
+            .anyMatch(
+                other -> other.hasOperations() && other.getAddress().equals(target.getAddress()));
+    boolean hasAllRecords = !hasOperations || commits.isEmpty();
     for (TableCommit commit : commits) {
       hasAllRecords &=
           !commit.addsSnapshot() || removeRecordedUris(candidateUris, job, target, commit);
@@ -244,7 +249,10 @@ public final class JobCleaner {
       candidateUris.clear();
     } else if (snapshots != null && isSameTable) {
       removeReachableUris(
-          candidateUris, JobLayout.getMetadataDirectory(target, job.id()), snapshots);
+          candidateUris,
+          JobLayout.getMetadataDirectory(target, job.id()),
+          snapshots,
+          hasOperations);
     }
   }
 
@@ -333,10 +341,14 @@ public final class JobCleaner {
   }
 
   private static void removeReachableUris(
-      Set<String> candidateUris, String metadataDirectory, JobSnapshots snapshots) {
+      Set<String> candidateUris,
+      String metadataDirectory,
+      JobSnapshots snapshots,
+      boolean hasOperations) {
     // A lost race leaves only manifests, which another snapshot can only inherit from the job's.
     List<Snapshot> examined =
-        snapshots.hasExpiredSnapshot()
+        hasOperations
+                || snapshots.hasExpiredSnapshot()
                 || candidateUris.stream()
                     .anyMatch(
                         uri -> uri.endsWith(".parquet") || !uri.startsWith(metadataDirectory + "/"))

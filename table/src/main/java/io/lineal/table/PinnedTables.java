@@ -3,10 +3,12 @@ package io.lineal.table;
 import io.lineal.core.table.TableBase;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.MarkerProperties;
+import io.lineal.table.commit.TableChanges;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.TableLocations;
 import io.lineal.transaction.Marker;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,7 +16,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -50,15 +51,10 @@ final class PinnedTables {
         return null;
       }
       Map<String, Long> readRefs = new TreeMap<>();
-      metadata
-          .refs()
-          .forEach(
-              (name, ref) -> {
-                if (!name.equals(SnapshotRef.MAIN_BRANCH)
-                    && (readsAllRefs || readRefNames.contains(name))) {
-                  readRefs.put(name, ref.snapshotId());
-                }
-              });
+      Stream.concat(
+              readRefNames.stream(),
+              readsAllRefs ? metadata.refs().keySet().stream() : Stream.empty())
+          .forEach(name -> readRefs.put(name, TableChanges.getSnapshotId(metadata, name)));
       return new TableBase(
           metadata.uuid(),
           metadata.lastSequenceNumber(),
@@ -74,6 +70,10 @@ final class PinnedTables {
 
   private final Map<String, PinnedTable> tablesByAddress = new HashMap<>();
   private final List<FirstUse> firstUses = new ArrayList<>();
+
+  Collection<PinnedTable> getTables() {
+    return tablesByAddress.values();
+  }
 
   PinnedTable pinTable(MetadataCatalog catalog) {
     return tablesByAddress.computeIfAbsent(

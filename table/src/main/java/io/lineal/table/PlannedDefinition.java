@@ -30,6 +30,8 @@ final class PlannedDefinition {
   /** {@link #current} at the start of the commit group. */
   private @Nullable TableMetadata groupBase;
 
+  final PlannedSnapshots snapshots = new PlannedSnapshots(this);
+
   private final Set<String> changedKeys = new TreeSet<>();
   private boolean changesStructure;
 
@@ -72,10 +74,6 @@ final class PlannedDefinition {
     return isDropCommitted;
   }
 
-  boolean hasNewRows() {
-    return hasNewRows;
-  }
-
   void applyWrite(TableTarget target) {
     current =
         TableChanges.applyDefinition(
@@ -85,6 +83,9 @@ final class PlannedDefinition {
   }
 
   void applyAlteration(String name, TableAlteration alteration) {
+    if (!(alteration instanceof TableAlteration.ChangeProperties)) {
+      snapshots.checkRedefinable(name);
+    }
     TableMetadata before = Objects.requireNonNull(current);
     TableMetadata after = TableAlterer.applyAlteration(name, before, alteration);
     // A property is also set if it has that value, which another job may change before the commit.
@@ -103,7 +104,9 @@ final class PlannedDefinition {
   }
 
   /** Returns whether the catalog has the table, as opposed to only this commit group. */
-  boolean applyDrop() {
+  boolean applyDrop(String name) {
+    snapshots.checkRedefinable(name);
+    snapshots.applyDrop();
     changedKeys.clear();
     changesStructure = false;
     hasNewRows = false;
@@ -114,9 +117,10 @@ final class PlannedDefinition {
     return isDropped;
   }
 
-  /** Returns null if the group has no effective ALTER or DROP statement for the table. */
+  /** Returns null if the group has no effective ALTER, DROP or CALL statement for the table. */
   @Nullable DefinitionChange finishGroup() {
     DefinitionChange change = describeChange();
+    snapshots.finishGroup();
     groupBase = current;
     isDropCommitted = isDropped;
     changedKeys.clear();
@@ -128,7 +132,10 @@ final class PlannedDefinition {
   private @Nullable DefinitionChange describeChange() {
     if (current == null
         || isDropCommitted
-        || !(discardsHistory || checksStructure || !changedKeys.isEmpty())) {
+        || !(discardsHistory
+            || checksStructure
+            || !changedKeys.isEmpty()
+            || snapshots.hasOperations())) {
       return null;
     }
     DefinitionChange.Structure baseStructure =
@@ -140,7 +147,9 @@ final class PlannedDefinition {
           false,
           baseStructure,
           null,
-          new PropertyChange(Map.of(DroppedTables.PROPERTY, "true"), List.of()));
+          new PropertyChange(Map.of(DroppedTables.PROPERTY, "true"), List.of()),
+          List.of(),
+          List.of());
     }
     Map<String, String> updates = new TreeMap<>(current.properties());
     updates.keySet().retainAll(changedKeys);
@@ -149,6 +158,8 @@ final class PlannedDefinition {
         baseStructure,
         changesStructure ? DefinitionChanges.describeStructure(current) : null,
         new PropertyChange(
-            updates, changedKeys.stream().filter(key -> !updates.containsKey(key)).toList()));
+            updates, changedKeys.stream().filter(key -> !updates.containsKey(key)).toList()),
+        snapshots.listEarlierOperations(),
+        snapshots.listLaterOperations());
   }
 }

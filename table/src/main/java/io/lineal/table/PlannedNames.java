@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,10 @@ final class PlannedNames implements Metastore.Names {
 
   private final TableResolver resolver;
   private final String catalogName;
+
+  /** Tests whether a name is that of an Iceberg table and a {@link TableSuffix}. */
+  private final Predicate<String> hasSuffix;
+
   private final Map<List<String>, List<String>> partsWithoutCatalog = new HashMap<>();
 
   /** Whether the first use of a name in the default namespace had that namespace, by its key. */
@@ -30,7 +35,8 @@ final class PlannedNames implements Metastore.Names {
   private final Map<String, List<String>> newIdentifiers =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
-  PlannedNames(TableResolver resolver, String catalogName) {
+  PlannedNames(TableResolver resolver, String catalogName, Predicate<String> hasSuffix) {
+    this.hasSuffix = hasSuffix;
     this.resolver = resolver;
     this.catalogName = catalogName;
   }
@@ -49,6 +55,19 @@ final class PlannedNames implements Metastore.Names {
   @Override
   public String resolveName(List<String> givenParts, @Nullable List<String> namespace) {
     String givenName = String.join(".", givenParts);
+    TableSuffix suffix = TableSuffix.parseName(givenName);
+    if (suffix != null && !resolver.hasTable(givenName) && !isCatalogName(suffix.tableName())) {
+      String name =
+          resolveName(List.of(suffix.tableName()), namespace)
+              + givenName.substring(suffix.tableName().length());
+      if (hasSuffix.test(name)) {
+        return name;
+      }
+    }
+    return resolveTableName(givenName, namespace);
+  }
+
+  private String resolveTableName(String givenName, @Nullable List<String> namespace) {
     List<String> parts =
         partsWithoutCatalog.computeIfAbsent(CatalogNames.splitName(givenName), this::removeCatalog);
     if (!resolver.isDeclared(givenName) && !givenName.contains(".") && namespace != null) {

@@ -87,8 +87,13 @@ final class PlannedTables implements Metastore.Tables {
 
   @Override
   public void alterTable(String name, TableAlteration alteration) {
+    addTarget(name).applyAlteration(name, alteration);
+  }
+
+  /** Gives the table a commit in this group, even if the group does not write it. */
+  PlannedDefinition addTarget(String name) {
     targetsByName.computeIfAbsent(name, catalog::planAlteration);
-    getPinnedTable(name).planned.applyAlteration(name, alteration);
+    return getPinnedTable(name).planned;
   }
 
   /** Also finishes the drop of a job whose log was lost after its commit. */
@@ -101,7 +106,7 @@ final class PlannedTables implements Metastore.Tables {
     TableTarget target = targetsByName.computeIfAbsent(name, catalog::planAlteration);
     changedNames.add(name);
     changes.removeIf(change -> isRemoval(change, name));
-    if (table.planned.applyDrop() && !resolver.isDeclared(name)) {
+    if (table.planned.applyDrop(name) && !resolver.isDeclared(name)) {
       boolean isRenamed =
           changes.stream()
               .anyMatch(

@@ -13,6 +13,21 @@ record TableSuffix(
   private static final Pattern SELECTOR =
       Pattern.compile("(?:branch|tag)_(.+)|snapshot_id_(\\d{1,19})|at_timestamp_(\\d{1,18})");
 
+  static String formatBranch(String tableName, String branch) {
+    return tableName + ".branch_" + branch;
+  }
+
+  /**
+   * Returns the branch that {@code name}, of which this is the suffix, gives as {@code
+   * branch_NAME}.
+   */
+  @Nullable String findBranch(String name) {
+    return version instanceof TableVersion.Reference(String refName)
+            && name.equals(formatBranch(tableName, refName))
+        ? refName
+        : null;
+  }
+
   /** Returns null if the last part of {@code name} is no such suffix. */
   static @Nullable TableSuffix parseName(String name) {
     int separator = name.lastIndexOf('.');

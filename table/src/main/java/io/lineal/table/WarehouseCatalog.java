@@ -4,6 +4,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.settings.SqlSettings;
+import io.lineal.core.table.BranchWrite;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.TableBase;
 import io.lineal.core.table.TableDeclaration;
@@ -14,12 +15,9 @@ import io.lineal.core.table.TableVersion;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.storage.Store;
-import io.lineal.storage.Uris;
 import io.lineal.table.PinnedTables.PinnedTable;
+import io.lineal.table.commit.TableChanges;
 import io.lineal.table.commit.WritePlanner;
-import io.lineal.table.files.FileLister.ListedFile;
-import io.lineal.table.files.FileTable;
-import io.lineal.table.files.TableListing;
 import io.lineal.table.iceberg.IcebergTable;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.MetadataTable;
@@ -38,6 +36,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.apache.iceberg.MetadataTableType;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
@@ -45,9 +44,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The tables of one job. Each is pinned on first use, under all of its names. Not thread-safe. */
 public final class WarehouseCatalog implements Catalog {
-  /** {@code metadata} changes with each ALTER or DROP statement. */
+  /** {@code metadata} changes with each ALTER or DROP statement, and the count with each CALL. */
   private record TableKey(
-      String name, @Nullable TableVersion version, @Nullable TableMetadata metadata) {}
+      String name,
+      @Nullable TableVersion version,
+      @Nullable TableMetadata metadata,
+      int operationCount) {}
 
   private static final Set<String> ICEBERG_OPTIONS =
       new TreeSet<>(Set.of("data_directory", "exclude_columns", "snapshot", "table", "warehouse"));
@@ -107,20 +109,31 @@ public final class WarehouseCatalog implements Catalog {
     pinned.readsHistory = true;
     // These also show the commits to other branches.
     pinned.readsAllRefs |=
-        metadataType == MetadataTableType.REFS || metadataType == MetadataTableType.SNAPSHOTS;
+        metadataType == MetadataTableType.REFS
+            || metadataType == MetadataTableType.SNAPSHOTS
+            || metadataType.name().startsWith("ALL_");
     return tables.computeIfAbsent(
-        new TableKey(name.toLowerCase(Locale.ROOT), null, null),
+        new TableKey(name.toLowerCase(Locale.ROOT), null, null, 0),
         _ -> new MetadataTable(store, name, Objects.requireNonNull(pinned.metadata), metadataType));
   }
 
   /** Returns null unless {@code name} is an Iceberg table's name and a suffix. */
-  private @Nullable TableSuffix findSuffix(String name) {
+  @Nullable TableSuffix findSuffix(String name) {
     TableSuffix suffix = TableSuffix.parseName(name);
     if (suffix == null || resolver.hasTable(name)) {
       return null;
     }
     PinnedTable table = pinName(suffix.tableName());
-    return table != null && table.metadata != null && !table.planned.isDropped() ? suffix : null;
+    if (table == null || table.planned.findDefinition() == null) {
+      return null;
+    }
+    if (table.metadata == null) {
+      throw new LinealException(
+          ErrorCode.SQL_UNSUPPORTED,
+          "The job creates table %s, so only a later job can use %s"
+              .formatted(suffix.tableName(), name));
+    }
+    return suffix;
   }
 
   /** Returns null if the name cannot be that of an Iceberg table, existing or not. */
@@ -132,6 +145,10 @@ public final class WarehouseCatalog implements Catalog {
     TableDefinition definition = resolver.findDefinition(name);
     MetadataCatalog catalog = definition == null ? null : resolver.findCatalog(name, definition);
     return catalog == null ? null : pinnedTables.pinTable(catalog);
+  }
+
+  Collection<PinnedTable> getPinnedTables() {
+    return pinnedTables.getTables();
   }
 
   Collection<PinnedTable> getWrittenTables() {
@@ -146,29 +163,50 @@ public final class WarehouseCatalog implements Catalog {
       return null;
     }
     MetadataCatalog catalog = resolver.findCatalog(name, definition);
-    TableMetadata metadata = null;
-    if (catalog != null) {
-      PinnedTable pinned = pinnedTables.pinTable(catalog);
+    PinnedTable pinned = catalog == null ? null : pinnedTables.pinTable(catalog);
+    if (pinned != null) {
       if (pinned.planned.isDropped()) {
         return null;
       }
-      metadata = pinned.planned.findReadable();
-      boolean isOnlyAltered =
-          !pinned.planned.hasNewRows() && queriedName.equalsIgnoreCase(pinned.writtenName);
-      if (!isOnlyAltered
-          && mayFollowWrites(version)
-          && !definition.options().containsKey("snapshot")) {
-        checkUnwritten(queriedName, pinned);
-      }
-      pinned.readNames.add(queriedName.toLowerCase(Locale.ROOT));
-      pinned.readsHistory |= version != null;
-      if (version instanceof TableVersion.Reference(String refName)) {
-        pinned.readRefNames.add(refName);
-      }
+      addRead(queriedName, name, pinned, version);
     }
     return tables.computeIfAbsent(
-        new TableKey(name.toLowerCase(Locale.ROOT), version, metadata),
-        key -> openTable(name, definition, catalog, key.metadata(), version));
+        new TableKey(
+            name.toLowerCase(Locale.ROOT),
+            version,
+            pinned == null ? null : pinned.planned.findReadable(),
+            pinned == null ? 0 : pinned.planned.snapshots.getOperationCount()),
+        _ -> openTable(name, definition, catalog, version));
+  }
+
+  /** Refuses a read whose rows an earlier statement may have changed. */
+  private void addRead(
+      String queriedName, String name, PinnedTable table, @Nullable TableVersion version) {
+    String refName =
+        switch (version) {
+          case null ->
+              resolver.getDefinition(name).options().containsKey("snapshot")
+                  ? null
+                  : SnapshotRef.MAIN_BRANCH;
+          case TableVersion.Reference reference -> reference.name();
+          default -> null;
+        };
+    // The planner reloads a table only under the name by which the script changes it.
+    boolean isAlias = !name.equalsIgnoreCase(table.writtenName);
+    PlannedSnapshots snapshots = table.planned.snapshots;
+    if (refName == null
+        ? version instanceof TableVersion.Time(Instant time) && !time.isBefore(creationTime)
+        : snapshots.isWritten(refName)
+            || (isAlias
+                && (refName.equals(SnapshotRef.MAIN_BRANCH)
+                    || snapshots.getOperationCount() > 0))) {
+      checkUnwritten(queriedName, table);
+    }
+    table.readNames.add(queriedName.toLowerCase(Locale.ROOT));
+    table.readsHistory |= version != null && refName == null;
+    if (refName != null) {
+      table.readRefNames.addAll(snapshots.listDependencies(refName));
+    }
   }
 
   public PinnedVersions describePinnedVersions() {
@@ -183,8 +221,14 @@ public final class WarehouseCatalog implements Catalog {
 
   @Override
   public void checkSpelling(String name) {
-    if (findSuffix(name) == null) {
+    TableSuffix suffix = findSuffix(name);
+    if (suffix == null) {
       resolver.findDefinition(name);
+    } else if (suffix.version() instanceof TableVersion.Reference(String refName)) {
+      Objects.requireNonNull(pinName(suffix.tableName()))
+          .planned
+          .snapshots
+          .checkSpelling(name, refName);
     }
   }
 
@@ -203,18 +247,8 @@ public final class WarehouseCatalog implements Catalog {
     return getWrittenTable(name).describeBase();
   }
 
-  private PinnedTable getWrittenTable(String name) {
+  PinnedTable getWrittenTable(String name) {
     return Objects.requireNonNull(writtenTables.get(name.toLowerCase(Locale.ROOT)), name);
-  }
-
-  /** Returns whether a write of this job could change what {@code version} selects. */
-  private boolean mayFollowWrites(@Nullable TableVersion version) {
-    return switch (version) {
-      case null -> true;
-      case TableVersion.SnapshotId _ -> false;
-      case TableVersion.Reference(String refName) -> refName.equals(SnapshotRef.MAIN_BRANCH);
-      case TableVersion.Time(Instant time) -> !time.isBefore(creationTime);
-    };
   }
 
   private static void checkUnwritten(String name, PinnedTable table) {
@@ -228,8 +262,15 @@ public final class WarehouseCatalog implements Catalog {
 
   @Override
   public TableTarget planWrite(
-      String name, TableTarget.WriteMode mode, TableDeclaration declaration, boolean readByJob) {
+      String writtenName,
+      TableTarget.WriteMode mode,
+      TableDeclaration declaration,
+      boolean readByJob) {
+    String name = metastore.snapshots.removeBranch(writtenName);
     PinnedTable table = pinTarget(name);
+    BranchWrite branch = metastore.snapshots.resolveBranch(writtenName, table, mode);
+    table.readRefNames.forEach(
+        refName -> PlannedSnapshots.checkSpelling(writtenName, branch.name(), refName));
     if (table.planned.isDropCommitted()) {
       throw new LinealException(
           ErrorCode.SQL_UNSUPPORTED,
@@ -249,9 +290,16 @@ public final class WarehouseCatalog implements Catalog {
         schema,
         table.metadata == null ? schema : table.metadata.schema());
     TableTarget target =
-        createTarget(name, mode, table, uris, planner.planLayout(layoutMode, schema, declaration))
+        createTarget(
+                name,
+                mode,
+                branch,
+                table,
+                uris,
+                planner.planLayout(layoutMode, schema, declaration))
             .withMode(mode, readByJob);
     table.planned.applyWrite(target);
+    table.planned.snapshots.addWrite(writtenName, branch, mode);
     return target;
   }
 
@@ -264,7 +312,7 @@ public final class WarehouseCatalog implements Catalog {
     TableUris uris =
         locator.locateTarget(
             name, table, Map.of(), table.metadata != null || metastore.canLocateTable(name));
-    return createTarget(name, TableTarget.WriteMode.ALTER, table, uris, layout);
+    return createTarget(name, TableTarget.WriteMode.ALTER, BranchWrite.MAIN, table, uris, layout);
   }
 
   /** {@code object} is its kind and name, such as "view v". */
@@ -282,8 +330,7 @@ public final class WarehouseCatalog implements Catalog {
     if (findSuffix(name) != null) {
       throw new LinealException(
           ErrorCode.SQL_UNSUPPORTED,
-          "Table %s is a branch, version or metadata table, which cannot be written"
-              .formatted(name));
+          "Table %s is a tag, version or metadata table, which cannot be written".formatted(name));
     }
     MetadataCatalog catalog = resolver.getCatalog(name);
     Map<String, String> options = checkIcebergOptions(name, resolver.getDefinition(name));
@@ -307,31 +354,30 @@ public final class WarehouseCatalog implements Catalog {
   private TableTarget createTarget(
       String name,
       TableTarget.WriteMode mode,
+      BranchWrite branch,
       PinnedTable table,
       TableUris uris,
       TableLayout layout) {
     table.writtenName = Objects.requireNonNullElse(table.writtenName, name);
     writtenTables.put(name.toLowerCase(Locale.ROOT), table);
-    TableMetadata pinned = table.metadata;
-    Long snapshotId =
-        pinned == null || pinned.currentSnapshot() == null
-            ? null
-            : pinned.currentSnapshot().snapshotId();
+    Snapshot latest = TableChanges.findLatestSnapshot(table.metadata, branch.name());
+    Long snapshotId = latest == null ? null : latest.snapshotId();
     return new TableTarget(
-        name, mode, uris, layout, snapshotId, table.describeBase(), false, List.of(), null);
+        name, mode, uris, layout, snapshotId, table.describeBase(), false, List.of(), null, branch);
   }
 
   private @Nullable Table openTable(
       String name,
       TableDefinition definition,
       @Nullable MetadataCatalog catalog,
-      @Nullable TableMetadata metadata,
       @Nullable TableVersion version) {
-    if (metadata != null) {
+    PlannedDefinition planned = catalog == null ? null : pinnedTables.pinTable(catalog).planned;
+    TableMetadata metadata = planned == null ? null : planned.findReadable();
+    if (planned != null && metadata != null) {
       checkIcebergOptions(name, definition);
       Long snapshotId = definition.findSnapshotId();
       PinnedSnapshot snapshot =
-          PinnedSnapshot.resolveVersion(
+          planned.snapshots.resolveVersion(
               name,
               metadata,
               (version != null || snapshotId == null)
@@ -347,55 +393,8 @@ public final class WarehouseCatalog implements Catalog {
     if (catalog instanceof RestCatalog) {
       return null;
     }
-    TableListing files = listFiles(name, definition);
-    List<ListedFile> metadataFiles = files.findFiles(".metadata.json");
-    if (files.isEmpty()
-        || (catalog != null && metadataFiles.stream().anyMatch(WarehouseCatalog::isOwnMetadata))) {
-      // Such metadata is of a first commit that came after the table was pinned as missing.
-      return null;
-    }
-    checkPlainFiles(name, metadataFiles);
-    if (version != null) {
-      throw new LinealException(
-          ErrorCode.TABLE_UNSUPPORTED,
-          "Table %s consists of plain files, so it has no snapshots to read with AS OF"
-              .formatted(name));
-    }
-    return new FileTable(store, name, definition, files, settings.getValue(SqlSettings.TIME_ZONE));
-  }
-
-  private static boolean isOwnMetadata(ListedFile file) {
-    return file.relativePath().startsWith("metadata/") && isIcebergMetadata(file);
-  }
-
-  private static boolean isIcebergMetadata(ListedFile file) {
-    return file.relativePath().endsWith(".metadata.json")
-        && file.object().uri().endsWith("/metadata/" + Uris.getFileName(file.relativePath()));
-  }
-
-  private static void checkPlainFiles(String name, List<ListedFile> files) {
-    for (ListedFile file : files) {
-      if (isIcebergMetadata(file)) {
-        throw new LinealException(
-            ErrorCode.TABLE_UNSUPPORTED,
-            "Table %s includes %s, the metadata of an Iceberg table; give each Iceberg table its own name and directory, without a glob or list"
-                .formatted(name, file.object().uri()));
-      }
-    }
-  }
-
-  private TableListing listFiles(String name, TableDefinition definition) {
-    return TableListing.listPatterns(
-        store,
-        definition.getUris(),
-        uri -> {
-          if (resolver.isDeclared(name)) {
-            throw new LinealException(
-                ErrorCode.TABLE_NOT_FOUND,
-                "Table %s: no data file or Iceberg table is at %s; names that start with . or _ are skipped"
-                    .formatted(name, uri));
-          }
-        });
+    return new PlainTables(store, resolver, settings)
+        .openTable(name, definition, catalog != null, version);
   }
 
   private static Map<String, String> checkIcebergOptions(String name, TableDefinition definition) {

@@ -16,13 +16,20 @@ public final class WarehouseMetastore implements Metastore {
   private final PlannedNamespaces namespaces;
   private final PlannedViews views;
   private final PlannedTables tables;
+  final WarehouseSnapshots snapshots;
 
   WarehouseMetastore(WarehouseCatalog catalog, TableResolver resolver, String catalogName) {
     this.resolver = resolver;
-    names = new PlannedNames(resolver, catalogName);
+    names = new PlannedNames(resolver, catalogName, name -> catalog.findSuffix(name) != null);
     namespaces = new PlannedNamespaces(resolver, catalog::checkWritable);
     views = new PlannedViews(resolver, names, namespaces, catalog::checkWritable);
     tables = new PlannedTables(catalog, resolver, names, views);
+    snapshots = new WarehouseSnapshots(catalog, tables);
+  }
+
+  @Override
+  public Snapshots getSnapshots() {
+    return snapshots;
   }
 
   @Override
@@ -57,7 +64,8 @@ public final class WarehouseMetastore implements Metastore {
                 namespaces.listDrops())
             .flatMap(List::stream)
             .toList();
-    return changes.isEmpty() ? null : new CatalogUpdate(resolver.getWarehouse().getUri(), changes);
+    return snapshots.createUpdate(
+        changes.isEmpty() ? null : resolver.getWarehouse().getUri(), changes);
   }
 
   /**

@@ -72,7 +72,7 @@ abstract class CommitContract {
   }
 
   @ParameterizedTest
-  @EnumSource(TableTarget.WriteMode.class)
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "COMPACT")
   void emptyOutputCreatesAnEmptyTable(TableTarget.WriteMode mode) {
     warehouse.commitFiles(warehouse.planWrite(mode, "region"), "a");
 

@@ -151,7 +151,7 @@ class TestWarehouse {
   }
 
   static TableUpdate createUpdate(TableTarget target, OutputFiles files) {
-    return new TableUpdate.DataChange(target, TableUpdate.MAIN_BRANCH, files, Map.of(2, 77L));
+    return new TableUpdate.DataChange(target, files, Map.of(2, 77L));
   }
 
   /** Returns the record of the transaction that follows the job's logged commits. */

@@ -2,7 +2,6 @@ package io.lineal.coordinator.history;
 
 import io.lineal.client.SubmissionKeys;
 import io.lineal.core.Digests;
-import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.CatalogUpdate;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.transaction.JobIdentity;
@@ -21,9 +20,7 @@ public final class JobIdentities {
         JobAttachment.decodeText(job.attachment()).requestDigest(),
         stateUri,
         List.copyOf(job.listTransactionUris().values()),
-        update == null
-            ? List.of()
-            : update.changes().stream().map(CatalogChange::describeChange).toList());
+        update == null ? List.of() : update.describeChanges());
   }
 
   /**

@@ -1,10 +1,22 @@
 package io.lineal.coordinator.leader;
 
 import io.lineal.coordinator.common.StateLayout;
+import io.lineal.core.column.Column;
+import io.lineal.core.column.JavaValues;
+import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression;
 import io.lineal.core.table.CatalogUpdate;
+import io.lineal.core.table.DataFile;
 import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.OutputFiles;
+import io.lineal.core.table.SnapshotEffects;
+import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableTarget;
+import io.lineal.core.task.ExecutionId;
+import io.lineal.core.task.MemoryBudget;
+import io.lineal.format.DataFileWriter;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;
 import io.lineal.storage.MountedStore;
@@ -12,37 +24,106 @@ import io.lineal.storage.Store;
 import io.lineal.table.Warehouse;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogUpdater;
+import io.lineal.table.maintenance.DeletedFiles;
+import io.lineal.table.maintenance.TableMaintenance;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Carries out the scheduler's commands on namespaces, views and table names. Every call blocks. */
+/** Carries out the scheduler's commands for what follows a job's last commit. Every call blocks. */
 record CatalogTasks(Store store, StateLayout layout) {
+  private static final long RESULT_BUFFER_BYTES = 1 << 20;
+
   Event updateCatalog(Command.UpdateCatalog command) {
     String jobId = command.job().jobId();
     CatalogUpdate update = getUpdate(command);
     try {
       Store jobStore = MountedStore.guardVolumes(store, command.job().plan().volumes());
-      CatalogClient client = Warehouse.open(jobStore, update.warehouse()).getClient();
-      new CatalogUpdater(
-              client, store, layout.getCatalogRequestDirectory(), jobId, command.commits())
-          .applyChanges(update.changes());
+      Map<String, DeletedFiles> deletions = deleteExpiredFiles(jobStore, command);
+      if (update.warehouse() != null) {
+        CatalogClient client = Warehouse.open(jobStore, update.warehouse()).getClient();
+        new CatalogUpdater(
+                client, store, layout.getCatalogRequestDirectory(), jobId, command.commits())
+            .applyChanges(update.changes());
+      }
       Map.Entry<Integer, String> lastTransaction = command.job().listTransactionUris().lastEntry();
-      if (lastTransaction != null) {
+      if (lastTransaction != null && !update.describeChanges().isEmpty()) {
         store.putObject(
             JobLayout.getCatalogMarkerUri(lastTransaction.getValue()),
             List.of(ByteBuffer.wrap("{}".getBytes(StandardCharsets.UTF_8))));
       }
-      return new Event.CatalogUpdateFinished(jobId, command.requestId(), null, "");
+      return new Event.CatalogUpdateFinished(
+          jobId, command.requestId(), null, "", writeResult(command, deletions));
     } catch (RuntimeException e) {
       JobLogger.logFailure(jobId, "catalog update", e);
       ErrorCode code =
           e instanceof LinealException failure ? failure.getCode() : ErrorCode.INTERNAL;
       return new Event.CatalogUpdateFinished(
-          jobId, command.requestId(), code, String.valueOf(e.getMessage()));
+          jobId, command.requestId(), code, String.valueOf(e.getMessage()), List.of());
     }
+  }
+
+  private static Map<String, DeletedFiles> deleteExpiredFiles(
+      Store jobStore, Command.UpdateCatalog command) {
+    Map<String, DeletedFiles> deletions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (TableTarget target : command.job().listTargets()) {
+      if (getUpdate(command).expiredTableNames().stream()
+          .anyMatch(target.name()::equalsIgnoreCase)) {
+        deletions.computeIfAbsent(
+            target.name(), _ -> new TableMaintenance(jobStore, target).deleteExpiredFiles());
+      }
+    }
+    return deletions;
+  }
+
+  private List<DataFile> writeResult(
+      Command.UpdateCatalog command, Map<String, DeletedFiles> deletions) {
+    CatalogUpdate.ProcedureResult result = getUpdate(command).result();
+    List<@Nullable String> row =
+        result == null ? List.of() : findRow(result, command.commits(), deletions);
+    if (result == null || row.size() != result.fields().size()) {
+      return List.of();
+    }
+    Column[] columns = new Column[row.size()];
+    Arrays.setAll(
+        columns,
+        i ->
+            JavaValues.createColumn(
+                new Expression.Literal(row.get(i), result.fields().get(i).type())));
+    try (DataFileWriter writer =
+        DataFileWriter.createForResult(
+            store,
+            result.fields(),
+            JobLayout.getResultDirectory(command.job().rootUri(), command.job().jobId()),
+            new ExecutionId(0, 0),
+            new MemoryBudget(RESULT_BUFFER_BYTES))) {
+      writer.addPage(new Page(1, columns), null);
+      return OutputFiles.createForResult(writer.finish()).resultFiles();
+    }
+  }
+
+  /** Returns no values if a later DROP TABLE has discarded the procedure. */
+  private static List<@Nullable String> findRow(
+      CatalogUpdate.ProcedureResult result,
+      List<TableCommit> commits,
+      Map<String, DeletedFiles> deletions) {
+    if (result.countsDeletions()) {
+      DeletedFiles files = deletions.get(result.tableName());
+      return files == null ? List.of() : files.formatRow();
+    }
+    return commits.reversed().stream()
+        .filter(commit -> commit.tableName().equalsIgnoreCase(result.tableName()))
+        .flatMap(commit -> Stream.ofNullable(commit.effects()))
+        .map(SnapshotEffects::result)
+        .filter(row -> !row.isEmpty())
+        .findFirst()
+        .orElse(List.of());
   }
 
   static CatalogUpdate getUpdate(Command.UpdateCatalog command) {

@@ -84,7 +84,9 @@ final class CommitExecutor {
     executeCommitTask(
         "catalog",
         update.job(),
-        Stream.of(CatalogTasks.getUpdate(update).warehouse()),
+        Stream.concat(
+            Stream.ofNullable(CatalogTasks.getUpdate(update).warehouse()),
+            update.job().listTargets().stream().map(TableTarget::getAddress)),
         () -> catalogTasks.updateCatalog(update));
   }
 

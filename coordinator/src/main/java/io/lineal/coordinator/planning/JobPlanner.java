@@ -234,7 +234,7 @@ public final class JobPlanner {
     Set<Volume> volumes =
         new LinkedHashSet<>(OutputVolumes.pinVolumes(store, getWarehouse(request), targets));
     CatalogUpdate update = plan.catalogUpdate();
-    if (update != null) {
+    if (update != null && update.warehouse() != null) {
       volumes.addAll(OutputVolumes.pinWarehouse(store, update.warehouse()));
     }
     return plan.withVolumes(List.copyOf(volumes));

@@ -30,7 +30,7 @@ public final class SettingParsers {
     return value;
   }
 
-  static boolean parseBoolean(String text) {
+  public static boolean parseBoolean(String text) {
     if (!text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
       throw new IllegalArgumentException("'" + text + "' is neither true nor false");
     }

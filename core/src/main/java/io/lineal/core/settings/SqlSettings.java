@@ -32,6 +32,20 @@ public final class SqlSettings {
           String::strip,
           "The catalog name by which a script can qualify the warehouse's tables, besides spark_catalog.");
 
+  public static final SettingKey<String> WAP_BRANCH =
+      new SettingKey<>(
+          "spark.wap.branch",
+          "",
+          String::strip,
+          "The branch that statements read and write in each table with `write.wap.enabled=true`.");
+
+  public static final SettingKey<String> WAP_ID =
+      new SettingKey<>(
+          "spark.wap.id",
+          "",
+          String::strip,
+          "The id under which writes to tables with `write.wap.enabled=true` are staged for `publish_changes`.");
+
   public static final SettingKey<Boolean> READ_ONLY =
       new SettingKey<>(
           "read_only",
@@ -47,7 +61,14 @@ public final class SqlSettings {
           "Whether to run a script whose previous run ended at one of its COMMIT statements, and so repeat the published statements: true or false.");
 
   static final List<SettingKey<?>> KEYS =
-      List.of(TIME_ZONE, PARTITION_OVERWRITE_MODE, CATALOG_NAME, READ_ONLY, RESTART);
+      List.of(
+          TIME_ZONE,
+          PARTITION_OVERWRITE_MODE,
+          CATALOG_NAME,
+          WAP_BRANCH,
+          WAP_ID,
+          READ_ONLY,
+          RESTART);
 
   private SqlSettings() {}
 }

@@ -1,6 +1,32 @@
 package io.lineal.core.table;
 
+import io.lineal.core.type.Field;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The changes that the leader applies in order, after a job's last commit and before its end. */
-public record CatalogUpdate(String warehouse, List<CatalogChange> changes) {}
+/**
+ * What the leader does after a job's last commit and before its end.
+ *
+ * @param warehouse to which it applies {@code changes} in order; null if there are none
+ * @param expiredTableNames the tables from which it first deletes the files of expired snapshots
+ */
+public record CatalogUpdate(
+    @Nullable String warehouse,
+    List<CatalogChange> changes,
+    List<String> expiredTableNames,
+    @Nullable ProcedureResult result) {
+  /**
+   * The job's result, which only its commit to a table decides.
+   *
+   * @param countsDeletions whether the row has the numbers of deleted files instead
+   */
+  public record ProcedureResult(String tableName, List<Field> fields, boolean countsDeletions) {}
+
+  public List<String> describeChanges() {
+    return Stream.concat(
+            expiredTableNames.stream().map(name -> "CALL system.expire_snapshots for " + name),
+            changes.stream().map(CatalogChange::describeChange))
+        .toList();
+  }
+}

@@ -1,24 +1,34 @@
 package io.lineal.core.table;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The combined effect of a commit group's ALTER and DROP statements on one table. It is part of the
- * same commit as the group's write of that table.
+ * The combined effect of a commit group's ALTER, DROP and CALL statements on one table. It is part
+ * of the same commit as the group's write of that table.
  *
  * @param discardsHistory whether the table is dropped and created again, so that the commit removes
  *     its snapshots, branches, tags and properties
  * @param baseStructure what the table must have at the commit; null if any will do
  * @param structure what the table gets; null if no ALTER statement changes it
+ * @param earlierOperations those before the write
+ * @param laterOperations those after the write
  */
 public record DefinitionChange(
     boolean discardsHistory,
     @Nullable Structure baseStructure,
     @Nullable Structure structure,
-    PropertyChange properties) {
+    PropertyChange properties,
+    List<SnapshotOperation> earlierOperations,
+    List<SnapshotOperation> laterOperations) {
+  public boolean hasOperations() {
+    return !earlierOperations.isEmpty() || !laterOperations.isEmpty();
+  }
+
   /** Returns whether it only checks {@code baseStructure}, and so needs no commit of its own. */
   public boolean changesNothing() {
     return !discardsHistory
+        && !hasOperations()
         && structure == null
         && properties.updates().isEmpty()
         && properties.removals().isEmpty();

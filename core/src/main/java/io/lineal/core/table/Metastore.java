@@ -2,6 +2,7 @@ package io.lineal.core.table;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +74,44 @@ public interface Metastore {
     /** Ends a commit group, and returns an ALTER target for each table that it alters or drops. */
     List<TableTarget> finishGroup();
   }
+
+  /**
+   * Branches, tags and maintenance. A {@code name} of a write may end with {@code .branch_NAME}.
+   */
+  interface Snapshots {
+    /** The write of a compaction, and the files whose rows it gets. */
+    record Compaction(TableTarget target, Catalog.Table files) {}
+
+    /**
+     * Sets {@code spark.wap.branch} and {@code spark.wap.id}, which may be empty. Returns the names
+     * that the job has read, and that may now denote another branch.
+     */
+    Set<String> setAudit(String branch, String wapId);
+
+    /**
+     * Returns the name of the branch that {@code spark.wap.branch} selects, or else {@code name}.
+     */
+    String applyAuditBranch(String name);
+
+    /** Returns the name without the suffix of a branch. */
+    String removeBranch(String name);
+
+    /**
+     * Plans another write of {@code name}, for which {@link Catalog#planWrite} has given {@code
+     * target}.
+     */
+    TableTarget repeatWrite(String name, TableTarget target);
+
+    /** Returns the branches and tags that could be read before, and that the operation moves. */
+    Set<String> applyOperation(String name, SnapshotOperation operation);
+
+    /** Returns null if no file needs to be rewritten. */
+    @Nullable Compaction planCompaction(String name, CompactionRequest request);
+
+    void setResult(CatalogUpdate.ProcedureResult result);
+  }
+
+  Snapshots getSnapshots();
 
   Names getNames();
 

@@ -7,10 +7,11 @@ import org.jspecify.annotations.Nullable;
  * What a write depends on, besides the current snapshot, of a table that existed at submit.
  *
  * @param uuid null if the table has none, as format version 1 permits
- * @param readRefs the snapshot id of each branch or tag besides main that the job read
+ * @param readRefs the snapshot id of each branch or tag on which the job's reads depend, or {@link
+ *     SnapshotEffects#NO_SNAPSHOT}
  * @param readsAllRefs whether the job has listed the references, so that a new one is a change
- * @param readsHistory whether the job has read a metadata table or selected a version, which any
- *     commit can change
+ * @param readsHistory whether the job has read a metadata table or selected a snapshot by id or
+ *     time, which any commit can change
  * @param location as the metadata spells it, maybe with {@code s3a}; null up to release 0.3.0
  */
 public record TableBase(
@@ -20,4 +21,8 @@ public record TableBase(
     Map<String, Long> readRefs,
     boolean readsAllRefs,
     boolean readsHistory,
-    @Nullable String location) {}
+    @Nullable String location) {
+  public TableBase removeReads() {
+    return new TableBase(uuid, lastSequenceNumber, schemaId, Map.of(), false, false, location);
+  }
+}

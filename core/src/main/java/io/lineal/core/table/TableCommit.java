@@ -1,5 +1,7 @@
 package io.lineal.core.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +22,30 @@ public record TableCommit(
     boolean createsTable,
     @Nullable String tableUuid,
     long sequenceNumber,
-    boolean adopted) {
+    boolean adopted,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SnapshotEffects effects) {
+  /** Describes a commit that moves no reference but the main branch. */
+  public TableCommit(
+      String tableName,
+      long snapshotId,
+      long rowCount,
+      String recordUri,
+      boolean createsTable,
+      @Nullable String tableUuid,
+      long sequenceNumber,
+      boolean adopted) {
+    this(
+        tableName,
+        snapshotId,
+        rowCount,
+        recordUri,
+        createsTable,
+        tableUuid,
+        sequenceNumber,
+        adopted,
+        null);
+  }
+
   /** Describes a commit without the identity of its table. */
   public TableCommit(
       String tableName, long snapshotId, long rowCount, String recordUri, boolean createsTable) {
@@ -41,6 +66,35 @@ public record TableCommit(
 
   public TableCommit markAdopted() {
     return new TableCommit(
-        tableName, snapshotId, rowCount, recordUri, createsTable, tableUuid, sequenceNumber, true);
+        tableName,
+        snapshotId,
+        rowCount,
+        recordUri,
+        createsTable,
+        tableUuid,
+        sequenceNumber,
+        true,
+        effects);
+  }
+
+  /** Returns {@link SnapshotEffects#changedRefs}. */
+  public Map<String, Long> getChangedRefs() {
+    if (effects != null) {
+      return effects.changedRefs();
+    }
+    return addsSnapshot() ? Map.of(BranchWrite.MAIN.name(), snapshotId) : Map.of();
+  }
+
+  public TableCommit withEffects(SnapshotEffects newEffects) {
+    return new TableCommit(
+        tableName,
+        snapshotId,
+        rowCount,
+        recordUri,
+        createsTable,
+        tableUuid,
+        sequenceNumber,
+        adopted,
+        newEffects);
   }
 }

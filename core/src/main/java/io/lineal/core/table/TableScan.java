@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,11 @@ public record TableScan(
 
   /** The option of a scan that only copies the remaining rows of files that other scans chose. */
   private static final String COPIES_FILES = "copies_files";
+
+  /**
+   * The option of a compaction's scan: the comma-separated byte offsets at which its tasks start.
+   */
+  private static final String TASK_STARTS = "task_starts";
 
   /** Creates a scan without row ids and deletes. */
   public TableScan(
@@ -182,8 +188,34 @@ public record TableScan(
   }
 
   public TableScan markAsCopy() {
+    return addOption(COPIES_FILES, "true");
+  }
+
+  /**
+   * Returns a scan whose tasks start at {@code offsets}, if it has that many, so that each fills a
+   * file.
+   */
+  public TableScan markAsCompaction(List<Long> offsets) {
+    return markAsCopy()
+        .addOption(
+            TASK_STARTS, offsets.stream().map(String::valueOf).collect(Collectors.joining(",")));
+  }
+
+  public boolean isCompaction() {
+    return options.containsKey(TASK_STARTS);
+  }
+
+  /** Returns no offsets unless this is the scan of a compaction. */
+  public long[] listTaskStarts() {
+    return Stream.ofNullable(options.get(TASK_STARTS))
+        .flatMap(text -> Stream.of(text.split(",", -1)))
+        .mapToLong(Long::parseLong)
+        .toArray();
+  }
+
+  private TableScan addOption(String key, String value) {
     Map<String, String> newOptions = new TreeMap<>(options);
-    newOptions.put(COPIES_FILES, "true");
+    newOptions.put(key, value);
     return new TableScan(
         tableName,
         location,

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * a REWRITE, and then the value of each partition field that is not a {@linkplain
  * PartitionField#isColumn column}.
  *
- * @param baseSnapshotId the current snapshot at submit, or null if there was none
+ * @param baseSnapshotId the latest snapshot of the branch at submit, or null if there was none
  * @param base null if the table did not exist at submit, or if an earlier release made the plan
  * @param readByJob whether the job also reads the table, so that any change to it is a conflict
  * @param clearedPartitions partitions that OVERWRITE_PARTITIONS replaces even if it has no row for
@@ -28,7 +28,8 @@ public record TableTarget(
     @Nullable TableBase base,
     boolean readByJob,
     List<List<Expression.@Nullable Literal>> clearedPartitions,
-    @Nullable DefinitionChange change) {
+    @Nullable DefinitionChange change,
+    BranchWrite branch) {
   public enum WriteMode {
     CREATE,
     APPEND,
@@ -42,6 +43,11 @@ public record TableTarget(
      * row with a value in it is no data, but the key of a file to remove.
      */
     REWRITE,
+    /**
+     * Replaces the files of the scan that has {@link TableScan#listTaskStarts task starts}, and
+     * changes no row.
+     */
+    COMPACT,
     /** Changes only the definition. The stage has no rows, and the layout is not the table's. */
     ALTER;
 
@@ -51,8 +57,37 @@ public record TableTarget(
     }
 
     public boolean keepsRows() {
-      return this == APPEND || this == OVERWRITE_PARTITIONS || this == REWRITE || this == ALTER;
+      return !definesTable() && this != OVERWRITE;
     }
+  }
+
+  /** The targets of releases up to 0.3.0 have no branch. */
+  public TableTarget {
+    branch = Objects.requireNonNullElse(branch, BranchWrite.MAIN);
+  }
+
+  /** Describes a write to the main branch. */
+  public TableTarget(
+      String name,
+      WriteMode mode,
+      TableUris uris,
+      TableLayout layout,
+      @Nullable Long baseSnapshotId,
+      @Nullable TableBase base,
+      boolean readByJob,
+      List<List<Expression.@Nullable Literal>> clearedPartitions,
+      @Nullable DefinitionChange change) {
+    this(
+        name,
+        mode,
+        uris,
+        layout,
+        baseSnapshotId,
+        base,
+        readByJob,
+        clearedPartitions,
+        change,
+        BranchWrite.MAIN);
   }
 
   /** Describes a new table that is entirely below {@code location}. */
@@ -71,27 +106,81 @@ public record TableTarget(
 
   public TableTarget withBase(@Nullable TableBase newBase) {
     return new TableTarget(
-        name, mode, uris, layout, baseSnapshotId, newBase, readByJob, clearedPartitions, change);
+        name,
+        mode,
+        uris,
+        layout,
+        baseSnapshotId,
+        newBase,
+        readByJob,
+        clearedPartitions,
+        change,
+        branch);
   }
 
   public TableTarget withMode(WriteMode newMode, boolean newReadByJob) {
     return new TableTarget(
-        name, newMode, uris, layout, baseSnapshotId, base, newReadByJob, clearedPartitions, change);
+        name,
+        newMode,
+        uris,
+        layout,
+        baseSnapshotId,
+        base,
+        newReadByJob,
+        clearedPartitions,
+        change,
+        branch);
   }
 
   public TableTarget withClearedPartitions(List<List<Expression.@Nullable Literal>> partitions) {
     return new TableTarget(
-        name, mode, uris, layout, baseSnapshotId, base, readByJob, partitions, change);
+        name, mode, uris, layout, baseSnapshotId, base, readByJob, partitions, change, branch);
   }
 
   public TableTarget withChange(DefinitionChange newChange) {
     return new TableTarget(
-        name, mode, uris, layout, baseSnapshotId, base, readByJob, clearedPartitions, newChange);
+        name,
+        mode,
+        uris,
+        layout,
+        baseSnapshotId,
+        base,
+        readByJob,
+        clearedPartitions,
+        newChange,
+        branch);
   }
 
   public TableTarget withLayout(TableLayout newLayout) {
     return new TableTarget(
-        name, mode, uris, newLayout, baseSnapshotId, base, readByJob, clearedPartitions, change);
+        name,
+        mode,
+        uris,
+        newLayout,
+        baseSnapshotId,
+        base,
+        readByJob,
+        clearedPartitions,
+        change,
+        branch);
+  }
+
+  public TableTarget withBranch(BranchWrite newBranch) {
+    return new TableTarget(
+        name,
+        mode,
+        uris,
+        layout,
+        baseSnapshotId,
+        base,
+        readByJob,
+        clearedPartitions,
+        change,
+        newBranch);
+  }
+
+  public boolean hasOperations() {
+    return change != null && change.hasOperations();
   }
 
   public String location() {

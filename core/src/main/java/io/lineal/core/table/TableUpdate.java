@@ -7,17 +7,15 @@ import java.util.Map;
  * also creates, redefines or drops the table.
  */
 public sealed interface TableUpdate {
-  String MAIN_BRANCH = "main";
 
   TableTarget target();
 
   /**
-   * Adds a snapshot to {@code branch}.
+   * Adds a snapshot.
    *
    * @param stageAttemptIds the STAGE_ATTEMPT_ID of each nondeterministic ancestor, by stage id
    */
-  record DataChange(
-      TableTarget target, String branch, OutputFiles files, Map<Integer, Long> stageAttemptIds)
+  record DataChange(TableTarget target, OutputFiles files, Map<Integer, Long> stageAttemptIds)
       implements TableUpdate {}
 
   /** Changes the table's definition, and adds no snapshot. */

@@ -48,6 +48,7 @@ public final class ScanInput implements TaskInput {
   private final Function<FileRequest, FileReader> readerFactory;
   private final MemoryBudget readAheadBudget;
   private final int taskCount;
+  private final long[] taskStarts;
   private final long totalBytes;
   private final long batchStart;
   private final long batchEnd;
@@ -89,6 +90,7 @@ public final class ScanInput implements TaskInput {
     this.splits = splits;
     this.readerFactory = readerFactory;
     this.taskCount = taskCount;
+    this.taskStarts = scan.listTaskStarts();
     this.totalBytes = scan.splits().byteCount();
     this.batchStart = getTaskStart(tasks.start());
     this.batchEnd = getTaskStart(tasks.end());
@@ -225,8 +227,12 @@ public final class ScanInput implements TaskInput {
     }
   }
 
-  /** Returns {@code totalBytes * taskIndex / taskCount}, whose product can exceed 64 bits. */
   private long getTaskStart(int taskIndex) {
+    if (taskStarts.length == taskCount && taskIndex < taskCount) {
+      return taskStarts[taskIndex];
+    }
+    // This is totalBytes * taskIndex / taskCount, whose product can exceed 64 bits.
+
     return totalBytes / taskCount * taskIndex + totalBytes % taskCount * taskIndex / taskCount;
   }
 

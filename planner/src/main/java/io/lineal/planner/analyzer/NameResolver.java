@@ -3,6 +3,7 @@ package io.lineal.planner.analyzer;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.settings.SqlSettings;
+import io.lineal.core.table.BranchWrite;
 import io.lineal.core.table.Metastore;
 import io.lineal.core.table.ViewDefinition;
 import io.lineal.planner.parser.SqlErrors;
@@ -85,6 +86,24 @@ final class NameResolver {
                     ? names.resolveName(name.names, usedNamespace)
                     : names.resolveName(view.removeCatalogName(name.names), view.namespace));
     return new SqlIdentifier(resolved, name.getParserPosition());
+  }
+
+  /** Returns the branch that {@code spark.wap.branch} selects in the table, or else the name. */
+  SqlIdentifier applyAuditBranch(SqlIdentifier resolvedName) {
+    return metastore == null
+        ? resolvedName
+        : new SqlIdentifier(
+            SqlErrors.callAt(
+                resolvedName,
+                () -> getMetastore().getSnapshots().applyAuditBranch(resolvedName.getSimple())),
+            resolvedName.getParserPosition());
+  }
+
+  static SqlIdentifier createBranchName(SqlIdentifier resolvedName, String branch) {
+    return branch.equals(BranchWrite.MAIN.name())
+        ? resolvedName
+        : new SqlIdentifier(
+            resolvedName.getSimple() + ".branch_" + branch, resolvedName.getParserPosition());
   }
 
   /** Keeps IF EXISTS from skipping {@code lake.db.t}, if only {@code db.t} exists. */

@@ -39,17 +39,6 @@ final class Namespace {
   /** An analyzed view, valid until one of the names that it reads is redefined or written. */
   private record ResolvedView(SharedRelation relation, Set<Dependency> dependencies) {}
 
-  private record Dependency(String key, boolean isView, @Nullable TableVersion version) {
-    Dependency(String key, boolean isView) {
-      this(key, isView, null);
-    }
-
-    /** Returns the key without the letter case that {@link #getPinKey} keeps. */
-    String getLowerCaseKey() {
-      return key.toLowerCase(Locale.ROOT);
-    }
-  }
-
   private final Catalog catalog;
   private final NameResolver names;
   private final Map<String, View> views = new HashMap<>();
@@ -157,12 +146,6 @@ final class Namespace {
     return String.join(".", name.names).toLowerCase(Locale.ROOT);
   }
 
-  /** Unlike that of a table, the name of a branch or tag in a suffix is case-sensitive. */
-  private static String getPinKey(SqlIdentifier name) {
-    String text = String.join(".", name.names);
-    return text.matches("(?s).+\\.(branch|tag)_[^.]+") ? text : getKey(name);
-  }
-
   void defineView(Statement.CreateView statement, QueryContext context) {
     String key = getKey(statement.name());
     View view = new View(statement, names.findUsedNamespace());
@@ -215,7 +198,7 @@ final class Namespace {
 
   /** Makes later statements ask the catalog again, in which DDL has changed the table or view. */
   void reloadDefinition(SqlIdentifier name) {
-    pinnedTables.remove(getKey(name));
+    pinnedTables.keySet().removeIf(key -> Dependency.isOfTable(key, getKey(name)));
     persistentViews.remove(getKey(name));
     resolvedViews
         .values()
@@ -223,7 +206,7 @@ final class Namespace {
             view ->
                 view.dependencies().stream()
                     .anyMatch(
-                        item -> !item.isView() && item.getLowerCaseKey().equals(getKey(name))));
+                        item -> !item.isView() && Dependency.isOfTable(item.key(), getKey(name))));
     checkedReads.clear();
   }
 
@@ -348,9 +331,9 @@ final class Namespace {
     if (reader != null) {
       reader.tableKeys.add(getKey(givenName));
     }
-    SqlIdentifier name = names.resolveName(givenName, reader);
-    namesByKey.putIfAbsent(getPinKey(name), name);
-    addDependencies(Set.of(new Dependency(getPinKey(name), false)));
+    SqlIdentifier name = names.applyAuditBranch(names.resolveName(givenName, reader));
+    namesByKey.putIfAbsent(Dependency.getPinKey(name), name);
+    addDependencies(Set.of(new Dependency(Dependency.getPinKey(name), false)));
     Relation table = findTable(name, context.registry());
     if (table != null) {
       return table;
@@ -374,13 +357,18 @@ final class Namespace {
   /** Returns the table's content at this point of the script, or null if it does not exist. */
   @Nullable Relation findTable(SqlIdentifier name, ColumnRegistry registry) {
     checkSpelling(name);
-    SharedRelation written = writtenTables.get(getKey(name));
+    Relation written = findWrittenRows(name, registry);
     if (written != null) {
-      return written.createRead(registry);
+      return written;
     }
     Optional<Catalog.Table> stored = findStoredTable(name);
-    checkRead(new Dependency(getPinKey(name), false));
+    checkRead(new Dependency(Dependency.getPinKey(name), false));
     return stored.map(table -> createScan(name, table, registry)).orElse(null);
+  }
+
+  @Nullable Relation findWrittenRows(SqlIdentifier name, ColumnRegistry registry) {
+    SharedRelation written = writtenTables.get(getKey(name));
+    return written == null ? null : written.createRead(registry);
   }
 
   /** Returns the table as it was before the script's writes, or throws if it did not exist. */
@@ -402,8 +390,8 @@ final class Namespace {
       if (e.getCode() != ErrorCode.TABLE_NOT_FOUND) {
         throw e;
       }
-      namesByKey.putIfAbsent(getPinKey(name), name);
-      pinnedTables.put(getPinKey(name), Optional.empty());
+      namesByKey.putIfAbsent(Dependency.getPinKey(name), name);
+      pinnedTables.put(Dependency.getPinKey(name), Optional.empty());
       return false;
     }
   }
@@ -411,7 +399,7 @@ final class Namespace {
   private Optional<Catalog.Table> findStoredTable(SqlIdentifier name) {
     checkSpelling(name);
     return pinnedTables.computeIfAbsent(
-        getPinKey(name), _ -> Optional.ofNullable(pinTable(name, null)));
+        Dependency.getPinKey(name), _ -> Optional.ofNullable(pinTable(name, null)));
   }
 
   /** Keys ignore letter case, whereas a catalog can have a table for each spelling. */
@@ -429,7 +417,7 @@ final class Namespace {
 
   Relation readSnapshot(SqlIdentifier givenName, TableVersion version, ColumnRegistry registry) {
     SqlIdentifier name = names.resolveName(givenName, findOpenView());
-    addDependencies(Set.of(new Dependency(getPinKey(name), false, version)));
+    addDependencies(Set.of(new Dependency(Dependency.getPinKey(name), false, version)));
     Catalog.Table table = pinTable(name, version);
     if (table == null) {
       throw NameResolver.createTableNotFoundError(name);
@@ -444,8 +432,8 @@ final class Namespace {
             () ->
                 Optional.<Catalog.Table>ofNullable(
                     catalog.findTable(String.join(".", name.names), version)));
-    namesByKey.putIfAbsent(getPinKey(name), name);
-    checkedReads.add(new Dependency(getPinKey(name), false, version));
+    namesByKey.putIfAbsent(Dependency.getPinKey(name), name);
+    checkedReads.add(new Dependency(Dependency.getPinKey(name), false, version));
     return table.orElse(null);
   }
 
@@ -457,7 +445,8 @@ final class Namespace {
           new HashSet<>(
               Set.of(
                   new Dependency(
-                      view.isPersistent ? getPinKey(view.name) : key, !view.isPersistent)));
+                      view.isPersistent ? Dependency.getPinKey(view.name) : key,
+                      !view.isPersistent)));
       if (dependenciesOfOpenViews.put(view, dependencies) != null) {
         throw SqlErrors.createInvalid(view.name, "View '" + key + "' refers to itself");
       }

@@ -28,10 +28,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.parser.SqlParserPos;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,11 +48,16 @@ public final class ScriptAnalyzer {
   private final WriteAnalyzer writes;
   private final CacheAnalyzer caches;
   private final TableHandler tables;
+  private final CompactionAnalyzer compactions;
   private final Map<String, String> settings;
   private final List<QueryOutput> results = new ArrayList<>();
   private @Nullable SqlNode resultNode;
   private @Nullable Relation resultRows;
   private @Nullable ResultRows inspectionResult;
+
+  /** Of the last CALL, while no statement but those that may follow a result has followed it. */
+  private ProcedureHandler.@Nullable Result callResult;
+
   private int commitGroup;
   private boolean isInPreamble = true;
 
@@ -69,7 +77,9 @@ public final class ScriptAnalyzer {
             catalog, context, session.settings().getValue(SqlSettings.PARTITION_OVERWRITE_MODE));
     caches = new CacheAnalyzer(context);
     tables = new TableHandler(context, writes, caches);
+    compactions = new CompactionAnalyzer(context);
     settings = new TreeMap<>(session.settings().values());
+    applyAuditSettings();
   }
 
   /** Returns the columns of the statement's result, which are empty if it returns no rows. */
@@ -79,6 +89,7 @@ public final class ScriptAnalyzer {
           resultNode, "Only the last statement of a script may return rows");
     }
     isInPreamble &= ScriptSettings.isPreamble(statement);
+    callResult = mayFollowResult(statement) ? callResult : null;
     Namespace namespace = context.namespace();
     switch (statement) {
       case Statement.Query(SqlNode query) -> {
@@ -87,8 +98,21 @@ public final class ScriptAnalyzer {
       case Statement.Inspect inspect -> {
         return addResult(inspect.keyword(), inspectCatalog(inspect));
       }
-      case Statement.Write write ->
-          writes.addWrite(write.withTable(namespace.resolveTarget(write.table())), commitGroup);
+      case Statement.Call call -> {
+        callResult =
+            SqlErrors.callAt(
+                call.procedure(),
+                () ->
+                    new ProcedureHandler(context, tables, compactions)
+                        .handleCall(call, commitGroup));
+        return resultNode == null ? callResult.fields() : List.of();
+      }
+      case Statement.Write write -> {
+        SqlIdentifier name = namespace.resolveTarget(write.table());
+        writes.addWrite(
+            write.withTable(write.mode().definesTable() ? name : names.applyAuditBranch(name)),
+            commitGroup);
+      }
       case Statement.ChangeRows change -> writes.addChange(change, commitGroup);
       case Statement.Definition definition ->
           SqlErrors.runAt(definition.name(), () -> analyzeDefinition(definition));
@@ -103,6 +127,10 @@ public final class ScriptAnalyzer {
         writes.setOverwriteMode(set.mode());
         settings.put(SqlSettings.PARTITION_OVERWRITE_MODE.name(), set.mode().name());
       }
+      case Statement.SetAudit set -> {
+        settings.put(set.key(), set.value());
+        applyAuditSettings();
+      }
       case Statement.SetTimeZone set -> checkTimeZone(set);
       case Statement.Commit _ -> finishGroup();
     }
@@ -111,6 +139,11 @@ public final class ScriptAnalyzer {
 
   /** Returns the columns of the result, with their types before they are made storable. */
   public List<ColumnDescription> describeResult() {
+    if (resultRows == null && callResult != null) {
+      return Lists.map(
+          callResult.fields(),
+          field -> new ColumnDescription(field.name(), field.type(), false, null));
+    }
     return resultRows == null
         ? List.of()
         : Nullability.describeColumns(resultRows, context.namespace().getNullableValues());
@@ -138,20 +171,46 @@ public final class ScriptAnalyzer {
 
   /** Ends the script. A stage belongs to the group of its first reader, so groups are in order. */
   public List<QueryOutput> createOutputs() {
+    if (resultNode == null && callResult != null) {
+      addResult(callResult.node(), callResult.createRows(context));
+      Optional.ofNullable(callResult.origin())
+          .ifPresent(names.getMetastore().getSnapshots()::setResult);
+    }
     finishGroup();
-    return Stream.of(caches.getOutputs(), tables.addAlterations(writes.createOutputs()), results)
+    List<QueryOutput> writeOutputs =
+        Lists.concat(writes.createOutputs(), compactions.createOutputs(writes::addRefReads));
+    return Stream.of(caches.getOutputs(), tables.addAlterations(writeOutputs), results)
         .flatMap(List::stream)
         .sorted(Comparator.comparingInt(QueryOutput::commitGroup))
         .toList();
   }
 
-  /** Scripts end by removing their views and intermediate tables. */
+  /**
+   * Scripts end by publishing what a query has audited, and by removing their views and
+   * intermediate tables.
+   */
   private static boolean mayFollowResult(Statement statement) {
     return statement instanceof Statement.Commit
+        || statement instanceof Statement.Call
+        || statement instanceof Statement.SetAudit
+        || statement instanceof TableStatement.ChangeRef
         || statement instanceof ViewStatement.Drop
         || statement instanceof TableStatement.Drop
         || statement instanceof Statement.Cache
         || statement instanceof Statement.Uncache;
+  }
+
+  private void applyAuditSettings() {
+    Metastore metastore = catalog.findMetastore();
+    if (metastore != null) {
+      Settings values = new Settings(settings);
+      metastore
+          .getSnapshots()
+          .setAudit(values.getValue(SqlSettings.WAP_BRANCH), values.getValue(SqlSettings.WAP_ID))
+          .forEach(
+              name ->
+                  context.namespace().reloadDefinition(new SqlIdentifier(name, SqlParserPos.ZERO)));
+    }
   }
 
   private void analyzeDefinition(Statement.Definition definition) {
@@ -194,7 +253,10 @@ public final class ScriptAnalyzer {
     Metastore metastore = catalog.findMetastore();
     boolean altersTables =
         metastore != null && tables.finishGroup(metastore.getTables(), commitGroup);
-    commitGroup += altersTables || writes.hasWrite(commitGroup) ? 1 : 0;
+    commitGroup +=
+        altersTables || writes.hasWrite(commitGroup) || compactions.hasCompaction(commitGroup)
+            ? 1
+            : 0;
   }
 
   private void handleRead(String key) {

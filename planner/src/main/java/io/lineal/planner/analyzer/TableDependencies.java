@@ -5,6 +5,7 @@ import io.lineal.planner.logical.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +28,19 @@ final class TableDependencies {
     accesses.add(new Access(commitGroup, readKeys, clearedKey));
   }
 
-  /** Returns whether the script depends on what the table holds before its commit in the group. */
-  boolean isRead(String key, int commitGroup) {
-    List<String> keys = Lists.append(catalog.findAliases(key), key);
+  /** Returns whether any statement reads the table, under any name. */
+  boolean isEverRead(String tableName) {
+    List<String> keys =
+        Lists.append(catalog.findAliases(tableName), tableName.toLowerCase(Locale.ROOT));
+    return accesses.stream().anyMatch(access -> !Collections.disjoint(access.readKeys(), keys));
+  }
+
+  /**
+   * Returns whether the script depends on what {@code key}, the table or one of its branches, holds
+   * before its commit in the group.
+   */
+  boolean isRead(String key, String tableName, int commitGroup) {
+    List<String> keys = Lists.append(catalog.findAliases(tableName), key);
     for (Access access : accesses) {
       if (!Collections.disjoint(access.readKeys(), keys)) {
         return true;

@@ -3,8 +3,10 @@ package io.lineal.planner.analyzer;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.StageOutput;
+import io.lineal.core.table.BranchWrite;
 import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.Metastore;
+import io.lineal.core.table.SnapshotOperation;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
@@ -17,11 +19,13 @@ import io.lineal.planner.parser.TableStatement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.calcite.sql.SqlIdentifier;
 
 /**
- * Plans ALTER, DROP and TRUNCATE TABLE. All statements of a commit group on one table become one
- * commit, so {@code DROP TABLE t; CREATE TABLE t AS ...} never shows a missing or empty table.
+ * Plans ALTER, DROP and TRUNCATE TABLE, and the operations of procedures. All statements of a
+ * commit group on one table become one commit, so {@code DROP TABLE t; CREATE TABLE t AS ...} never
+ * shows a missing or empty table.
  */
 final class TableHandler {
   private record Alteration(int commitGroup, TableTarget target) {}
@@ -42,6 +46,8 @@ final class TableHandler {
   void handleStatement(TableStatement statement, int commitGroup) {
     switch (statement) {
       case TableStatement.Alter alter -> alterTable(alter, commitGroup);
+      case TableStatement.ChangeRef change ->
+          applyOperation(resolveTable(change.name()), change.operation());
       case TableStatement.Rename rename -> renameTable(rename);
       case TableStatement.Drop drop -> dropTable(drop, commitGroup);
       case TableStatement.Truncate truncate -> truncateTable(truncate, commitGroup);
@@ -67,7 +73,10 @@ final class TableHandler {
             new QueryOutput(
                 new LogicalNode.Values(List.of(), List.of(column)),
                 List.of(column),
-                new StageOutput.TableWrite(alteration.target()),
+                new StageOutput.TableWrite(
+                    alteration.target().hasOperations()
+                        ? writes.addRefReads(alteration.target())
+                        : alteration.target()),
                 alteration.commitGroup()));
       }
     }
@@ -113,6 +122,34 @@ final class TableHandler {
     writes.adaptToAlteration(name, commitGroup);
   }
 
+  /** Later statements read the branches that the operation has moved from their new snapshots. */
+  void applyOperation(SqlIdentifier name, SnapshotOperation operation) {
+    Namespace namespace = context.namespace();
+    Set<String> movedRefs =
+        names.getMetastore().getSnapshots().applyOperation(name.getSimple(), operation);
+    if (!movedRefs.isEmpty()) {
+      namespace.reloadDefinition(name);
+    }
+    Relation sourceRows =
+        operation instanceof SnapshotOperation.FastForward forward
+            ? namespace.findWrittenRows(
+                NameResolver.createBranchName(name, forward.to()), context.registry())
+            : null;
+    for (String refName : movedRefs) {
+      SqlIdentifier branch = NameResolver.createBranchName(name, refName);
+      namespace.removeTableContent(branch);
+      if (refName.equals(BranchWrite.MAIN.name())) {
+        namespace.removeTableContent(
+            new SqlIdentifier(name.getSimple() + ".branch_main", name.getParserPosition()));
+      }
+      if (sourceRows != null
+          && operation instanceof SnapshotOperation.FastForward forward
+          && forward.branch().equals(refName)) {
+        namespace.setTableContent(branch, sourceRows);
+      }
+    }
+  }
+
   /** As in Spark, a new name without a namespace keeps the table's. */
   private void renameTable(TableStatement.Rename statement) {
     SqlIdentifier name = resolveTable(statement.name());
@@ -150,20 +187,30 @@ final class TableHandler {
   }
 
   private void truncateTable(TableStatement.Truncate statement, int commitGroup) {
-    SqlIdentifier name = resolveTable(statement.name());
+    SqlIdentifier name =
+        names.applyAuditBranch(context.namespace().resolveTarget(statement.name()));
+    SqlIdentifier table =
+        new SqlIdentifier(
+            names.getMetastore().getSnapshots().removeBranch(name.getSimple()),
+            name.getParserPosition());
+    checkIcebergTable(table);
     List<Field> fields =
         Lists.map(
-            Objects.requireNonNull(getTables().describeTable(name.getSimple())).columns(),
+            Objects.requireNonNull(getTables().describeTable(table.getSimple())).columns(),
             column -> new Field(column.name(), column.type()));
     writes.addTruncation(name, Syntax.wrap(new Syntax.EmptyRelation(fields), name), commitGroup);
   }
 
-  private SqlIdentifier resolveTable(SqlIdentifier givenName) {
+  SqlIdentifier resolveTable(SqlIdentifier givenName) {
     SqlIdentifier name = context.namespace().resolveTarget(givenName);
+    checkIcebergTable(name);
+    return name;
+  }
+
+  private void checkIcebergTable(SqlIdentifier name) {
     if (!hasIcebergTable(name)) {
       throw createMissingTableError(name);
     }
-    return name;
   }
 
   /** Throws for a table of another kind. */
@@ -173,7 +220,8 @@ final class TableHandler {
     }
     if (context.namespace().isStored(name)) {
       throw SqlErrors.createUnsupported(
-          name, "ALTER, DROP or TRUNCATE of '%s', which is not an Iceberg table,".formatted(name));
+          name,
+          "ALTER, DROP, TRUNCATE or CALL for '%s', which is not an Iceberg table,".formatted(name));
     }
     return false;
   }

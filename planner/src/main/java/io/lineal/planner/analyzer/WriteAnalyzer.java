@@ -1,11 +1,12 @@
 package io.lineal.planner.analyzer;
 
-import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.settings.SqlSettings.PartitionOverwriteMode;
 import io.lineal.core.table.Catalog;
+import io.lineal.core.table.Metastore;
 import io.lineal.core.table.PartitionField;
+import io.lineal.core.table.TableBase;
 import io.lineal.core.table.TableDeclaration;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
@@ -14,11 +15,7 @@ import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.TypeKind;
 import io.lineal.planner.logical.Expressions;
-import io.lineal.planner.logical.JoinKind;
 import io.lineal.planner.logical.Lists;
-import io.lineal.planner.logical.LogicalNode.Join;
-import io.lineal.planner.logical.PartitionValues;
-import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.logical.SharedPlan;
 import io.lineal.planner.parser.RowChange;
@@ -109,7 +106,7 @@ final class WriteAnalyzer {
     }
     target =
         statement.mode() == WriteMode.OVERWRITE
-            ? planOverwrite(statement, target)
+            ? new WriteContents(context).planOverwrite(statement, target, overwriteMode)
             : target.withClearedPartitions(List.of());
     SharedRelation rows =
         new SharedRelation(
@@ -127,7 +124,12 @@ final class WriteAnalyzer {
                 target.mode().keepsRows() ? List.of() : rows.columns(),
                 null));
     setContent(
-        commitGroup, name, !target.mode().keepsRows(), findVisibleContent(content, rows, target));
+        commitGroup,
+        name,
+        target,
+        !target.mode().keepsRows(),
+        new WriteContents(context)
+            .findVisibleContent(content, rows, target, catalog.getExcludedColumns(target.name())));
     boolean usesDefinition = false;
     if (earlier != null && earlier.commitGroup() == commitGroup) {
       usesDefinition =
@@ -137,7 +139,9 @@ final class WriteAnalyzer {
       rows =
           new SharedRelation(
               target.name(),
-              applyWrite(earlier.rows().createRead(context.registry()), rows, target, Set.of()));
+              new WriteContents(context)
+                  .applyWrite(
+                      earlier.rows().createRead(context.registry()), rows, target, Set.of()));
       target =
           target
               .withMode(
@@ -154,7 +158,11 @@ final class WriteAnalyzer {
 
   /** Applies DELETE, UPDATE or MERGE to the stored rows and to those of the pending write. */
   void addChange(Statement.ChangeRows givenStatement, int commitGroup) {
-    SqlIdentifier name = context.namespace().resolveTarget(givenStatement.table());
+    SqlIdentifier name =
+        context
+            .namespace()
+            .getNames()
+            .applyAuditBranch(context.namespace().resolveTarget(givenStatement.table()));
     Statement.ChangeRows statement = givenStatement.withTable(name);
     String key = Namespace.getKey(name);
     QueryContext statementContext =
@@ -181,8 +189,10 @@ final class WriteAnalyzer {
     setContent(
         commitGroup,
         name,
+        target,
         statement.condition() == null && statement.clauses().stream().allMatch(RowChange::deletes),
-        hideColumns(changed.readRows(context), catalog.getExcludedColumns(target.name())));
+        WriteContents.hideColumns(
+            changed.readRows(context), catalog.getExcludedColumns(target.name())));
     writes.remove(earlier);
     addPendingWrite(
         new PendingWrite(
@@ -245,12 +255,19 @@ final class WriteAnalyzer {
   }
 
   private void setContent(
-      int commitGroup, SqlIdentifier name, boolean removesAllRows, @Nullable Relation content) {
-    context.namespace().setTableContent(name, content);
+      int commitGroup,
+      SqlIdentifier name,
+      TableTarget target,
+      boolean removesAllRows,
+      @Nullable Relation content) {
+    boolean isVisible = !target.branch().isStaged();
+    if (isVisible) {
+      context.namespace().setTableContent(name, content);
+    }
     dependencies.addStatement(
         commitGroup,
         context.namespace().takeReadKeys(),
-        removesAllRows ? Namespace.getKey(name) : null);
+        removesAllRows && isVisible ? Namespace.getKey(name) : null);
   }
 
   /**
@@ -285,9 +302,11 @@ final class WriteAnalyzer {
       SqlIdentifier name, @Nullable PendingWrite earlier, boolean hasStoredRows) {
     if (earlier != null && !hasStoredRows) {
       // The statement has not seen the rows of a table that another writer creates meanwhile.
-      return earlier.target().mode() == WriteMode.APPEND
-          ? earlier.target().withMode(WriteMode.CREATE, true)
-          : earlier.target();
+      return repeatWrite(
+          name,
+          earlier.target().mode() == WriteMode.APPEND
+              ? earlier.target().withMode(WriteMode.CREATE, true)
+              : earlier.target());
     }
     TableScan scan =
         context.namespace().getStoredTable(name).planScan(List.of(), Expressions.FALSE);
@@ -297,7 +316,7 @@ final class WriteAnalyzer {
     }
     TableTarget target =
         earlier != null
-            ? earlier.target().withMode(WriteMode.REWRITE, true)
+            ? repeatWrite(name, earlier.target().withMode(WriteMode.REWRITE, true))
             : SqlErrors.callAt(
                 name,
                 () ->
@@ -314,6 +333,31 @@ final class WriteAnalyzer {
     return target;
   }
 
+  private TableTarget repeatWrite(SqlIdentifier name, TableTarget target) {
+    Metastore metastore = catalog.findMetastore();
+    return metastore == null
+        ? target
+        : SqlErrors.callAt(
+            name, () -> metastore.getSnapshots().repeatWrite(name.getSimple(), target));
+  }
+
+  /** Completes the target of a commit that writes no rows of its own. */
+  TableTarget addRefReads(TableTarget target) {
+    TableBase base = describeBase(target.name(), dependencies.isEverRead(target.name()));
+    return target
+        .withBase(base)
+        .withMode(
+            target.mode(),
+            base != null
+                && (base.readsHistory() || base.readRefs().containsKey(target.branch().name())));
+  }
+
+  /** The catalog also counts a statement's look at the columns of its target as a read. */
+  private @Nullable TableBase describeBase(String tableName, boolean isRead) {
+    TableBase base = catalog.describeBase(tableName);
+    return base == null || isRead ? base : base.removeReads();
+  }
+
   private Relation createInput(PendingWrite write) {
     Relation rows = write.rows().createRead(context.registry());
     return write.rewritten() == null ? rows : write.rewritten().createOutput(rows, context);
@@ -326,15 +370,16 @@ final class WriteAnalyzer {
 
   private QueryOutput createOutput(PendingWrite write) {
     Relation input = createInput(write);
+    String tableName = write.target().name();
     boolean readByJob =
         write.rewritten() != null
             || write.usesDefinition()
-            || dependencies.isRead(write.key(), write.commitGroup());
+            || dependencies.isRead(write.key(), tableName, write.commitGroup());
     TableTarget target =
         write
             .target()
             .withMode(write.target().mode(), readByJob)
-            .withBase(catalog.describeBase(write.key()));
+            .withBase(describeBase(tableName, readByJob || dependencies.isEverRead(tableName)));
     return new QueryOutput(
         input.plan(), input.getColumns(), new StageOutput.TableWrite(target), write.commitGroup());
   }
@@ -379,7 +424,8 @@ final class WriteAnalyzer {
     }
     if (earlier != null && !statement.mode().definesTable()) {
       checkPartitionColumns(statement, earlier.target());
-      return earlier.target().withMode(statement.mode(), earlier.target().readByJob());
+      return repeatWrite(
+          name, earlier.target().withMode(statement.mode(), earlier.target().readByJob()));
     }
     List<Field> schema = getStorableFields(query);
     // REPLACE keeps a table's properties, also those that the script has yet to commit.
@@ -421,133 +467,6 @@ final class WriteAnalyzer {
 
   private static List<String> getPartitionColumnNames(TableTarget target) {
     return PartitionField.listColumnNames(target.layout().partitionFields());
-  }
-
-  /** Chooses the rows that INSERT OVERWRITE replaces. */
-  private TableTarget planOverwrite(Statement.Write statement, TableTarget target) {
-    Map<String, SqlNode> constants = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    constants.putAll(statement.partitionValues());
-    List<Expression.@Nullable Literal> values = new ArrayList<>();
-    for (PartitionField field : target.layout().partitionFields()) {
-      SqlNode node = field.isColumn() ? constants.get(field.getSourcePath()) : null;
-      values.add(
-          node == null
-              ? null
-              : evaluatePartitionValue(
-                  new Field(field.getSourcePath(), target.layout().getValueType(field)), node));
-    }
-    // Spark's choice depends on its configuration and the table's format, and either can lose rows.
-    if (overwriteMode == PartitionOverwriteMode.AUTO
-        && statement.partitionFields() != null
-        && constants.size() < statement.partitionFields().size()) {
-      throw SqlErrors.createInvalid(
-          statement.table(),
-          "A PARTITION column without a constant needs an overwrite mode. Add 'SET spark.sql.sources.partitionOverwriteMode = dynamic;' to replace only the partitions that get rows, or 'static', Spark's default, to replace all that match the clause");
-    }
-    boolean replacesWrittenPartitions = overwriteMode == PartitionOverwriteMode.DYNAMIC;
-    boolean replacesAllRows = !replacesWrittenPartitions && constants.isEmpty();
-    return target
-        .withMode(
-            replacesAllRows ? WriteMode.OVERWRITE : WriteMode.OVERWRITE_PARTITIONS,
-            target.readByJob())
-        .withClearedPartitions(
-            replacesAllRows || replacesWrittenPartitions ? List.of() : List.of(values));
-  }
-
-  private Expression.Literal evaluatePartitionValue(Field column, SqlNode node) {
-    Expression constant = ExpressionAnalyzer.analyzeConstant(context, node, "PARTITION");
-    if (context
-            .factory()
-            .simplifyExpression(InsertColumns.castPartitionValue(constant, column.type(), context))
-        instanceof Expression.Literal value) {
-      return value;
-    }
-    throw SqlErrors.createInvalid(
-        node,
-        "The value of partition column '%s' is not a constant of type %s"
-            .formatted(column.name(), column.type()));
-  }
-
-  /** Returns what queries see after a write, or null if hidden partition values decide that. */
-  private @Nullable Relation findVisibleContent(
-      @Nullable Relation content, SharedRelation rows, TableTarget target) {
-    Set<String> excludedNames = catalog.getExcludedColumns(target.name());
-    return target.mode() == WriteMode.OVERWRITE_PARTITIONS
-            && target.layout().partitionFields().stream()
-                .flatMap(field -> field.source().stream().limit(1))
-                .anyMatch(excludedNames::contains)
-        ? null
-        : applyWrite(content, rows, target, excludedNames);
-  }
-
-  private static Relation hideColumns(Relation rows, Set<String> excludedNames) {
-    return new Relation(
-        rows.plan(),
-        Lists.filter(rows.namedColumns(), column -> !excludedNames.contains(column.name())));
-  }
-
-  /**
-   * Returns the rows that result from writing {@code rows} over {@code content}, which like the
-   * result lacks the columns {@code excludedNames}.
-   */
-  private Relation applyWrite(
-      @Nullable Relation content,
-      SharedRelation rows,
-      TableTarget target,
-      Set<String> excludedNames) {
-    Relation written = hideColumns(rows.createRead(context.registry()), excludedNames);
-    if (content == null || !target.mode().keepsRows()) {
-      return written;
-    }
-    Relation kept = content;
-    if (target.mode() == WriteMode.OVERWRITE_PARTITIONS) {
-      Relation replacing = rows.createRead(context.registry());
-      List<Expression> keys =
-          PartitionValues.createValues(
-              target.layout(),
-              column ->
-                  content
-                      .getColumns()
-                      .get(written.getNames().indexOf(target.schema().get(column).name())));
-      List<Expression> notCleared =
-          Lists.map(
-              target.clearedPartitions(),
-              values -> Expressions.createPredicate("not", matchPartition(keys, values)));
-      List<Expression> conditions =
-          matchPartitionValues(
-              keys, PartitionValues.createValues(target.layout(), replacing.getColumns()::get));
-      kept =
-          content.withPlan(
-              new Join(
-                  JoinKind.ANTI,
-                  Plans.addFilter(content.plan(), notCleared),
-                  replacing.plan(),
-                  conditions));
-    }
-    return SetOperations.createUnion(List.of(kept, written), context);
-  }
-
-  private Expression matchPartition(
-      List<Expression> keys, List<Expression.@Nullable Literal> values) {
-    List<Integer> indexes =
-        IntStream.range(0, values.size()).filter(i -> values.get(i) != null).boxed().toList();
-    return Expressions.combineConjuncts(
-        matchPartitionValues(
-            Lists.select(keys, indexes),
-            Lists.map(indexes, i -> Objects.requireNonNull(values.get(i)))));
-  }
-
-  private List<Expression> matchPartitionValues(
-      List<? extends Expression> left, List<? extends Expression> right) {
-    return Expressions.matchNullSafely(
-        Lists.map(left, this::createPartitionKey), Lists.map(right, this::createPartitionKey));
-  }
-
-  /** -0.0 equals 0.0 in SQL, but is another partition in Iceberg. Their text is lossless. */
-  private Expression createPartitionKey(Expression value) {
-    return value.type().isFloatingPoint()
-        ? context.factory().createCast(value, DataType.STRING)
-        : value;
   }
 
   private static WriteMode mergeModes(WriteMode first, WriteMode second, SqlNode node) {

@@ -6,7 +6,6 @@ import io.lineal.core.Serialization;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Origin;
 import io.lineal.core.plan.StagePlan;
-import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.CatalogUpdate;
 import io.lineal.planner.logical.Lists;
 import java.util.List;
@@ -26,7 +25,7 @@ public final class Explainer {
 
   private static List<String> listCatalogChanges(JobPlan plan) {
     CatalogUpdate update = plan.catalogUpdate();
-    return update == null ? List.of() : Lists.map(update.changes(), CatalogChange::describeChange);
+    return update == null ? List.of() : update.describeChanges();
   }
 
   public static String formatStage(StagePlan stage) {

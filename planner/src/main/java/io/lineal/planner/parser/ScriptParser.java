@@ -220,7 +220,7 @@ public final class ScriptParser {
   static LinealException createStatementError(Token token) {
     return createSyntaxError(
         token,
-        "a statement is a query, INSERT, DELETE, UPDATE, MERGE, CREATE, ALTER, DROP, TRUNCATE, SHOW, DESCRIBE, USE, SET or COMMIT");
+        "a statement is a query, INSERT, DELETE, UPDATE, MERGE, CREATE, ALTER, DROP, TRUNCATE, CALL, SHOW, DESCRIBE, USE, SET or COMMIT");
   }
 
   static LinealException createError(ErrorCode code, Token token, String message) {

@@ -35,6 +35,7 @@ public final class ScriptSettings {
   public static boolean isPreamble(Statement statement) {
     return statement instanceof Statement.SetTimeZone
         || statement instanceof Statement.SetOverwriteMode
+        || statement instanceof Statement.SetAudit
         || statement instanceof Statement.Use;
   }
 }

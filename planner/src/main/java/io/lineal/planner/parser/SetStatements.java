@@ -10,7 +10,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.calcite.sql.SqlIdentifier;
 
-/** Accepts a SET of the overwrite mode or time zone, and skips one that only tunes Spark. */
+/**
+ * Accepts a SET of the overwrite mode, the time zone or an audit, and skips one that only tunes
+ * Spark.
+ */
 public final class SetStatements {
   /**
    * Excludes JVM options, which can set the time zone, and class paths, which can replace
@@ -30,6 +33,9 @@ public final class SetStatements {
   private static final String TIME_ZONE = "spark.sql.session.timeZone";
   private static final Pattern TIME_ZONE_CLAUSE =
       Pattern.compile("(?i)TIMEZONE['\"]([^'\"]*)['\"]");
+
+  private static final List<String> AUDIT_KEYS =
+      List.of(SqlSettings.WAP_BRANCH.name(), SqlSettings.WAP_ID.name());
 
   private SetStatements() {}
 
@@ -63,7 +69,9 @@ public final class SetStatements {
       text.append(token.image);
     }
     String[] assignment = text.toString().split("=", 2);
-    if (assignment.length == 2 && List.of(OVERWRITE_MODE, TIME_ZONE).contains(assignment[0])) {
+    if (assignment.length == 2
+        && (List.of(OVERWRITE_MODE, TIME_ZONE).contains(assignment[0])
+            || AUDIT_KEYS.contains(assignment[0]))) {
       return List.of(
           keyword,
           createString(assignment[0], keyword),
@@ -88,7 +96,22 @@ public final class SetStatements {
   }
 
   static Statement parseAssignment(String key, Token value) {
+    if (AUDIT_KEYS.contains(key)) {
+      if (value.image.matches("(?s).*['\"`].*")) {
+        throw ScriptParser.createSyntaxError(
+            value, "Spark keeps the quotes in the value of %s; remove them".formatted(key));
+      }
+      return new Statement.SetAudit(key, value.image);
+    }
     return key.equals(TIME_ZONE) ? parseTimeZone(value) : parseOverwriteMode(value);
+  }
+
+  static Statement parseReset(SqlIdentifier name) {
+    String key = String.join(".", name.names);
+    if (!AUDIT_KEYS.contains(key)) {
+      throw SqlErrors.createUnsupported(name, "RESET of " + key);
+    }
+    return new Statement.SetAudit(key, "");
   }
 
   private static Token createString(String text, Token position) {

@@ -25,7 +25,7 @@ public final class SourceText {
   }
 
   /** Gives {@code text} the lines after all earlier text, and returns the number of the latter. */
-  int appendText(String text) {
+  public int appendText(String text) {
     int lineCount = lines.size();
     text.lines().forEach(lines::add);
     return lineCount;

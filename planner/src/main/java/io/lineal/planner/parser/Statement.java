@@ -115,5 +115,13 @@ public sealed interface Statement {
 
   record SetTimeZone(SqlNode keyword, ZoneId zone) implements Statement {}
 
+  /** SET or RESET of {@code spark.wap.branch} or {@code spark.wap.id}; RESET has an empty value. */
+  record SetAudit(String key, String value) implements Statement {}
+
+  record Call(SqlIdentifier procedure, List<Argument> arguments) implements Statement {
+    /** {@code name} is in lower case, or null for a positional argument. */
+    public record Argument(@Nullable String name, SqlNode value) {}
+  }
+
   record Commit() implements Statement {}
 }

@@ -23,12 +23,12 @@ final class UnsupportedSyntax {
       List.of(
           new Construct(
               "This kind of statement",
-              "^(ADD|ANALYZE|BEGIN|CALL|CLEAR|DECLARE|EXECUTE|EXPLAIN|LIST|LOAD|MSCK|REFRESH (?!TABLE)\\S+|REPAIR|RESET)"
+              "^(ADD|ANALYZE|BEGIN|CLEAR|DECLARE|EXECUTE|EXPLAIN|LIST|LOAD|MSCK|REFRESH (?!TABLE)\\S+|REPAIR|RESET)"
                   + "|^(CREATE (OR REPLACE )?(TEMP |TEMPORARY )?|DROP (TEMPORARY )?)(EXTERNAL|FUNCTION|GLOBAL|INDEX|MATERIALIZED|VARIABLE)"
                   + "|^SHOW (PARTITIONS|PROCEDURES|(\\w+ )?FUNCTIONS)|^(DESC|DESCRIBE) (FUNCTION|PROCEDURE)"),
           new Construct(
               "This clause of ALTER",
-              "(CREATE|REPLACE|DROP) (BRANCH|TAG)|IDENTIFIER FIELDS|REPLACE COLUMNS|RECOVER PARTITIONS|SET (SERDE|SERDEPROPERTIES|FILEFORMAT)|DROP DEFAULT|(ADD|DROP) CONSTRAINT"),
+              "IDENTIFIER FIELDS|REPLACE COLUMNS|RECOVER PARTITIONS|SET (SERDE|SERDEPROPERTIES|FILEFORMAT)|DROP DEFAULT|(ADD|DROP) CONSTRAINT"),
           new Construct(
               "ALTER VIEW with a query, which CREATE OR REPLACE VIEW replaces,",
               "^ALTER VIEW .*? AS"),
@@ -84,7 +84,8 @@ final class UnsupportedSyntax {
               })
           .append(' ');
     }
-    for (Construct construct : CONSTRUCTS) {
+    for (Construct construct :
+        ScriptParser.isWord(first, "CALL") ? List.<Construct>of() : CONSTRUCTS) {
       Matcher matcher = construct.pattern().matcher(text);
       if (matcher.find()) {
         return ScriptParser.createError(

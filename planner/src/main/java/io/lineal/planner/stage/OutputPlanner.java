@@ -6,6 +6,7 @@ import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.PartitionField;
 import io.lineal.core.table.TableLayout;
+import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.WriteOrder;
 import io.lineal.planner.logical.Assignment;
@@ -74,7 +75,10 @@ record OutputPlanner(StageContext context) {
     TableLayout layout = target.layout();
     Union rewrite = clusterNewRows(output.plan(), target);
     KeyedRows keyed = addKeys(rewrite == null ? output.plan() : rewrite, output.columns(), layout);
-    Fragment rows = rewrite == null ? arrangeRows(keyed, layout) : planRows(keyed.plan());
+    Fragment rows =
+        target.mode() == TableTarget.WriteMode.COMPACT
+            ? planCompaction(keyed, layout)
+            : rewrite == null ? arrangeRows(keyed, layout) : planRows(keyed.plan());
     List<ColumnReference> computedValues =
         Lists.select(
             keyed.partitionValues(),
@@ -98,6 +102,29 @@ record OutputPlanner(StageContext context) {
             field ->
                 new Ordering(assignKey.apply(field.key()), field.descending(), field.nullsFirst()));
     return new KeyedRows(Plans.addColumns(plan, assignments), values, orderings);
+  }
+
+  /** Pins the task count, because a batch's file has the rows of at least one task. */
+  private Fragment planCompaction(KeyedRows rows, TableLayout layout) {
+    TableScan scan =
+        Plans.listNodes(rows.plan()).stream()
+            .filter(LogicalNode.Scan.class::isInstance)
+            .map(node -> ((LogicalNode.Scan) node).table().planScan(List.of(), null))
+            .findFirst()
+            .orElseThrow();
+    boolean keepsTasks = rows.orderings().isEmpty() && !layout.order().clustersPartitions();
+    Fragment arranged = keepsTasks ? planRows(rows.plan()) : arrangeRows(rows, layout);
+    TaskCount taskCount =
+        TaskCount.createForScan(
+            keepsTasks
+                ? scan.listTaskStarts().length
+                : Math.toIntExact(
+                    Math.ceilDiv(
+                        scan.splits().byteCount(), layout.fileOptions().targetFileBytes())));
+    if (arranged.taskCount().canMerge(taskCount)) {
+      arranged.taskCount().merge(taskCount);
+    }
+    return arranged;
   }
 
   private Fragment arrangeRows(KeyedRows rows, TableLayout layout) {

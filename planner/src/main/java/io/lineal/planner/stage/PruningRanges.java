@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A bound is exact, except within two days of a change of the zone's offset, where it allows for
  * both offsets.
  */
-record PruningRanges(ZoneId zone) {
+public record PruningRanges(ZoneId zone) {
   /** Inclusive stored values; null is unbounded. */
   private record Range(@Nullable Long lower, @Nullable Long upper) {
     Range mapBounds(LongUnaryOperator lowerMapper, LongUnaryOperator upperMapper) {
@@ -56,7 +56,7 @@ record PruningRanges(ZoneId zone) {
       Map.of("=", "=", "<", ">", "<=", ">=", ">", "<", ">=", "<=");
 
   /** Returns a predicate that is true for the same rows. It changes nothing below NOT. */
-  Expression addRanges(Expression predicate) {
+  public Expression addRanges(Expression predicate) {
     if (!(predicate instanceof Call call)) {
       return predicate;
     }

@@ -2,6 +2,7 @@ package io.lineal.scheduler.api;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableCommit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +26,17 @@ public sealed interface Event {
 
   record ConnectionClosed(long connectionId) implements Event {}
 
-  /** Answers {@link Command.UpdateCatalog}; {@code code} is null if the update is applied. */
+  /**
+   * Answers {@link Command.UpdateCatalog}; {@code code} is null if the update is applied. {@code
+   * resultFiles} have a procedure's result.
+   */
   record CatalogUpdateFinished(
-      String jobId, long requestId, @Nullable ErrorCode code, String message) implements Event {}
+      String jobId,
+      long requestId,
+      @Nullable ErrorCode code,
+      String message,
+      List<DataFile> resultFiles)
+      implements Event {}
 
   /** Answers {@link Command.CheckVolumes}. */
   record VolumesChecked(String jobId, long requestId) implements Event {}

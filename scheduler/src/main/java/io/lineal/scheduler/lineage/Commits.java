@@ -220,7 +220,7 @@ public final class Commits {
   /** The update is idempotent, so a new leader repeats it without any log record. */
   private void updateCatalogAndComplete(JobRun job) {
     if (job.state.getSubmission().plan().catalogUpdate() == null) {
-      lifecycle.completeJob(job);
+      lifecycle.completeJob(job, List.of());
       return;
     }
     job.setCommitRequestId(ids.allocateSequence());
@@ -237,7 +237,7 @@ public final class Commits {
     ErrorCode code = event.code();
     LogRecord.StopRequested stop = job.state.findStopRequest();
     if (code == null) {
-      lifecycle.completeJob(job);
+      lifecycle.completeJob(job, event.resultFiles());
     } else if (code != ErrorCode.STORE_UNAVAILABLE) {
       lifecycle.failJob(job, code, event.message());
     } else if (stop != null) {

@@ -256,13 +256,19 @@ public final class JobLifecycle {
         List.of());
   }
 
-  void completeJob(JobRun job) {
+  /** A procedure's stage has no rows; {@code procedureFiles} have its result. */
+  void completeJob(JobRun job, List<DataFile> procedureFiles) {
     List<DataFile> resultFiles =
         job.state.getStages().stream()
             .filter(stage -> stage.getPlan().output() instanceof StageOutput.Result)
             .flatMap(stage -> stage.getAttempt().getFiles().resultFiles().stream())
             .toList();
-    endJob(job, JobState.SUCCEEDED, null, null, resultFiles);
+    endJob(
+        job,
+        JobState.SUCCEEDED,
+        null,
+        null,
+        procedureFiles.isEmpty() ? resultFiles : procedureFiles);
   }
 
   private void endJob(

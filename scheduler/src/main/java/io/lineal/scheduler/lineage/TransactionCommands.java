@@ -49,7 +49,6 @@ final class TransactionCommands {
         stageAttemptIds.put(run.stage.getId(), job.state.getStageAttemptId(run.getId()));
       }
     }
-    return new TableUpdate.DataChange(
-        target, TableUpdate.MAIN_BRANCH, stage.getAttempt().getFiles(), stageAttemptIds);
+    return new TableUpdate.DataChange(target, stage.getAttempt().getFiles(), stageAttemptIds);
   }
 }

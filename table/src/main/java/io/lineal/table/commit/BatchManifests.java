@@ -80,7 +80,6 @@ public final class BatchManifests {
                     JobLayout.getMetadataDirectory(target, jobId)));
     return new TableUpdate.DataChange(
         target,
-        change.branch(),
         OutputFiles.createForTable(manifests, change.files().removedFileKeys()),
         change.stageAttemptIds());
   }

@@ -3,6 +3,7 @@ package io.lineal.table.commit;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.DefinitionChange;
+import io.lineal.core.table.SnapshotEffects;
 import io.lineal.core.table.TableBase;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableTarget.WriteMode;
@@ -18,7 +19,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,7 @@ final class ConflictChecker {
       return;
     }
     if (planned != null && !request.isForced()) {
-      checkReadRefs(base, target, planned);
+      checkReadRefs(base, request, planned);
     }
     if (target.mode() == WriteMode.CREATE) {
       throw createConflictException(target, "another writer has created it");
@@ -80,7 +80,10 @@ final class ConflictChecker {
     return request.target().readByJob()
         || (table != null
             && request.inputs().stream()
-                .anyMatch(scan -> scan.location().equals(Uris.normalizeUri(table.location()))));
+                .anyMatch(
+                    scan ->
+                        !scan.isCompaction()
+                            && scan.location().equals(Uris.normalizeUri(table.location()))));
   }
 
   /**
@@ -90,16 +93,11 @@ final class ConflictChecker {
   private static void checkUnchanged(
       Store store, @Nullable TableMetadata table, CommitRequest request) {
     TableTarget target = request.target();
-    // A rewrite always reads the snapshot of its submit.
-    Snapshot own =
-        table == null || target.mode() == WriteMode.REWRITE
-            ? null
-            : findLastSnapshot(table, request.jobId());
-    Long expectedId = own == null ? target.baseSnapshotId() : Long.valueOf(own.snapshotId());
-    Long currentId =
-        table == null || table.currentSnapshot() == null
-            ? null
-            : table.currentSnapshot().snapshotId();
+    Snapshot own = table == null ? null : findLastSnapshot(table, request.jobId());
+    Long expectedId =
+        collectOwnRefs(request).getOrDefault(target.branch().name(), target.baseSnapshotId());
+    Snapshot latest = TableChanges.findLatestSnapshot(table, target);
+    Long currentId = latest == null ? null : latest.snapshotId();
     if (!Objects.equals(currentId, expectedId)
         && (table == null
             || own != null
@@ -134,15 +132,30 @@ final class ConflictChecker {
         .orElse(null);
   }
 
-  private static void checkReadRefs(TableMetadata table, TableTarget target, TableBase planned) {
+  /** Returns where the job's earlier commits have left the references that they moved. */
+  private static Map<String, Long> collectOwnRefs(CommitRequest request) {
+    Map<String, Long> snapshotIds = new HashMap<>();
+    request.earlierCommits().stream()
+        .filter(commit -> commit.isTo(request.target()))
+        .forEach(commit -> snapshotIds.putAll(commit.getChangedRefs()));
+    return snapshotIds;
+  }
+
+  private static void checkReadRefs(TableMetadata table, CommitRequest request, TableBase planned) {
+    TableTarget target = request.target();
     Set<String> names = new TreeSet<>(planned.readRefs().keySet());
     if (planned.readsAllRefs()) {
       names.addAll(table.refs().keySet());
-      names.remove(SnapshotRef.MAIN_BRANCH);
     }
+    if (!target.hasOperations()) {
+      // checkUnchanged accepts the changes of this branch that the job's scans do not see.
+      names.remove(target.branch().name());
+    }
+    Map<String, Long> expectedIds = new HashMap<>(planned.readRefs());
+    expectedIds.putAll(collectOwnRefs(request));
     for (String name : names) {
-      SnapshotRef ref = table.ref(name);
-      if (ref == null || !Objects.equals(planned.readRefs().get(name), ref.snapshotId())) {
+      if (TableChanges.getSnapshotId(table, name)
+          != expectedIds.getOrDefault(name, SnapshotEffects.NO_SNAPSHOT)) {
         throw createConflictException(
             target,
             "the job read its branch or tag %s, which another writer has since changed"
@@ -152,7 +165,7 @@ final class ConflictChecker {
   }
 
   /** A branch is read with the new schema, which must neither hide nor restore its values. */
-  private static void checkBranches(TableMetadata table, TableTarget target) {
+  static void checkBranches(TableMetadata table, TableTarget target) {
     String branch = WritePlanner.findOtherBranch(table);
     if (branch == null) {
       return;

@@ -134,7 +134,7 @@ final class IcebergVersion implements LoadedTable {
         || change.files().manifests().isEmpty()) {
       return;
     }
-    Snapshot current = base == null ? null : base.currentSnapshot();
+    Snapshot current = TableChanges.findLatestSnapshot(base, target);
     if (current != null && current.manifestListLocation() != null) {
       stagingStore.prefetchObject(Uris.normalizeUri(current.manifestListLocation()), 0);
     }
@@ -252,8 +252,7 @@ final class IcebergVersion implements LoadedTable {
     TableUpdate.DataChange change =
         update instanceof TableUpdate.DataChange data
             ? data
-            : new TableUpdate.DataChange(
-                update.target(), TableUpdate.MAIN_BRANCH, OutputFiles.NONE, Map.of());
+            : new TableUpdate.DataChange(update.target(), OutputFiles.NONE, Map.of());
     return new CommitRequest(
         record.job().jobId(),
         change.target(),
@@ -261,7 +260,6 @@ final class IcebergVersion implements LoadedTable {
         record.inputs(),
         change.stageAttemptIds(),
         record.earlierCommits(),
-        change.branch(),
         isForced);
   }
 }

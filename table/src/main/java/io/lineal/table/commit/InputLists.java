@@ -57,7 +57,7 @@ public final class InputLists {
     Set<String> uris = new HashSet<>();
     for (TableScan scan : scans) {
       if (scan.splits() instanceof SplitManifest manifest
-          && (scan.snapshotId() == null || hasFileKeys(scan, target))) {
+          && (scan.snapshotId() == null || scan.isCompaction() || hasFileKeys(scan, target))) {
         String uri = getListUri(target, jobId, manifest);
         if (uris.add(uri) && store.findObject(uri) == null) {
           SplitReader reader = new SplitReader(store, JobLayout.getSplitDirectory(rootUri, jobId));
@@ -88,11 +88,7 @@ public final class InputLists {
         };
     for (TableScan scan : scans) {
       if (hasFileKeys(scan, target) && !missingKeys.isEmpty()) {
-        switch (scan.splits()) {
-          case FileList files -> files.streamFiles().map(Entry::convertFile).forEach(collector);
-          case SplitManifest manifest ->
-              readList(store, getListUri(target, jobId, manifest), collector);
-        }
+        readEntries(store, jobId, target, scan, collector);
       }
     }
     if (!missingKeys.isEmpty()) {
@@ -100,6 +96,20 @@ public final class InputLists {
           "No scan of %s has the file keys %s".formatted(target.name(), missingKeys));
     }
     return uris;
+  }
+
+  static Set<String> listUris(Store store, String jobId, TableTarget target, TableScan scan) {
+    Set<String> uris = new HashSet<>();
+    readEntries(store, jobId, target, scan, entry -> uris.add(entry.uri()));
+    return uris;
+  }
+
+  private static void readEntries(
+      Store store, String jobId, TableTarget target, TableScan scan, Consumer<Entry> consumer) {
+    switch (scan.splits()) {
+      case FileList files -> files.streamFiles().map(Entry::convertFile).forEach(consumer);
+      case SplitManifest manifest -> readList(store, getListUri(target, jobId, manifest), consumer);
+    }
   }
 
   private static boolean hasFileKeys(TableScan scan, TableTarget target) {

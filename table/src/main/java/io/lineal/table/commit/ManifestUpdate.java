@@ -37,11 +37,13 @@ final class ManifestUpdate extends BaseOverwriteFiles {
 
   private final List<OutputManifest> manifests;
   private final Map<String, Long> removalCounts = new ConcurrentHashMap<>();
+  private final boolean keepsAllRows;
   private boolean removesAllFiles;
 
-  ManifestUpdate(TableOperations operations, List<OutputManifest> manifests) {
+  ManifestUpdate(TableOperations operations, List<OutputManifest> manifests, boolean keepsAllRows) {
     super(operations.current().location(), operations);
     this.manifests = manifests;
+    this.keepsAllRows = keepsAllRows;
   }
 
   void removeAllFiles() {
@@ -106,6 +108,9 @@ final class ManifestUpdate extends BaseOverwriteFiles {
 
   @Override
   protected String operation() {
+    if (keepsAllRows) {
+      return DataOperations.REPLACE;
+    }
     if (!deletesDataFiles()) {
       return DataOperations.APPEND;
     }

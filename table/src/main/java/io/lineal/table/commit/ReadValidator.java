@@ -42,11 +42,17 @@ final class ReadValidator {
   private final Store store;
   private final TableMetadata table;
   private final @Nullable Snapshot readSnapshot;
+  private final @Nullable Snapshot latestSnapshot;
 
-  private ReadValidator(Store store, TableMetadata table, @Nullable Snapshot readSnapshot) {
+  private ReadValidator(
+      Store store,
+      TableMetadata table,
+      @Nullable Snapshot readSnapshot,
+      @Nullable Snapshot latestSnapshot) {
     this.store = store;
     this.table = table;
     this.readSnapshot = readSnapshot;
+    this.latestSnapshot = latestSnapshot;
   }
 
   /** Returns false also if the job depends on more of the table than its scans show. */
@@ -71,7 +77,9 @@ final class ReadValidator {
                     TableLocations.isSameDirectory(scan.location(), table.location())
                         || TableLocations.isSameDirectory(scan.location(), target.location()))
             .toList();
-    ReadValidator validator = new ReadValidator(store, table, readSnapshot);
+    ReadValidator validator =
+        new ReadValidator(
+            store, table, readSnapshot, TableChanges.findLatestSnapshot(table, target));
     return !scans.isEmpty()
         && scans.stream()
             .allMatch(
@@ -83,10 +91,9 @@ final class ReadValidator {
 
   private boolean hasSameFiles(TableScan scan) {
     FileList read = planFiles(scan, readSnapshot);
-    FileList current = planFiles(scan, table.currentSnapshot());
+    FileList current = planFiles(scan, latestSnapshot);
     if ((read.hasDeletes() || current.hasDeletes())
-        && !listDeleteManifests(readSnapshot)
-            .equals(listDeleteManifests(table.currentSnapshot()))) {
+        && !listDeleteManifests(readSnapshot).equals(listDeleteManifests(latestSnapshot))) {
       return false;
     }
     return ignoresAddedFiles(scan)

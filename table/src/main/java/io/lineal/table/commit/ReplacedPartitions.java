@@ -23,7 +23,6 @@ import org.apache.iceberg.expressions.ResidualEvaluator;
 import org.apache.iceberg.expressions.UnboundTerm;
 import org.apache.iceberg.transforms.Transforms;
 import org.apache.iceberg.util.NaNUtil;
-import org.apache.iceberg.util.SnapshotUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Describes the partitions that an overwrite replaces as a filter on rows. */
@@ -49,15 +48,12 @@ final class ReplacedPartitions {
    * Iceberg would keep. A file that lies entirely in a cleared partition is removed with it.
    */
   static void checkEarlierSpecs(
-      Store store,
-      TableMetadata table,
-      String branch,
-      TableTarget target,
-      Set<StructLike> written) {
+      Store store, TableMetadata table, TableTarget target, Set<StructLike> written) {
+
     Manifests manifests = new Manifests(store, table);
     List<ManifestFile> earlier =
         manifests
-            .listLiveManifests(SnapshotUtil.latestSnapshot(table, branch), ManifestContent.DATA)
+            .listLiveManifests(TableChanges.findLatestSnapshot(table, target), ManifestContent.DATA)
             .stream()
             .filter(manifest -> manifest.partitionSpecId() != table.defaultSpecId())
             .toList();

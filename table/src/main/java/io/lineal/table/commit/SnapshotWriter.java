@@ -17,13 +17,11 @@ import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.manifest.OutputManifests;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,7 +30,6 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.util.StructLikeSet;
 import org.apache.iceberg.util.StructLikeUtil;
@@ -58,12 +55,13 @@ public final class SnapshotWriter {
   /** A commit, and the table version that has it. */
   record Change(TableCommit commit, TableMetadata table) {}
 
-  /** Like {@link #writeSnapshot}, for a change of the definition alone. */
+  /** Like {@link #writeSnapshot}, for a change without a write. */
   Change changeDefinition(MetadataCatalog catalog, @Nullable TableMetadata base) {
     checkPreconditions(catalog, base);
-    TableMetadata table = TableChanges.applyDefinition(base, target);
+    CommitOperations operations = new CommitOperations(store, target, base, metadataDirectory);
+    TableMetadata table = operations.finishTable(operations.prepareTable());
     long snapshotId = table.currentSnapshot() == null ? 0 : table.currentSnapshot().snapshotId();
-    return new Change(
+    TableCommit commit =
         new TableCommit(
             target.name(),
             snapshotId,
@@ -72,8 +70,8 @@ public final class SnapshotWriter {
             base == null,
             table.uuid(),
             table.lastSequenceNumber(),
-            false),
-        table);
+            false);
+    return new Change(operations.addEffects(commit, table), table);
   }
 
   /** Returns the version after {@code base}, the current metadata of {@code catalog}. */
@@ -82,14 +80,15 @@ public final class SnapshotWriter {
     checkPreconditions(catalog, base);
     long snapshotId =
         request.files().manifests().isEmpty()
-            ? createRandomId()
+            ? StagingOperations.createRandomId()
             : request.files().manifests().getFirst().snapshotId();
     if (base != null && base.snapshot(snapshotId) != null) {
       // The transaction is then decided, and reports its outcome instead.
       throw ConflictChecker.createConflictException(
           target, "it has the job's snapshot %d already".formatted(snapshotId));
     }
-    TableMetadata table = TableChanges.applyDefinition(base, target);
+    CommitOperations operations = new CommitOperations(store, target, base, metadataDirectory);
+    TableMetadata table = operations.prepareBranch(operations.prepareTable());
     // Another writer can take the ids that were planned for a new partition spec.
     List<OutputManifest> manifests =
         StagedFiles.readManifests(
@@ -121,8 +120,13 @@ public final class SnapshotWriter {
     Map<String, String> summary =
         new LinkedHashMap<>(record.createSummary(recordUri, recordContent));
     summary.put(MarkerProperties.SUMMARY_PROPERTY, transactionId);
-    TableMetadata updated = TableChanges.addSnapshot(table, snapshot, request.branch(), summary);
-    return new Change(
+    if (target.mode() == WriteMode.COMPACT) {
+      operations.addCompaction(
+          snapshot, FileRewrite.getCompactionScan(request).splits().byteCount());
+    }
+    TableMetadata updated =
+        operations.finishTable(TableChanges.addSnapshot(table, snapshot, target.branch(), summary));
+    TableCommit commit =
         new TableCommit(
             target.name(),
             snapshotId,
@@ -131,8 +135,8 @@ public final class SnapshotWriter {
             base == null,
             updated.uuid(),
             snapshot.sequenceNumber(),
-            false),
-        updated);
+            false);
+    return new Change(operations.addEffects(commit, updated), updated);
   }
 
   private void checkPreconditions(MetadataCatalog catalog, @Nullable TableMetadata base) {
@@ -178,7 +182,7 @@ public final class SnapshotWriter {
    * put-if-absent, and so must be on the commit's server.
    */
   private String chooseRecordUri(MetadataCatalog catalog, @Nullable TableMetadata base) {
-    long firstId = createRandomId();
+    long firstId = StagingOperations.createRandomId();
     IntFunction<String> formatUri =
         index -> ConsistencyRecord.formatUri(metadataDirectory, firstId + index);
     return formatUri.apply(
@@ -188,16 +192,14 @@ public final class SnapshotWriter {
             : 0);
   }
 
-  private static long createRandomId() {
-    return UUID.randomUUID().getLeastSignificantBits() & (Long.MAX_VALUE >> 1);
-  }
-
   private Snapshot applyUpdate(
       TableMetadata table, List<OutputManifest> manifests, long snapshotId) {
     SnapshotUpdate<?> update = createUpdate(table, manifests, snapshotId);
-    update.toBranch(request.branch());
+    update.toBranch(target.branch().name());
     int manifestCount =
-        new Manifests(store, table).listLiveManifests(table.currentSnapshot()).size();
+        new Manifests(store, table)
+            .listLiveManifests(TableChanges.findLatestSnapshot(table, target))
+            .size();
     // Iceberg polls its thread pool every 10 ms, which would dominate a small commit.
     if (target.mode() == WriteMode.APPEND || manifestCount <= MAX_INLINE_MANIFEST_COUNT) {
       update.scanManifestsWith(new InlineExecutor());
@@ -206,7 +208,7 @@ public final class SnapshotWriter {
     try {
       return update.apply();
     } catch (ValidationException e) {
-      if (target.mode() != WriteMode.REWRITE) {
+      if (target.mode() != WriteMode.REWRITE && target.mode() != WriteMode.COMPACT) {
         throw e;
       }
       throw ConflictChecker.createConflictException(target, String.valueOf(e.getMessage()));
@@ -215,16 +217,22 @@ public final class SnapshotWriter {
 
   private SnapshotUpdate<?> createUpdate(
       TableMetadata metadata, List<OutputManifest> manifests, long snapshotId) {
+    // Merging would rewrite the manifests that an overwrite has just written.
+    boolean mergesManifests = target.mode().keepsRows();
     ManifestUpdate update =
         new ManifestUpdate(
             new StagingOperations(
-                store, addWriterDefaults(metadata), metadataDirectory, snapshotId),
-            manifests);
+                store,
+                TableChanges.addWriterDefaults(metadata, mergesManifests),
+                metadataDirectory,
+                snapshotId),
+            manifests,
+            target.mode() == WriteMode.COMPACT);
 
     boolean replacesPartitions =
         target.mode() == WriteMode.OVERWRITE_PARTITIONS
             && !(manifests.isEmpty() && target.clearedPartitions().isEmpty());
-    if (!request.files().removedFileKeys().isEmpty()) {
+    if (target.mode() == WriteMode.COMPACT || !request.files().removedFileKeys().isEmpty()) {
       FileRewrite.removeFiles(store, update, metadata, request);
     } else if (target.mode() == WriteMode.OVERWRITE
         || target.mode() == WriteMode.REPLACE
@@ -233,7 +241,7 @@ public final class SnapshotWriter {
     } else if (replacesPartitions) {
       Set<StructLike> written =
           StagedFiles.readManifests(target, () -> readPartitions(metadata, manifests));
-      ReplacedPartitions.checkEarlierSpecs(store, metadata, request.branch(), target, written);
+      ReplacedPartitions.checkEarlierSpecs(store, metadata, target, written);
       if (!target.clearedPartitions().isEmpty()) {
         update.overwriteByRowFilter(ReplacedPartitions.createFilter(target));
       }
@@ -245,22 +253,6 @@ public final class SnapshotWriter {
   private Set<StructLike> readPartitions(TableMetadata table, List<OutputManifest> manifests) {
     return OutputManifests.mapFiles(store, manifests, file -> StructLikeUtil.copy(file.partition()))
         .collect(Collectors.toCollection(() -> StructLikeSet.create(table.spec().partitionType())));
-  }
-
-  /** Returns metadata that configures Iceberg's manifest writers and is never published. */
-  private TableMetadata addWriterDefaults(TableMetadata table) {
-    Map<String, String> properties = new HashMap<>();
-    // The default of gzip level 9 takes most of a commit's time; see journal/commit-protocol.md.
-    properties.put(TableProperties.MANIFEST_COMPRESSION_LEVEL, "1");
-    // Merging would rewrite the manifests that an overwrite has just written.
-    properties.put(
-        TableProperties.MANIFEST_MERGE_ENABLED, Boolean.toString(target.mode().keepsRows()));
-    properties.putAll(table.properties());
-    // Snappy can only be read, and gzip is the default.
-    properties.computeIfPresent(
-        TableProperties.MANIFEST_COMPRESSION,
-        (_, codec) -> codec.equalsIgnoreCase("snappy") ? "gzip" : codec);
-    return TableChanges.startChange(table).setProperties(properties).build();
   }
 
   private List<String> listOwnMetadataUris(TableMetadata table, Snapshot snapshot) {

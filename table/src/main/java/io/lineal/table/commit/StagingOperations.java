@@ -5,6 +5,7 @@ import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.StoreFileIO;
 import io.lineal.table.iceberg.TableLocations;
 import java.util.Map;
+import java.util.UUID;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.LocationProviders;
 import org.apache.iceberg.Table;
@@ -28,6 +29,11 @@ public final class StagingOperations implements TableOperations {
     this.io = new StoreFileIO(store);
     this.outputDirectory = outputDirectory;
     this.snapshotId = snapshotId;
+  }
+
+  /** Returns an id for a snapshot or a record, which stays positive if an index is added. */
+  public static long createRandomId() {
+    return UUID.randomUUID().getLeastSignificantBits() & (Long.MAX_VALUE >> 1);
   }
 
   /** Returns a table whose next snapshot has {@code snapshotId}. */

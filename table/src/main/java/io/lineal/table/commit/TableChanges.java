@@ -1,17 +1,22 @@
 package io.lineal.table.commit;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.lineal.core.table.BranchWrite;
 import io.lineal.core.table.DefinitionChange;
+import io.lineal.core.table.SnapshotEffects;
 import io.lineal.core.table.TableTarget;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.IcebergSchemas;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
@@ -108,13 +113,61 @@ public final class TableChanges {
         .toList();
   }
 
-  static TableMetadata addSnapshot(
-      TableMetadata table, Snapshot snapshot, String branch, Map<String, String> summary) {
+  /** Returns metadata that configures Iceberg's manifest writers and is never published. */
+  static TableMetadata addWriterDefaults(TableMetadata table, boolean mergesManifests) {
+    Map<String, String> properties = new HashMap<>();
+    // The default of gzip level 9 takes most of a commit's time; see journal/commit-protocol.md.
+    properties.put(TableProperties.MANIFEST_COMPRESSION_LEVEL, "1");
+    properties.put(TableProperties.MANIFEST_MERGE_ENABLED, Boolean.toString(mergesManifests));
+    properties.putAll(table.properties());
+    // Snappy can only be read, and gzip is the default.
+    properties.computeIfPresent(
+        TableProperties.MANIFEST_COMPRESSION,
+        (_, codec) -> codec.equalsIgnoreCase("snappy") ? "gzip" : codec);
+    return startChange(table).setProperties(properties).build();
+  }
+
+  /** Returns the snapshot that a write to {@code target} would follow in {@code table}. */
+  static @Nullable Snapshot findLatestSnapshot(@Nullable TableMetadata table, TableTarget target) {
+    return findLatestSnapshot(table, target.branch().name());
+  }
+
+  /** A missing branch would start at the current snapshot. */
+  public static @Nullable Snapshot findLatestSnapshot(
+      @Nullable TableMetadata table, String branch) {
+    if (table == null) {
+      return null;
+    }
+    SnapshotRef ref = table.ref(branch);
+    return ref == null ? table.currentSnapshot() : table.snapshot(ref.snapshotId());
+  }
+
+  public static long getSnapshotId(@Nullable TableMetadata table, String refName) {
+    SnapshotRef ref = table == null ? null : table.ref(refName);
+    return ref == null ? SnapshotEffects.NO_SNAPSHOT : ref.snapshotId();
+  }
+
+  /** Returns {@link SnapshotEffects#changedRefs}. */
+  public static Map<String, Long> compareRefs(@Nullable TableMetadata before, TableMetadata after) {
+    Map<String, Long> changedRefs = new TreeMap<>();
+    Stream.concat(Stream.ofNullable(before), Stream.of(after))
+        .flatMap(table -> table.refs().keySet().stream())
+        .filter(name -> getSnapshotId(before, name) != getSnapshotId(after, name))
+        .forEach(name -> changedRefs.put(name, getSnapshotId(after, name)));
+    return changedRefs;
+  }
+
+  public static TableMetadata addSnapshot(
+      TableMetadata table, Snapshot snapshot, BranchWrite branch, Map<String, String> summary) {
     ObjectNode json = JsonUtil.parse(SnapshotParser.toJson(snapshot), ObjectNode.class::cast);
     json.put("timestamp-ms", Math.max(snapshot.timestampMillis(), table.lastUpdatedMillis()));
     new TreeMap<>(summary).forEach(json.withObjectProperty("summary")::put);
+    if (branch.isStaged()) {
+      json.withObjectProperty("summary").put(SnapshotSummary.STAGED_WAP_ID_PROP, branch.wapId());
+      return startChange(table).addSnapshot(SnapshotParser.fromJson(json.toString())).build();
+    }
     return startChange(table)
-        .setBranchSnapshot(SnapshotParser.fromJson(json.toString()), branch)
+        .setBranchSnapshot(SnapshotParser.fromJson(json.toString()), branch.name())
         .build();
   }
 

@@ -10,16 +10,20 @@ import io.lineal.core.table.FileList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.util.ContentFileUtil;
 import org.apache.iceberg.util.PartitionMap;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Assigns the delete files of a snapshot to its data files. Iceberg's planner lists every pair,
  * which makes a plan quadratic; here a data file refers to the groups of its partition.
  */
-final class DeleteIndex {
+public final class DeleteIndex {
   private final String tableName;
   private final Relocation relocation;
   private final Map<Integer, PartitionSpec> specsById;
@@ -48,6 +52,30 @@ final class DeleteIndex {
     manifests.readDeleteFiles(deleteManifests).stream()
         .sorted(Comparator.comparing(org.apache.iceberg.DeleteFile::dataSequenceNumber))
         .forEach(this::addFile);
+  }
+
+  /**
+   * Returns the URIs of the delete files of {@code snapshot} that apply to any of {@code files}.
+   */
+  public static Set<String> collectDeleteUris(
+      String tableName, Manifests manifests, @Nullable Snapshot snapshot, List<DataFile> files) {
+    DeleteIndex index =
+        new DeleteIndex(
+            tableName, manifests, manifests.listLiveManifests(snapshot, ManifestContent.DELETES));
+    Set<String> uris = new HashSet<>();
+    Map<Integer, Long> minSequenceNumbers = new HashMap<>();
+    for (DataFile file : files) {
+      FileDeletes deletes = index.findDeletes(file);
+      if (deletes != null) {
+        deletes.positionFiles().forEach(deleteFile -> uris.add(deleteFile.uri()));
+        addSequenceNumber(deletes, minSequenceNumbers);
+      }
+    }
+    index
+        .selectGroups(minSequenceNumbers)
+        .values()
+        .forEach(group -> group.files().forEach(deleteFile -> uris.add(deleteFile.uri())));
+    return uris;
   }
 
   private void addFile(org.apache.iceberg.DeleteFile file) {
@@ -137,12 +165,19 @@ final class DeleteIndex {
   Map<Integer, DeleteGroup> selectGroups(FileList files) {
     Map<Integer, Long> minSequenceNumbers = new HashMap<>();
     for (FileBlock block : files.blocks()) {
-      for (FileDeletes deletes : block.deletes().values()) {
-        deletes
-            .groupIds()
-            .forEach(id -> minSequenceNumbers.merge(id, deletes.sequenceNumber(), Math::min));
-      }
+      block.deletes().values().forEach(deletes -> addSequenceNumber(deletes, minSequenceNumbers));
     }
+    return selectGroups(minSequenceNumbers);
+  }
+
+  private static void addSequenceNumber(
+      FileDeletes deletes, Map<Integer, Long> minSequenceNumbers) {
+    deletes
+        .groupIds()
+        .forEach(id -> minSequenceNumbers.merge(id, deletes.sequenceNumber(), Math::min));
+  }
+
+  private Map<Integer, DeleteGroup> selectGroups(Map<Integer, Long> minSequenceNumbers) {
     Map<Integer, DeleteGroup> selected = new TreeMap<>();
     minSequenceNumbers.forEach(
         (id, sequenceNumber) -> {

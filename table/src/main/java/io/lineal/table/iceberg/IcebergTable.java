@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -150,7 +151,14 @@ public final class IcebergTable implements Catalog.Table {
 
   @Override
   public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
-    FileList files = filesByPredicate.computeIfAbsent(pruningPredicate, this::listFiles);
+    FileList files =
+        filesByPredicate.computeIfAbsent(
+            pruningPredicate, _ -> listFiles(pruningPredicate, (_, _) -> true));
+    return createScan(files, columns, pruningPredicate);
+  }
+
+  TableScan createScan(
+      FileList files, List<Integer> columns, @Nullable Expression pruningPredicate) {
     return new TableScan(
         name,
         manifests.getRelocation().resolveDirectory(metadata),
@@ -169,9 +177,11 @@ public final class IcebergTable implements Catalog.Table {
         null);
   }
 
-  private FileList listFiles(@Nullable Expression pruningPredicate) {
+  /** {@code selector} gets each file that may match, on several threads, and must not keep it. */
+  public FileList listFiles(
+      @Nullable Expression pruningPredicate, BiPredicate<DataFile, InputFile> selector) {
     if (pruningPredicate == null) {
-      return selectFiles(_ -> true, null);
+      return selectFiles(_ -> true, null, selector);
     }
     Map<Integer, TransformPruner> prunersBySpec = new ConcurrentHashMap<>();
     IntFunction<TransformPruner> getPruner =
@@ -190,7 +200,8 @@ public final class IcebergTable implements Catalog.Table {
                 && getPruner.apply(manifest.partitionSpecId()).mayMatchManifest(manifest),
         file ->
             pruner.mayMatchFile(pruningPredicate, file)
-                && getPruner.apply(file.specId()).mayMatchFile(file));
+                && getPruner.apply(file.specId()).mayMatchFile(file),
+        selector);
   }
 
   /**
@@ -198,17 +209,22 @@ public final class IcebergTable implements Catalog.Table {
    * manifest.
    */
   private FileList selectFiles(
-      Predicate<ManifestFile> manifestFilter, @Nullable Predicate<DataFile> fileFilter) {
+      Predicate<ManifestFile> manifestFilter,
+      @Nullable Predicate<DataFile> fileFilter,
+      BiPredicate<DataFile, InputFile> selector) {
     DeleteIndex deleteIndex =
         new DeleteIndex(name, manifests, deleteManifests.stream().filter(manifestFilter).toList());
     FileList files =
         manifests.listDataFiles(
             liveManifests.stream().filter(manifestFilter).toList(),
             fileFilter != null,
-            file ->
-                fileFilter == null || fileFilter.test(file)
-                    ? convertFile(file, deleteIndex.findDeletes(file))
-                    : null);
+            file -> {
+              InputFile converted =
+                  fileFilter == null || fileFilter.test(file)
+                      ? convertFile(file, deleteIndex.findDeletes(file))
+                      : null;
+              return converted != null && selector.test(file, converted) ? converted : null;
+            });
     return files.withDeleteGroups(deleteIndex.selectGroups(files));
   }
 

@@ -22,6 +22,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileContent;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
@@ -254,6 +255,24 @@ public final class Manifests {
    */
   public List<Set<String>> collectRemainingUris(Collection<Snapshot> snapshots) {
     return collectFiles(snapshots, _ -> true, true);
+  }
+
+  /**
+   * Returns the kind of each delete file among the {@link #collectRemainingUris remaining URIs}.
+   */
+  public Map<String, FileContent> collectRemainingDeletes(Collection<Snapshot> snapshots) {
+    Map<String, FileContent> contentsByUri = new HashMap<>();
+    snapshots.stream()
+        .flatMap(snapshot -> readUnlessMissing(true, () -> listManifests(snapshot)).stream())
+        .filter(
+            manifest ->
+                manifest.content() == ManifestContent.DELETES
+                    && specsById.containsKey(manifest.partitionSpecId()))
+        .distinct()
+        .flatMap(
+            manifest -> readUnlessMissing(true, () -> readDeleteFiles(List.of(manifest))).stream())
+        .forEach(file -> contentsByUri.put(Uris.normalizeUri(file.location()), file.content()));
+    return contentsByUri;
   }
 
   private List<Set<String>> collectFiles(

@@ -17,25 +17,54 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.MetadataTableType;
 import org.apache.iceberg.MetadataTableUtils;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
 import org.jspecify.annotations.Nullable;
 
 /** One of Iceberg's metadata tables. Its library computes the rows, which the plan then carries. */
 public final class MetadataTable implements Catalog.Table {
   private static final Set<MetadataTableType> SUPPORTED_TYPES =
-      EnumSet.of(
-          MetadataTableType.SNAPSHOTS,
-          MetadataTableType.HISTORY,
-          MetadataTableType.REFS,
-          MetadataTableType.FILES,
-          MetadataTableType.DATA_FILES,
-          MetadataTableType.DELETE_FILES);
+      EnumSet.complementOf(EnumSet.of(MetadataTableType.POSITION_DELETES));
+
+  /** Iceberg opens the table's metadata file only for its name, and a catalog need not share it. */
+  private record ManifestIO(StoreFileIO io, TableMetadata metadata) implements FileIO {
+    @Override
+    public InputFile newInputFile(String location) {
+      return location.equals(metadata.metadataFileLocation())
+          ? new InMemoryInputFile(location, new byte[0])
+          : io.newInputFile(location);
+    }
+
+    @Override
+    public InputFile newInputFile(ManifestFile manifest) {
+      return io.newInputFile(manifest);
+    }
+
+    @Override
+    public OutputFile newOutputFile(String location) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void deleteFile(String location) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Map<String, String> properties() {
+      return Map.of();
+    }
+  }
 
   private final String name;
   private final String location;
@@ -51,7 +80,9 @@ public final class MetadataTable implements Catalog.Table {
         MetadataTableUtils.createMetadataTableInstance(
             new BaseTable(
                 new StaticTableOperations(
-                    metadata, new StoreFileIO(store, Relocation.create(metadata), false)),
+                    metadata,
+                    new ManifestIO(
+                        new StoreFileIO(store, Relocation.create(metadata), false), metadata)),
                 name,
                 _ -> {}),
             type);

@@ -150,7 +150,7 @@ record RestCommit(List<UpdateRequirement> requirements, List<MetadataUpdate> upd
       TableMetadata base, TableMetadata updated) {
     List<UpdateRequirement> requirements =
         new ArrayList<>(UpdateRequirements.forUpdateTable(base, updated.changes()));
-    if (updated.snapshots().size() < base.snapshots().size()) {
+    if (base.snapshots().stream().anyMatch(old -> updated.snapshot(old.snapshotId()) == null)) {
       base.refs()
           .forEach(
               (name, ref) ->

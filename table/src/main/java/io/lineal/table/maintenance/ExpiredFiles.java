@@ -12,6 +12,7 @@ import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.Relocation;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -21,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.FileContent;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 
@@ -29,10 +31,10 @@ final class ExpiredFiles {
   private ExpiredFiles() {}
 
   /**
-   * Completes the {@link ExpiryIntents}, and returns the number of deleted files. {@code table}
-   * must be loaded after the commit, which a REST catalog may have applied to a newer version.
+   * Completes the {@link ExpiryIntents}. {@code table} must be loaded after the commit, which a
+   * REST catalog may have applied to a newer version.
    */
-  static int deleteFiles(Store store, TableMetadata table) {
+  static DeletedFiles deleteFiles(Store store, TableMetadata table) {
     Map<String, ExpiryIntents.Removal> intents = ExpiryIntents.readIntents(store, table);
     Map<Long, Snapshot> expired = new HashMap<>();
     intents.values().stream()
@@ -40,10 +42,12 @@ final class ExpiredFiles {
         .filter(snapshot -> table.snapshot(snapshot.snapshotId()) == null)
         .forEach(snapshot -> expired.put(snapshot.snapshotId(), snapshot));
     if (expired.isEmpty()) {
-      return 0;
+      return DeletedFiles.NONE;
     }
     List<List<String>> batches = findExpiredUris(store, table, expired.values());
     batches.addFirst(findExpiredStatistics(table, intents.values()));
+    DeletedFiles counts =
+        countFiles(batches, new Manifests(store, table).collectRemainingDeletes(expired.values()));
     batches.forEach(store::deleteObjects);
     batches.stream()
         .flatMap(List::stream)
@@ -60,7 +64,27 @@ final class ExpiredFiles {
                     .map(Snapshot::snapshotId)
                     .allMatch(expired::containsKey));
     store.deleteObjects(List.copyOf(intents.keySet()));
-    return batches.stream().mapToInt(List::size).sum();
+    return counts;
+  }
+
+  /**
+   * The batches start with statistics and with data and delete files, and end with manifests and
+   * their lists.
+   */
+  private static DeletedFiles countFiles(
+      List<List<String>> batches, Map<String, FileContent> deleteContents) {
+    List<FileContent> contents =
+        batches.get(1).stream()
+            .map(uri -> deleteContents.getOrDefault(uri, FileContent.DATA))
+            .toList();
+    return new DeletedFiles(
+        Collections.frequency(contents, FileContent.DATA),
+        Collections.frequency(contents, FileContent.POSITION_DELETES),
+        Collections.frequency(contents, FileContent.EQUALITY_DELETES),
+        batches.get(batches.size() - 2).size(),
+        batches.getLast().size(),
+        batches.getFirst().size(),
+        batches.stream().mapToInt(List::size).sum());
   }
 
   private static List<String> findExpiredStatistics(

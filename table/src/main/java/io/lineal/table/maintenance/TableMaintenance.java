@@ -56,6 +56,13 @@ public final class TableMaintenance {
     this.definedSnapshotId = resolver.getDefinition(name).findSnapshotId();
   }
 
+  public TableMaintenance(Store store, TableTarget target) {
+    this.store = store;
+    this.name = target.name();
+    this.catalog = MetadataCatalog.openForTarget(store, target);
+    this.definedSnapshotId = null;
+  }
+
   /** Returns the snapshots that have not expired, oldest first. */
   public List<SnapshotInfo> listHistory() {
     TableMetadata table = loadTable();
@@ -118,15 +125,20 @@ public final class TableMaintenance {
               .formatted(name));
     }
     List<Long> snapshotIds = commitExpiry(cutoff, retainedCount);
+    return new Expiry(snapshotIds, deleteExpiredFiles().totalCount());
+  }
+
+  /** Deletes the files of the snapshots that any expiry has removed so far. */
+  public DeletedFiles deleteExpiredFiles() {
     TableMetadata table = loadTable();
     while (true) {
       checkOwnsFiles(table);
       try {
-        int fileCount = ExpiredFiles.deleteFiles(store, table);
+        DeletedFiles files = ExpiredFiles.deleteFiles(store, table);
         if (catalog instanceof DirectoryCatalog directory) {
           VersionExpiry.emptyOldVersions(store, directory, table);
         }
-        return new Expiry(snapshotIds, fileCount);
+        return files;
       } catch (ObjectChangedException e) {
         // A concurrent expiry may have removed a snapshot that this one retained.
         TableMetadata current = loadTable();

@@ -9,10 +9,14 @@ import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.DroppedTables;
 import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.table.maintenance.SnapshotInfo;
 import io.lineal.testing.tables.LinealWarehouse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.regex.Pattern;
 import org.apache.iceberg.TableMetadata;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -93,5 +97,39 @@ abstract class CatalogFixture {
         .hasMessageContaining(message)
         .isInstanceOfSatisfying(
             LinealException.class, error -> assertThat(error.getCode()).isEqualTo(code));
+  }
+
+  /** The planning ends with a request for another table, during which {@code action} runs. */
+  void runAroundAction(String script, Runnable action) {
+    Map<String, String> tables = Map.of("barrier", server.getUrl() + "?table=analytics.unused");
+    FutureTask<Boolean> task = new FutureTask<>(action, true);
+    server.setGate(
+        request -> {
+          if (request.path().endsWith("/tables/unused")) {
+            task.run();
+          }
+          return 0;
+        });
+    try {
+      warehouse.runJob(expandScript(script + "; DROP TABLE IF EXISTS barrier"), tables);
+    } finally {
+      assertThat(task).succeedsWithin(Duration.ZERO);
+    }
+  }
+
+  /**
+   * Replaces {@code @0}, {@code @1} and so on by the ids of the snapshots of table t, oldest first.
+   */
+  String bindSnapshotIds(String text) {
+    return Pattern.compile("@(\\d)")
+        .matcher(text)
+        .replaceAll(
+            match -> Long.toString(listSnapshotIds().get(Integer.parseInt(match.group(1)))));
+  }
+
+  List<Long> listSnapshotIds() {
+    return warehouse.openMaintenance(namespace + ".t").listHistory().stream()
+        .map(SnapshotInfo::snapshotId)
+        .toList();
   }
 }

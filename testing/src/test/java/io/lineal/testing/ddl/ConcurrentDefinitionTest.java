@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import java.time.Duration;
-import java.util.Map;
-import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,23 +70,5 @@ class ConcurrentDefinitionTest extends CatalogFixture {
   private void runAroundOtherJob(String script, String otherScript) {
     runJob("CREATE TABLE t AS SELECT 1 a");
     runAroundAction(script, () -> runJob(otherScript));
-  }
-
-  /** The planning ends with a request for another table, during which {@code action} runs. */
-  private void runAroundAction(String script, Runnable action) {
-    Map<String, String> tables = Map.of("barrier", server.getUrl() + "?table=analytics.unused");
-    FutureTask<Boolean> task = new FutureTask<>(action, true);
-    server.setGate(
-        request -> {
-          if (request.path().endsWith("/tables/unused")) {
-            task.run();
-          }
-          return 0;
-        });
-    try {
-      warehouse.runJob(expandScript(script + "; DROP TABLE IF EXISTS barrier"), tables);
-    } finally {
-      assertThat(task).succeedsWithin(Duration.ZERO);
-    }
   }
 }

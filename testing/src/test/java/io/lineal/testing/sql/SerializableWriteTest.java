@@ -348,9 +348,7 @@ class SerializableWriteTest {
             commits.size(),
             0,
             "",
-            List.of(
-                new TableUpdate.DataChange(
-                    target, TableUpdate.MAIN_BRANCH, OutputFiles.NONE, Map.of())),
+            List.of(new TableUpdate.DataChange(target, OutputFiles.NONE, Map.of())),
             scans,
             commits);
     commits.addAll(

@@ -1,0 +1,78 @@
+package io.lineal.table;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.SqlSettings;
+import io.lineal.core.table.Catalog;
+import io.lineal.core.table.TableVersion;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.table.files.FileLister.ListedFile;
+import io.lineal.table.files.FileTable;
+import io.lineal.table.files.TableListing;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Opens the tables that consist of plain files. */
+record PlainTables(Store store, TableResolver resolver, Settings settings) {
+  /**
+   * Returns null if there is no file. {@code isDirectory} tells whether an Iceberg table could be
+   * at the path.
+   */
+  Catalog.@Nullable Table openTable(
+      String name,
+      TableDefinition definition,
+      boolean isDirectory,
+      @Nullable TableVersion version) {
+    TableListing files = listFiles(name, definition);
+    List<ListedFile> metadataFiles = files.findFiles(".metadata.json");
+    if (files.isEmpty()
+        || (isDirectory && metadataFiles.stream().anyMatch(PlainTables::isOwnMetadata))) {
+      // Such metadata is of a first commit that came after the table was pinned as missing.
+      return null;
+    }
+    checkPlainFiles(name, metadataFiles);
+    if (version != null) {
+      throw new LinealException(
+          ErrorCode.TABLE_UNSUPPORTED,
+          "Table %s consists of plain files, so it has no snapshots to read with AS OF"
+              .formatted(name));
+    }
+    return new FileTable(store, name, definition, files, settings.getValue(SqlSettings.TIME_ZONE));
+  }
+
+  private static boolean isOwnMetadata(ListedFile file) {
+    return file.relativePath().startsWith("metadata/") && isIcebergMetadata(file);
+  }
+
+  private static boolean isIcebergMetadata(ListedFile file) {
+    return file.relativePath().endsWith(".metadata.json")
+        && file.object().uri().endsWith("/metadata/" + Uris.getFileName(file.relativePath()));
+  }
+
+  private static void checkPlainFiles(String name, List<ListedFile> files) {
+    for (ListedFile file : files) {
+      if (isIcebergMetadata(file)) {
+        throw new LinealException(
+            ErrorCode.TABLE_UNSUPPORTED,
+            "Table %s includes %s, the metadata of an Iceberg table; give each Iceberg table its own name and directory, without a glob or list"
+                .formatted(name, file.object().uri()));
+      }
+    }
+  }
+
+  private TableListing listFiles(String name, TableDefinition definition) {
+    return TableListing.listPatterns(
+        store,
+        definition.getUris(),
+        uri -> {
+          if (resolver.isDeclared(name)) {
+            throw new LinealException(
+                ErrorCode.TABLE_NOT_FOUND,
+                "Table %s: no data file or Iceberg table is at %s; names that start with . or _ are skipped"
+                    .formatted(name, uri));
+          }
+        });
+  }
+}

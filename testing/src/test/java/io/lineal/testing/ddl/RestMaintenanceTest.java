@@ -1,0 +1,8 @@
+package io.lineal.testing.ddl;
+
+class RestMaintenanceTest extends MaintenanceTest {
+  @Override
+  boolean isRest() {
+    return true;
+  }
+}
