@@ -1,9 +1,11 @@
 package io.lineal.format;
 
+import static io.lineal.format.DataFileWriterTest.createPage;
 import static io.lineal.format.TestFiles.STORE;
 import static io.lineal.format.TestFiles.convertFiles;
 import static io.lineal.format.TestFiles.convertPage;
 import static io.lineal.format.TestFiles.createParquetScan;
+import static io.lineal.format.TestFiles.createRow;
 import static io.lineal.format.TestFiles.planScan;
 import static io.lineal.format.TestFiles.readRows;
 import static io.lineal.format.TestFiles.selectColumns;
@@ -17,11 +19,14 @@ import io.lineal.core.table.TableScan;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
+import io.lineal.core.text.TypeParser;
 import io.lineal.core.type.Field;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -80,6 +85,48 @@ class TransientColumnTest {
 
     assertThat(readRows(createParquetScan(scan.schema(), Map.of(), convertFiles(files), null)))
         .isEqualTo(readRows(scan));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void readsAcrossDataPagesOfEveryKind(int seed) {
+    List<Field> schema = TypeParser.parseSchema("text STRING, label STRING");
+    Random random = new Random(seed);
+    List<Page> pages = new ArrayList<>();
+    List<List<Object>> expectedRows = new ArrayList<>();
+    // The text has a dictionary at first, and whole data pages of it are NULL.
+    for (int part = 0; part < 12; part++) {
+      int nullPercent = new int[] {0, 0, 10, 100}[random.nextInt(4)];
+      int distinctCount = part < 3 ? 50 : Integer.MAX_VALUE;
+      List<List<Object>> rows = new ArrayList<>();
+      for (int row = random.nextInt(nullPercent == 100 ? 40_000 : 9000); row >= 0; row--) {
+        boolean isNull = random.nextInt(100) < nullPercent;
+        int value = random.nextInt(distinctCount);
+        rows.add(
+            createRow(
+                isNull ? null : value + "x".repeat(value % 300), isNull ? null : "l" + value % 7));
+      }
+      pages.add(createPage(schema, rows));
+      expectedRows.addAll(rows);
+    }
+    TableScan scan =
+        createParquetScan(
+            schema, Map.of(), convertFiles(writeTable(directory, schema, pages)), null);
+    List<List<Object>> rows = new ArrayList<>();
+    int maxRowCount = 0;
+
+    try (TaskInput input = FileScans.open(STORE, scan, 3, new TaskRange(0, 3))) {
+      input.setTransientColumns(Set.of(0, 1));
+      for (int task = 0; task < 3; task++) {
+        for (Page page = input.readPage(task); page != null; page = input.readPage(task)) {
+          rows.addAll(convertPage(page, schema));
+          maxRowCount = Math.max(maxRowCount, page.rowCount());
+        }
+      }
+    }
+
+    assertThat(rows).isEqualTo(expectedRows);
+    assertThat(maxRowCount).isGreaterThan(Page.TARGET_ROW_COUNT);
   }
 
   private TableScan createScan(String options) {

@@ -9,6 +9,12 @@ public record Page(int rowCount, Column[] columns) {
   /** Producers aim for this size, which keeps a column in the CPU cache; consumers accept any. */
   public static final int TARGET_ROW_COUNT = 4096;
 
+  /**
+   * The size of a scan's pages with transient strings, whose arrays are reused. A file writer gets
+   * them without a copy, and twice the rows cluster to a 5% smaller size (journal/last-stage.md).
+   */
+  public static final int TRANSIENT_ROW_COUNT = 2 * TARGET_ROW_COUNT;
+
   public Column getColumn(int index) {
     return columns[index];
   }

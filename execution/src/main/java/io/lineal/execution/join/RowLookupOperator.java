@@ -26,7 +26,7 @@ public final class RowLookupOperator implements Operator {
   private final int rowIdColumn;
   private final Set<Integer> transientColumns;
   private final ExternalSorter sorter;
-  private final int[] scanRows = new int[Page.TARGET_ROW_COUNT];
+  private final int[] scanRows = new int[Page.TRANSIENT_ROW_COUNT];
 
   public RowLookupOperator(
       BatchResources resources,
@@ -97,7 +97,7 @@ public final class RowLookupOperator implements Operator {
       int firstRow = inputRow;
       int count =
           matchRows(
-              Math.min(rows.rowCount(), firstRow + Page.TARGET_ROW_COUNT),
+              Math.min(rows.rowCount(), firstRow + scanRows.length),
               scanIds[scanned.rowCount() - 1]);
       return selectInputRows(rows, firstRow, count)
           .appendColumns(ColumnViews.selectRows(scanned, scanRows, count).columns());

@@ -29,7 +29,7 @@ public final class ExceptionMergeOperator implements Operator {
   private final int rowIdColumn;
   private final ExternalSorter inputSorter;
   private final ExternalSorter idSorter;
-  private final int[] scanRows = new int[Page.TARGET_ROW_COUNT];
+  private final int[] scanRows = new int[Page.TRANSIENT_ROW_COUNT];
 
   public ExceptionMergeOperator(
       BatchResources resources,

@@ -35,6 +35,13 @@ record DataPage(
     return count;
   }
 
+  /** {@code header} is that of a data page. */
+  static Encoding getEncoding(PageHeader header) {
+    return header.isSetData_page_header()
+        ? header.getData_page_header().getEncoding()
+        : header.getData_page_header_v2().getEncoding();
+  }
+
   static DataPage parse(PageHeader header, ByteInput content, FileField field) {
     if (header.isSetData_page_header()) {
       DataPageHeader details = header.getData_page_header();

@@ -17,10 +17,14 @@ import java.util.function.UnaryOperator;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the chunks of one primitive column, row group by row group. */
 final class LeafReader implements FieldReader {
+  /** A read of strings continues only into a data page up to this size. */
+  private static final int MAX_JOINED_PAGE_BYTES = 2 << 20;
+
   private final FileField field;
   private final DataType type;
   private final UnaryOperator<FlatColumn> conversion;
@@ -70,12 +74,13 @@ final class LeafReader implements FieldReader {
 
   /**
    * Lets each read of a top-level string column overwrite the result of the previous one. Such a
-   * read stays within {@link #getRecordLimit}, so it has only one part.
+   * read stays within {@link #getRecordLimit}. Returns false for any other column.
    */
-  void reuseStringArrays() {
+  boolean reuseStringArrays() {
     if (type.getLayout() == Layout.BYTES && field.repetitionLevel() == 0) {
       transientBuffer = new ValueBuffer(true);
     }
+    return transientBuffer != null;
   }
 
   long getRetainedBytes() {
@@ -112,17 +117,41 @@ final class LeafReader implements FieldReader {
   }
 
   /**
-   * Returns the most records to read at once. Strings stop at the end of their data page, which
-   * bounds their size and keeps dictionary pages apart from plain ones.
+   * Returns how many of {@code recordCount} records to read at once. Strings stop at the end of
+   * their data page or of the next, which bounds their size and keeps dictionary pages apart from
+   * plain ones.
    */
-  int getRecordLimit(long byteLimit) throws IOException {
+  int getRecordLimit(int recordCount, long byteLimit) throws IOException {
     if (type.getLayout() != Layout.BYTES || field.repetitionLevel() > 0) {
-      return Integer.MAX_VALUE;
+      return recordCount;
     }
     requireEntries();
-    return dictionary == null
-        ? pageRemaining
-        : Math.clamp(byteLimit / (dictionary.getAverageValueBytes() + 1), 1, pageRemaining);
+    int limit =
+        dictionary == null
+            ? recordCount
+            : Math.clamp(byteLimit / (dictionary.getAverageValueBytes() + 1), 1, recordCount);
+    return limit <= pageRemaining
+        ? limit
+        : pageRemaining + Math.min(limit - pageRemaining, countJoinableEntries());
+  }
+
+  /** Returns the entries of the next page if {@link StringParts} can join them to this page's. */
+  private int countJoinableEntries() throws IOException {
+    DataPage current = Objects.requireNonNull(page);
+    if (transientBuffer == null
+        || pages.isStreaming()
+        || field.element().getType() != Type.BYTE_ARRAY
+        || !(current.isDictionaryEncoded() || current.encoding() == Encoding.PLAIN)) {
+      return 0;
+    }
+    PageHeader next = pages.peekHeader();
+    return next != null
+            && DataPage.getEntryCount(next) > 0
+            && !next.isSetDictionary_page_header()
+            && DataPage.getEncoding(next) == current.encoding()
+            && next.getUncompressed_page_size() <= MAX_JOINED_PAGE_BYTES
+        ? DataPage.getEntryCount(next)
+        : 0;
   }
 
   void skipRecords(long recordCount) throws IOException {
@@ -145,6 +174,9 @@ final class LeafReader implements FieldReader {
   @Override
   public Column readColumn(int recordCount) throws IOException {
     levels.count = 0;
+    if (transientBuffer != null) {
+      transientBuffer.startRead();
+    }
     List<Column> parts = new ArrayList<>(2);
     if (field.repetitionLevel() == 0) {
       while (levels.count < recordCount) {
@@ -158,7 +190,13 @@ final class LeafReader implements FieldReader {
       return parts.getFirst();
     }
     if (transientBuffer != null) {
-      throw new IllegalStateException("A read of a transient column spans several pages");
+      if (parts.size() != 2) {
+        throw new IllegalStateException("A read of a transient column spans over two pages");
+      }
+      Column joined = StringParts.joinParts(parts.getFirst(), parts.getLast());
+      if (joined != null) {
+        return joined;
+      }
     }
     ColumnBuilder builder = ColumnBuilder.create(type);
     builder.reserveRows(levels.count);

@@ -37,6 +37,7 @@ final class PageReader {
   private final CRC32 crc = new CRC32();
   private CompressionCodec codec = CompressionCodec.UNCOMPRESSED;
   private byte[] pageBytes = new byte[0];
+  private @Nullable PageHeader nextHeader;
   private @Nullable StreamedPage streamedPage;
   private @Nullable ZstdInputStreamNoFinalizer zstdStream;
 
@@ -54,10 +55,26 @@ final class PageReader {
 
   /** Returns the next header, or null at the end. The caller then reads or skips the page. */
   @Nullable PageHeader readHeader() throws IOException {
+    PageHeader header = peekHeader();
+    nextHeader = null;
+    return header;
+  }
+
+  /** Returns whether the current page's bytes are still being read, which precede a header. */
+  boolean isStreaming() {
+    return streamedPage != null;
+  }
+
+  /** Returns what {@link #readHeader} will. */
+  @Nullable PageHeader peekHeader() throws IOException {
+    if (nextHeader != null) {
+      return nextHeader;
+    }
     while (!inputs.isEmpty() && inputs.getFirst().getRemaining() == 0) {
       inputs.removeFirst().releaseWindow();
     }
-    return inputs.isEmpty() ? null : Util.readPageHeader(inputs.getFirst());
+    nextHeader = inputs.isEmpty() ? null : Util.readPageHeader(inputs.getFirst());
+    return nextHeader;
   }
 
   long getRetainedBytes() {
@@ -83,6 +100,7 @@ final class PageReader {
   private void releaseInputs() {
     inputs.forEach(ChunkInput::releaseWindow);
     inputs.clear();
+    nextHeader = null;
   }
 
   /** Must follow the last value that is read from a data page. */

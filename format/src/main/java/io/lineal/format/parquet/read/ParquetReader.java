@@ -50,6 +50,7 @@ public final class ParquetReader implements FileReader {
   private @Nullable Expression pruningPredicate;
   private int rowGroupIndex;
   private boolean isRowGroupOpen;
+  private int maxPageRowCount = Page.TARGET_ROW_COUNT;
   private int pageRowLimit;
   private long nextRow;
   private boolean isSpilling;
@@ -134,7 +135,7 @@ public final class ParquetReader implements FileReader {
   public void setTransientColumns(Set<Integer> columns) {
     for (int i = 0; i < readers.length; i++) {
       if (readers[i] instanceof LeafReader leaf && columns.contains(request.columns().get(i))) {
-        leaf.reuseStringArrays();
+        maxPageRowCount = leaf.reuseStringArrays() ? Page.TRANSIENT_ROW_COUNT : maxPageRowCount;
       }
     }
   }
@@ -339,7 +340,7 @@ public final class ParquetReader implements FileReader {
   private int limitRows(long rowCount, List<LeafReader> leaves, long leafBytes) throws IOException {
     int limit = (int) Math.min(rowCount, pageRowLimit);
     for (LeafReader leaf : leaves) {
-      limit = Math.min(limit, leaf.getRecordLimit(leafBytes));
+      limit = leaf.getRecordLimit(limit, leafBytes);
     }
     return limit;
   }
@@ -356,9 +357,8 @@ public final class ParquetReader implements FileReader {
             Arrays.asList(spilled.columns()).subList(firstLeaves[index], firstLeaves[index + 1]));
   }
 
-  private static int computePageRows(long rowCount, long byteCount) {
-    return Math.clamp(
-        TARGET_PAGE_BYTES * rowCount / Math.max(byteCount, 1), 1, Page.TARGET_ROW_COUNT);
+  private int computePageRows(long rowCount, long byteCount) {
+    return Math.clamp(TARGET_PAGE_BYTES * rowCount / Math.max(byteCount, 1), 1, maxPageRowCount);
   }
 
   private boolean mayMatch(RowGroup rowGroup) {

@@ -10,6 +10,7 @@ final class ValueBuffer {
 
   private final boolean isTransient;
   private byte[] bytes = new byte[0];
+  private int startOffset;
 
   /** With {@code isTransient}, a column uses the array itself and expires at the next read. */
   ValueBuffer(boolean isTransient) {
@@ -18,6 +19,16 @@ final class ValueBuffer {
 
   long getRetainedBytes() {
     return bytes.length;
+  }
+
+  /** Returns where the next column starts: after the earlier parts of a transient read. */
+  int getStartOffset() {
+    return startOffset;
+  }
+
+  /** Lets the next column overwrite the earlier ones. */
+  void startRead() {
+    startOffset = 0;
   }
 
   /** Returns the array, with its first {@code usedLength} bytes and room for {@code length}. */
@@ -36,6 +47,7 @@ final class ValueBuffer {
   byte[] finishColumn(int length) {
     byte[] content = bytes;
     if (isTransient) {
+      startOffset = length;
       return content;
     }
     if (length <= MAX_COPIED_BYTES) {

@@ -123,11 +123,12 @@ final class ValueDecoders {
           "a page of " + input.getRemaining() + " bytes cannot hold " + count + " values");
     }
     int[] offsets = new int[count + 1];
+    offsets[0] = buffer.getStartOffset();
     for (int index = 0; index < count; ) {
       input.requireBytes(Integer.BYTES);
       int length = LittleEndian.getInt(input.getBytes(), input.getPosition());
       input.requireBytes(Integer.BYTES + Integer.toUnsignedLong(length));
-      byte[] target = buffer.reserveBytes(offsets[index], offsets[index] + length);
+      byte[] target = buffer.reserveBytes(offsets[index], Math.addExact(offsets[index], length));
       index = copyLoadedValues(input, target, offsets, index);
     }
     return new BytesColumn(count, buffer.finishColumn(offsets[count]), offsets, null);

@@ -1,8 +1,8 @@
 package io.lineal.format.parquet.write;
 
+import io.lineal.core.Heap;
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.codec.LittleEndian;
-import io.lineal.core.codec.Prefetcher;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.DictionaryColumn;
@@ -22,7 +22,6 @@ final class BytesPage {
   private final int maxPageBytes;
   private final BooleanSupplier isSizeFree;
   private final BytesBounds bounds;
-  private final Prefetcher prefetcher = new Prefetcher();
 
   /** A copy of the earlier inputs, which may be views of much larger arrays. */
   private final ByteWriter buffer = ByteWriter.createPooled();
@@ -141,7 +140,12 @@ final class BytesPage {
       copyRows((BytesColumn) input, 0, input.rowCount(), output);
       return;
     }
-    prefetchReorderedRows(view);
+    if (prefixBytes > 0
+        && view.dictionary().rowCount() <= 2L * view.rowCount()
+        && !hasAscendingIds(view)) {
+      scatterRows(view, output);
+      return;
+    }
     // A filter leaves long runs of consecutive rows, and each run is one copy.
     int[] ids = view.ids();
     for (int start = 0, end = 1; start < view.rowCount(); start = end++) {
@@ -152,14 +156,40 @@ final class BytesPage {
     }
   }
 
-  /** Loading a source in order is twice as fast as missing the cache at each of its rows. */
-  private void prefetchReorderedRows(DictionaryColumn view) {
+  /** Reading the source in order is faster than missing the cache at each of its rows. */
+  private static void scatterRows(DictionaryColumn view, ByteWriter output) {
     BytesColumn source = (BytesColumn) view.dictionary();
-    int start = source.offsets()[0];
-    int end = source.offsets()[source.rowCount()];
-    if (start < end && source.rowCount() <= 2L * view.rowCount() && !hasAscendingIds(view)) {
-      prefetcher.prefetchBytes(source.bytes(), start, end - 1);
+    int[] offsets = source.offsets();
+    byte[] bytes = source.bytes();
+    int[] ids = view.ids();
+    long byteCount = (long) Integer.BYTES * view.rowCount();
+    for (int row = 0; row < view.rowCount(); row++) {
+      byteCount += offsets[ids[row] + 1] - offsets[ids[row]];
     }
+    int position = output.allocateBytes(Math.toIntExact(byteCount));
+    byte[] target = output.getBytes();
+    // By source row: the position after its length in the target, or 0.
+    int[] positions = Heap.allocateInts(source.rowCount());
+    for (int row = 0; row < view.rowCount(); row++) {
+      int id = ids[row];
+      position += Integer.BYTES;
+      if (positions[id] == 0) {
+        positions[id] = position;
+      } else {
+        copyValue(bytes, offsets[id], offsets[id + 1], target, position);
+      }
+      position += offsets[id + 1] - offsets[id];
+    }
+    for (int id = 0; id < positions.length; id++) {
+      if (positions[id] > 0) {
+        copyValue(bytes, offsets[id], offsets[id + 1], target, positions[id]);
+      }
+    }
+  }
+
+  private static void copyValue(byte[] source, int start, int end, byte[] target, int position) {
+    LittleEndian.putInt(target, position - Integer.BYTES, end - start);
+    System.arraycopy(source, start, target, position, end - start);
   }
 
   private static boolean hasAscendingIds(DictionaryColumn view) {

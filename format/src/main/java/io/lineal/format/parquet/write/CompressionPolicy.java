@@ -31,7 +31,7 @@ final class CompressionPolicy {
 
   private static final double MAX_SPARSE_SEARCH_GROWTH = 1.05;
   private static final double MAX_SMALL_TABLE_GROWTH = 1.02;
-  private static final double MAX_MEDIUM_TABLE_GROWTH = 1.09;
+  private static final double MAX_MEDIUM_TABLE_GROWTH = 1.13;
 
   private static final double MAX_FIXED_WIDTH_GROWTH = 1.15;
 
