@@ -96,6 +96,16 @@ class SqlTest(unittest.TestCase):
         self.assertEqual(self.read_rows("SELECT * FROM resent ORDER BY a"), [(1,), (2,), (3,)])
         self.assertEqual(len(operation_ids), 2 * len(set(operation_ids)))
 
+    def test_publishes_an_audited_branch_by_a_procedure(self):
+        self.spark.sql("CREATE TABLE audited TBLPROPERTIES ('write.wap.enabled' = 'true') AS SELECT 1 AS a")
+        self.spark.conf.set("spark.wap.branch", "audit")
+        self.spark.sql("INSERT INTO audited VALUES (2)")
+        self.spark.sql("RESET spark.wap.branch")
+        self.assertEqual(self.read_rows("TABLE audited"), [(1,)])
+        call = self.spark.sql("CALL system.fast_forward('audited', 'main', 'audit')")
+        self.assertEqual((call.collect()[0][0], call.collect()[0][0]), ("main", "main"))
+        self.assertEqual(sorted(self.read_rows("TABLE audited")), [(1,), (2,)])
+
     def test_keeps_views_and_the_namespace_in_their_session(self):
         self.spark.sql("CREATE NAMESPACE shop")
         self.spark.sql("USE shop")
@@ -138,7 +148,7 @@ class SqlTest(unittest.TestCase):
         self.assertEqual(self.read_rows("SET spark.sql.shuffle.partitions = 8"), [("spark.sql.shuffle.partitions", "8")])
         self.assertEqual((conf.get("spark.sql.shuffle.partitions"), conf.get("my.variable", "none")), ("8", "none"))
         self.assertRaises(errors.SparkNoSuchElementException, conf.get, "my.variable")
-        for name, value in [("spark.sql.ansi.enabled", "false"), ("spark.wap.branch", "audit"), ("spark.sql.caseSensitive", "true")]:
+        for name, value in [("spark.sql.ansi.enabled", "false"), ("spark.hadoop.fs.defaultFS", "s3://other"), ("spark.sql.caseSensitive", "true")]:
             self.assertRaisesRegex(errors.AnalysisException, name, conf.set, name, value)
             self.assertRaisesRegex(errors.AnalysisException, name, self.spark.sql, f"SET {name}={value}")
         self.assertRaises(errors.AnalysisException, SparkSession.builder.config("spark.sql.ansi.enabled", "false").create)

@@ -99,7 +99,10 @@ final class Operation implements QueryRunner {
 
   @Override
   public List<List<@Nullable Object>> collectRows(String sql) {
-    JobStatus job = waitForSuccess(submitJob(sql, key + "/" + UUID.randomUUID()), _ -> {});
+    return readRows(waitForSuccess(submitJob(sql, key + "/" + UUID.randomUUID()), _ -> {}));
+  }
+
+  List<List<@Nullable Object>> readRows(JobStatus job) {
     List<List<@Nullable Object>> rows = new ArrayList<>();
     jobs.readResult(
         job.jobId(),

@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
  * resent request attach to its job, and lets any leader find the jobs that a client interrupts.
  */
 final class OperationKeys {
+  private static final String COMMAND_SUFFIX = "/command";
   private static final int MAX_TAG_COUNT = 50;
   private static final Pattern OPERATION_ID = Pattern.compile("[\\w-]{1,64}");
 
@@ -30,6 +31,15 @@ final class OperationKeys {
         + operationId
         + "/"
         + tags.stream().map(OperationKeys::formatTag).sorted().collect(Collectors.joining());
+  }
+
+  /** A command's result goes to the client as one local relation, also after a failover. */
+  static String markCommand(String key) {
+    return key + COMMAND_SUFFIX;
+  }
+
+  static boolean isCommand(String key) {
+    return key.endsWith(COMMAND_SUFFIX);
   }
 
   static String formatPrefix(Session session) {

@@ -47,9 +47,10 @@ public final class Operations {
         request.hasOperationId() || request.getPlan().hasCommand()
             ? request.getOperationId()
             : UUID.randomUUID().toString();
+    String key = OperationKeys.formatKey(session, operationId, request.getTagsList());
     runOperation(
         new Operation(
-            jobs, session, OperationKeys.formatKey(session, operationId, request.getTagsList())),
+            jobs, session, request.getPlan().hasCommand() ? OperationKeys.markCommand(key) : key),
         operation ->
             new PlanExecutor(
                     operation, new Responses(operation, sink), new PlanTranslator(operation))

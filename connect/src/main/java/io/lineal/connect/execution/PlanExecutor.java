@@ -181,7 +181,8 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
   }
 
   private static boolean isAssignment(Statement statement) {
-    return statement instanceof Statement.SetTimeZone
+    return statement instanceof Statement.SetAudit
+        || statement instanceof Statement.SetTimeZone
         || statement instanceof Statement.SetOverwriteMode;
   }
 

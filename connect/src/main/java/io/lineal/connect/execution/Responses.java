@@ -88,8 +88,9 @@ record Responses(Operation operation, Consumer<ExecutePlanResponse> sink) {
   void sendJob(JobStatus firstStatus, long startIndex) {
     JobStatus job = operation.waitForSuccess(firstStatus, this::sendProgress);
     List<Field> fields = job.resultSchema();
-    if (fields == null) {
-      sendCommandResult(ArrowRows.EMPTY);
+    if (fields == null || OperationKeys.isCommand(operation.key)) {
+      sendCommandResult(
+          fields == null ? ArrowRows.EMPTY : new ArrowRows(fields, operation.readRows(job)));
       return;
     }
     Batcher batcher = new Batcher(job.jobId(), fields, startIndex);

@@ -32,7 +32,11 @@ public final class SparkProperties {
           SqlSettings.PARTITION_OVERWRITE_MODE.name(),
           SqlSettings.PARTITION_OVERWRITE_MODE.name(),
           SqlSettings.CATALOG_NAME.name(),
-          SqlSettings.CATALOG_NAME.name());
+          SqlSettings.CATALOG_NAME.name(),
+          "spark.wap.branch",
+          "spark.wap.branch",
+          "spark.wap.id",
+          "spark.wap.id");
 
   /** The properties of which only one value is implemented. */
   private static final Map<String, String> FIXED_VALUES =
