@@ -149,9 +149,8 @@ public sealed interface PlanNode {
       PlanNode input, PlanNode pairs, List<Expression> digest, List<DataType> outputTypes)
       implements PlanNode {}
 
-  /** Appends a BIGINT: the least row id among the rows with equal keys. */
-  record FirstRowMark(
-      PlanNode input, List<Integer> keyColumns, int rowIdColumn, List<DataType> outputTypes)
+  /** Appends a BIGINT: among the rows with equal keys, the id of the least by order and then id. */
+  record FirstRowMark(PlanNode input, List<Integer> keyColumns, int orderColumn, int rowIdColumn, List<DataType> outputTypes)
       implements PlanNode {}
 
   /** One row per task, which is NULL except for the task's default row id. */

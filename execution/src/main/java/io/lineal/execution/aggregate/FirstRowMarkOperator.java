@@ -43,6 +43,9 @@ public final class FirstRowMarkOperator implements Operator {
   private int[] selectedRows = new int[0];
   private long[] leastRowIds = new long[0];
 
+/** For each group, the least value of the order column. */
+private long[] leastRanks = new long[0];
+
   public FirstRowMarkOperator(
       BatchResources resources, Operator input, PlanNode.FirstRowMark node) {
     this.resources = resources;
@@ -132,12 +135,20 @@ public final class FirstRowMarkOperator implements Operator {
     }
     if (leastRowIds.length < table.getGroupCount()) {
       leastRowIds = Heap.copyArray(leastRowIds, 2 * table.getGroupCount());
-    }
+leastRanks = Heap.copyArray(leastRanks, leastRowIds.length);
+}
     Arrays.fill(leastRowIds, oldGroupCount, table.getGroupCount(), Long.MAX_VALUE);
-    long[] rowIds = getRowIds(page);
-    for (int i = 0; i < rows.length; i++) {
-      leastRowIds[groupIds[i]] = Math.min(leastRowIds[groupIds[i]], rowIds[rows[i]]);
-    }
+    Arrays.fill(leastRanks, oldGroupCount, table.getGroupCount(), Long.MAX_VALUE);
+long[] rowIds = getRowIds(page);
+long[] ranks = ((LongColumn) page.getColumn(node.orderColumn()).flatten()).values();
+for (int i = 0; i < rows.length; i++) {
+int group = groupIds[i];
+long rank = ranks[rows[i]];
+if (rank < leastRanks[group] || (rank == leastRanks[group] && rowIds[rows[i]] < leastRowIds[group])) {
+leastRanks[group] = rank;
+leastRowIds[group] = rowIds[rows[i]];
+}
+}
     return new GroupedPage(page, rows, groupIds);
   }
 
@@ -161,7 +172,7 @@ public final class FirstRowMarkOperator implements Operator {
   private long getGroupBytes() {
     return table.getRetainedBytes()
         + filter.getRetainedBytes()
-        + (long) Long.BYTES * leastRowIds.length;
+        + 2L * Long.BYTES * leastRowIds.length;
   }
 
   private void clearGroups() {
@@ -171,6 +182,7 @@ public final class FirstRowMarkOperator implements Operator {
       table = new KeyTable(keyTypes);
       filter = new RepeatFilter(keyTypes);
       leastRowIds = new long[0];
-    }
+leastRanks = new long[0];
+}
   }
 }

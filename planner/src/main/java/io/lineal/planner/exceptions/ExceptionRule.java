@@ -124,10 +124,8 @@ public record ExceptionRule(
     List<ColumnReference> distinctKeys =
         table instanceof Aggregate aggregate ? aggregate.keys() : List.of();
     Aggregate groups = digestKeys.apply(new Aggregate(rows.createPlan(), distinctKeys, List.of()));
-    ExceptionCriteria criteria =
-        new ExceptionCriteria(
-            rows,
-            groups.keys(),
+    Aggregation leastKey = findLeastRowKey(table);
+ExceptionCriteria criteria = new ExceptionCriteria(rows, groups.keys(), leastKey == null ? rows.getRowId() : leastKey.column(),
             readsAllRows ? distinctKeys : List.of(),
             values.getConditions(),
             matches,
@@ -161,7 +159,7 @@ public record ExceptionRule(
       Match match = input.match();
       if (other.getByteCount() > broadcastThreshold
           || !Lists.map(match.keys(), EquiCondition::right)
-              .containsAll(input.other().getColumns())) {
+              .containsAll(Lists.filter(input.other().getColumns(), column -> !isRowKey(column)))) {
         double rowCount =
             estimator
                 .estimateSize(new Join(JoinKind.SEMI, table, input.other(), match.getConditions()))
@@ -185,12 +183,15 @@ public record ExceptionRule(
     if (!(plan instanceof Aggregate aggregate)) {
       return input;
     }
-    if (aggregate.keys().isEmpty()
-        || !Lists.map(aggregate.aggregations(), Aggregation::arguments)
-            .equals(List.of(List.of(rowId)))) {
-      return null;
-    }
-    Map<ColumnReference, Expression> values = new LinkedHashMap<>(input.values());
+    Aggregation leastKey = findLeastRowKey(aggregate);
+List<Aggregation> others = Lists.filter(aggregate.aggregations(), call -> !call.equals(leastKey));
+if (aggregate.keys().isEmpty() || !Lists.map(others, Aggregation::arguments).equals(List.of(List.of(rowId)))) {
+return null;
+}
+Map<ColumnReference, Expression> values = new LinkedHashMap<>(input.values());
+if (leastKey != null) {
+values.put(leastKey.column(), input.expandColumns(leastKey.arguments().getFirst()));
+}
     for (ColumnReference key : aggregate.keys()) {
       if (key.type().isFloatingPoint()) {
         Expression zero = factory.createCast(Expressions.createInt(0), key.type());
@@ -205,7 +206,19 @@ public record ExceptionRule(
     return new TableRows(input.scan(), input.conjuncts(), values);
   }
 
-  /** Each column must follow from the table's row, or be equal in all rows but the exceptions. */
+  /**
+ * Returns the call that gives a group its key for seeded draws. The row with that key survives,
+ * so the result is a value of that row.
+ */
+private @Nullable Aggregation findLeastRowKey(LogicalNode plan) {
+return plan instanceof Aggregate aggregate ? aggregate.aggregations().stream().filter(call -> isRowKey(call.column())).findFirst().orElse(null) : null;
+}
+
+private boolean isRowKey(ColumnReference column) {
+return registry.getName(column).equals(ColumnRegistry.ROW_KEY_NAME);
+}
+
+/** Each column must follow from the table's row, or be equal in all rows but the exceptions. */
   private static boolean isRestorable(RowLookup lookup, RowFlow.Carried flow) {
     return flow.filters().isEmpty()
         && listInputColumns(lookup).stream()

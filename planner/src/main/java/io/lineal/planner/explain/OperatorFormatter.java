@@ -108,7 +108,7 @@ final class OperatorFormatter {
       case PlanNode.ExceptionMerge node -> "ExceptionMerge by $" + node.rowIdColumn();
       case PlanNode.FirstRowMark node ->
           "FirstRowMark by %s order $%d"
-              .formatted(formatColumns(node.keyColumns()), node.rowIdColumn());
+              .formatted(formatColumns(node.keyColumns()), node.orderColumn());
       case PlanNode.Speculation _ ->
           "Speculation: the first input, or the second once that is refuted";
       case PlanNode.DuplicateCheck _ -> "DuplicateCheck";

@@ -48,7 +48,7 @@ public record Aggregation(
     return new Aggregation(newColumn, signature, arguments, filter, distinct, position);
   }
 
-  Aggregation mapColumns(UnaryOperator<ColumnReference> mapping) {
+  public Aggregation mapColumns(UnaryOperator<ColumnReference> mapping) {
     return new Aggregation(
         mapping.apply(column),
         signature,
