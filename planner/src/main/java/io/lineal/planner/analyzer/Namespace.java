@@ -77,16 +77,7 @@ final class Namespace {
     this.catalog = catalog;
     this.names = new NameResolver(catalog.findMetastore(), session.currentNamespace());
     this.readListener = readListener;
-    session
-        .temporaryViews()
-        .forEach(
-            (key, view) -> {
-              View restored =
-                  new View(
-                      new SqlIdentifier(key, new SqlParserPos(1, 1)), view.definition(), false);
-              restored.tableKeys.addAll(view.tableKeys());
-              views.put(key, restored);
-            });
+    session.temporaryViews().forEach((key, view) -> views.put(key, View.restoreView(key, view)));
   }
 
   NameResolver getNames() {
@@ -100,8 +91,7 @@ final class Namespace {
         (key, view) ->
             described.put(
                 key,
-                new SessionState.TemporaryView(
-                    view.createDefinition(names.getDefaultNamespace()), view.tableKeys)));
+                view.describeTemporaryView(names.getDefaultNamespace())));
     return described;
   }
 
@@ -149,14 +139,18 @@ final class Namespace {
   void defineView(Statement.CreateView statement, QueryContext context) {
     String key = getKey(statement.name());
     View view = new View(statement, names.findUsedNamespace());
-    if (views.put(key, view) == null) {
-      view.tableKeys.add(key);
-    } else if (!statement.replace()) {
-      throw SqlErrors.createInvalid(
-          statement.name(), "View '" + key + "' exists; use CREATE OR REPLACE");
-    }
-    invalidateViews(new Dependency(key, true));
-    resolveView(view, context);
+    View replaced = views.put(key, view);
+if (replaced == null) {
+view.tableKeys.add(key);
+} else if (!statement.replace()) {
+throw SqlErrors.createInvalid(statement.name(), "View '" + key + "' exists; use CREATE OR REPLACE");
+} else {
+views.values().forEach(reader -> reader.keepReplacedView(key, replaced));
+view.offerReplacedView(key, replaced);
+}
+invalidateViews(new Dependency(key, true));
+resolveView(view, context);
+view.replacedViews.keySet().retainAll(view.viewKeys);
     // Only a statement that uses the view reads its tables.
     readKeys.clear();
   }
@@ -169,8 +163,11 @@ final class Namespace {
   }
 
   void dropView(SqlIdentifier name) {
-    views.remove(getKey(name));
-    invalidateViews(new Dependency(getKey(name), true));
+    View dropped = views.remove(getKey(name));
+if (dropped != null) {
+views.values().forEach(reader -> reader.keepReplacedView(getKey(name), dropped));
+}
+invalidateViews(new Dependency(getKey(name), true));
   }
 
   /** Analyzes the query of a view for the catalog, which would outlast any temporary view. */
@@ -324,10 +321,14 @@ final class Namespace {
   }
 
   Relation readRelation(SqlIdentifier givenName, QueryContext context) {
-    if (isView(givenName)) {
-      return readView(Objects.requireNonNull(views.get(getKey(givenName))), context);
-    }
     View reader = findOpenView();
+View replaced = reader == null ? null : reader.replacedViews.get(getKey(givenName));
+if (replaced != null || isView(givenName)) {
+if (reader != null) {
+reader.viewKeys.add(getKey(givenName));
+}
+return readView(replaced != null ? replaced : Objects.requireNonNull(views.get(getKey(givenName))), context);
+}
     if (reader != null) {
       reader.tableKeys.add(getKey(givenName));
     }

@@ -1,5 +1,8 @@
 package io.lineal.planner.analyzer;
 
+import java.util.HashMap;
+import io.lineal.planner.session.SessionState;
+import org.apache.calcite.sql.parser.SqlParserPos;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression.ColumnReference;
@@ -31,7 +34,13 @@ final class View {
   /** The names that denote tables in this view, even if a later view has one of them. */
   final Set<String> tableKeys = new HashSet<>();
 
-  /** Of the unqualified names in the query; null for the warehouse's default. */
+  /** The names that denote temporary views in this view. */
+final Set<String> viewKeys = new HashSet<>();
+
+/** As in Spark, the view of a DataFrame keeps the views that it was defined on. */
+final Map<String, View> replacedViews = new HashMap<>();
+
+/** Of the unqualified names in the query; null for the warehouse's default. */
   final @Nullable List<String> namespace;
 
   private final @Nullable String catalogName;
@@ -66,7 +75,35 @@ final class View {
     this.queryTypes = Lists.map(definition.columns(), ColumnDescription::type);
   }
 
-  /** Removes the name that the view's author had for the catalog. */
+  static View restoreView(String key, SessionState.TemporaryView stored) {
+View view = new View(new SqlIdentifier(key, new SqlParserPos(1, 1)), stored.definition(), false);
+view.tableKeys.addAll(stored.tableKeys());
+view.viewKeys.addAll(stored.viewKeys());
+stored.replacedViews().forEach((name, old) -> view.replacedViews.put(name, restoreView(name, old)));
+return view;
+}
+
+SessionState.TemporaryView describeTemporaryView(List<String> defaultNamespace) {
+Map<String, SessionState.TemporaryView> replaced = new HashMap<>();
+replacedViews.forEach((key, old) -> replaced.put(key, old.describeTemporaryView(defaultNamespace)));
+return new SessionState.TemporaryView(createDefinition(defaultNamespace), tableKeys, viewKeys, replaced);
+}
+
+/** Lets a DataFrame's view go on reading {@code old}, which has just lost the name {@code key}. */
+void keepReplacedView(String key, View old) {
+replacedViews.values().forEach(kept -> kept.keepReplacedView(key, old));
+if (viewKeys.contains(key) && !equals(old)) {
+offerReplacedView(key, old);
+}
+}
+
+void offerReplacedView(String key, View old) {
+if (text.startsWith("TABLE DATAFRAME")) {
+replacedViews.putIfAbsent(key, old);
+}
+}
+
+/** Removes the name that the view's author had for the catalog. */
   List<String> removeCatalogName(List<String> parts) {
     return parts.size() > 1 && parts.getFirst().equalsIgnoreCase(catalogName)
         ? parts.subList(1, parts.size())

@@ -133,7 +133,14 @@ class ExceptionRowsTest {
     assertThat(runQuery(plan)).isNotEmpty().isEqualTo(runQuery(planQuery(sql, "never")));
   }
 
-  private static List<String> runQuery(JobPlan plan) {
+  @Test
+void seededDrawsAreEqualWithoutExceptions() {
+String sql = SALTED_QUERY.replace("rand() * 2", "rand(7) * 1000").replace("SELECT tag,", "SELECT");
+
+givesTheSameRows(true, sql);
+}
+
+private static List<String> runQuery(JobPlan plan) {
     return PlanRunner.runPlan(plan, directory).stream().map(Object::toString).sorted().toList();
   }
 
