@@ -50,9 +50,12 @@ final class StringTransforms {
         row -> row.getLong(0) < 0 ? "" : Character.toString(row.getInt(0) & 0xff),
         "chr");
     family.defineLong(
-        "levenshtein(STRING, STRING) -> INT",
+        "levenshtein(STRING, STRING, INT?) -> INT",
         FALLIBLE,
-        row -> computeEditDistance(getCodePoints(row, 0), getCodePoints(row, 1)));
+        row -> {
+long distance = computeEditDistance(getCodePoints(row, 0), getCodePoints(row, 1));
+return distance <= row.getInt(2, Integer.MAX_VALUE) ? distance : -1;
+});
     family
         .define("elt(INT, STRING, STRING...) -> STRING", FALLIBLE)
         .acceptNulls()

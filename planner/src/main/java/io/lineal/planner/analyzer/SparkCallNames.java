@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 /** The names of function calls in Spark, which show the default values of omitted arguments. */
 final class SparkCallNames {
   /** A key is a name, or a name and an argument count. {@code %1$s} is the first argument. */
-  private static final Map<String, String> FORMATS = loadFormats();
+  private static final Map<String, String> FORMATS = ResourceTables.loadTable("spark-call-names.txt");
 
   private SparkCallNames() {}
 
@@ -25,19 +25,5 @@ final class SparkCallNames {
             FORMATS.getOrDefault(function, function),
             isDistinct ? "DISTINCT " : "",
             String.join(", ", arguments));
-  }
-
-  private static Map<String, String> loadFormats() {
-    try {
-      return Resources.readLines(
-              Resources.getResource(SparkCallNames.class, "spark-call-names.txt"),
-              StandardCharsets.UTF_8)
-          .stream()
-          .filter(line -> !line.startsWith("#"))
-          .map(line -> line.split(" ", 2))
-          .collect(Collectors.toUnmodifiableMap(parts -> parts[0], parts -> parts[1]));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

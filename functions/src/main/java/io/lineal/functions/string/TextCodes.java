@@ -1,0 +1,74 @@
+package io.lineal.functions.string;
+
+import io.lineal.functions.kernel.Arguments;
+import io.lineal.functions.catalog.FunctionFamily;
+import org.jspecify.annotations.Nullable;
+import io.lineal.functions.kernel.RowErrors;
+import com.google.common.base.Ascii;
+import static io.lineal.functions.catalog.FunctionProperties.FALLIBLE;
+import static io.lineal.functions.catalog.FunctionProperties.TOTAL;
+
+/** Functions that replace the characters of a string by their class or their sound. */
+final class TextCodes {
+  /** The digit of each letter from A to Z; 0 for a vowel, and 7 for H and W. */
+  private static final String SOUNDEX_DIGITS = "01230127022455012623017202";
+
+  private TextCodes() {}
+
+  static void defineFunctions(FunctionFamily family) {
+    family
+        .defineObject("mask(STRING, STRING?, STRING?, STRING?, STRING?) -> STRING", FALLIBLE, TextCodes::maskText)
+        .acceptNulls();
+    family.defineObject("soundex(STRING) -> STRING", TOTAL, row -> computeSoundex(row.getString(0)));
+  }
+
+  /** The arguments replace capitals, small letters, digits and the rest. NULL keeps them. */
+  private static @Nullable String maskText(Arguments row) {
+    if (row.isNull(0)) {
+      return null;
+    }
+    @Nullable String[] masks = {"X", "x", "n", null};
+    for (int i = 1; i < row.getArgumentCount(); i++) {
+      String mask = row.isNull(i) ? null : row.getString(i);
+      if (mask != null && mask.length() != 1) {
+        throw RowErrors.createInvalidArgument("a mask must be one character");
+      }
+      masks[i - 1] = mask;
+    }
+    StringBuilder text = new StringBuilder();
+    for (char character : row.getString(0).toCharArray()) {
+      String mask =
+          masks[
+              switch (Character.getType(character)) {
+                case Character.UPPERCASE_LETTER -> 0;
+                case Character.LOWERCASE_LETTER -> 1;
+                case Character.DECIMAL_DIGIT_NUMBER -> 2;
+                default -> 3;
+              }];
+      text.append(mask == null ? character : mask.charAt(0));
+    }
+    return text.toString();
+  }
+
+  /** Returns {@code text} itself unless it starts with an ASCII letter. */
+  private static String computeSoundex(String text) {
+    String letters = Ascii.toUpperCase(text);
+    if (text.isEmpty() || !Ascii.isUpperCase(letters.charAt(0))) {
+      return text;
+    }
+    StringBuilder code = new StringBuilder(letters.substring(0, 1));
+    char previous = getDigit(letters.charAt(0));
+    for (int i = 1; i < letters.length() && code.length() < 4; i++) {
+      char digit = getDigit(letters.charAt(i));
+      if (digit != '7') {
+        code.append(digit != '0' && digit != previous ? String.valueOf(digit) : "");
+        previous = digit;
+      }
+    }
+    return code + "0".repeat(4 - code.length());
+  }
+
+  private static char getDigit(char letter) {
+    return Ascii.isUpperCase(letter) ? SOUNDEX_DIGITS.charAt(letter - 'A') : '0';
+  }
+}
