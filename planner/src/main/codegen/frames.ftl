@@ -22,7 +22,7 @@ void AddFrameStep(List<Frame.Step> steps) :
     List<SqlNode> items;
 }
 {
-    id = SimpleIdentifier() <EQ> { operator = getToken(1).image; } ( <IDENTIFIER> | <VALUES> | <LIMIT> | <PIVOT> | <UNPIVOT> )
+    id = SimpleIdentifier() <EQ> ( <IDENTIFIER> | <JOIN> | <LIMIT> | <PIVOT> | <UNPIVOT> ) { operator = token.image; }
     (
         <LPAREN> { items = new ArrayList<SqlNode>(); groups.add(items); }
         [

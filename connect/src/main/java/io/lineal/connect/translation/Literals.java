@@ -104,8 +104,8 @@ final class Literals {
           Double.isFinite(((Number) value).doubleValue())
               ? formatNumber(
                   type.equals(DataType.FLOAT) ? ((Number) value).floatValue() + "F" : value + "D")
-              : Types.formatCast("'" + value + "'", type);
-      case DECIMAL -> Types.formatCast(((BigDecimal) value).toPlainString() + "BD", type);
+              : "'%s'::%s".formatted(value, type);
+      case DECIMAL -> "(%sBD::%s)".formatted(((BigDecimal) value).toPlainString(), type);
       case STRING -> SqlText.quoteString((String) value);
       case BINARY -> "X'" + HexFormat.of().formatHex((byte[]) value) + "'";
       case DATE, TIMESTAMP_NTZ ->

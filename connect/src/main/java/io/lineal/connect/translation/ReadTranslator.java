@@ -21,18 +21,18 @@ import org.jspecify.annotations.Nullable;
  * because Lineal would otherwise detect the layout and the types of text files.
  */
 final class ReadTranslator {
-  private final QueryRunner runner;
+  private final RelationTranslator relations;
   private final Options options;
   private final String paths;
   private final Map<String, String> tableOptions = new LinkedHashMap<>();
 
-  private ReadTranslator(QueryRunner runner, Options options, String paths) {
-    this.runner = runner;
+  private ReadTranslator(RelationTranslator relations, Options options, String paths) {
+    this.relations = relations;
     this.options = options;
     this.paths = paths;
   }
 
-  static Step translateRead(Read read, QueryRunner runner) {
+  static Step translateRead(Read read, RelationTranslator relations) {
     Refusals.refuseIf(read.getIsStreaming(), "Streaming");
     if (read.hasNamedTable()) {
       return readTable(
@@ -52,8 +52,7 @@ final class ReadTranslator {
     if (format.equals("iceberg") && paths.size() == 1 && !paths.getFirst().contains("/")) {
       return readTable(paths.getFirst(), options);
     }
-    return new ReadTranslator(
-            runner, options, String.join(",", Lists.map(paths, ReadTranslator::translatePattern)))
+    return new ReadTranslator(relations, options, String.join(",", Lists.map(paths, ReadTranslator::translatePattern)))
         .readFiles(
             format,
             source.getSchema().isEmpty() ? null : Types.parseType(source.getSchema()).children());
@@ -118,9 +117,7 @@ final class ReadTranslator {
     }
     Step files = createStep(tableOptions);
     return format.equals("text")
-        ? Step.createQuery(
-            "SELECT coalesce(`(line)`, '') AS value, * EXCEPT (`(line)`) FROM (%s)"
-                .formatted(formatQuery(files)))
+        ? new Step("with_columns", relations.addStep(files)).addList("coalesce(value, '') AS value")
         : files;
   }
 
@@ -152,7 +149,7 @@ final class ReadTranslator {
     tableOptions.put("delimiter", "\u0001");
     tableOptions.put("quote", "none");
     tableOptions.put("skip_empty_rows", "false");
-    return List.of(new Field("(line)", DataType.STRING));
+    return List.of(new Field("value", DataType.STRING));
   }
 
   private List<Field> prepareCsv(@Nullable List<Field> declared) {
@@ -212,10 +209,7 @@ final class ReadTranslator {
                         Integer.MIN_VALUE,
                         Integer.MAX_VALUE));
     List<@Nullable Object> fits =
-        runner
-            .collectRows(
-                "SELECT %s FROM (%s)"
-                    .formatted(String.join(", ", tests), formatQuery(createStep(declared))))
+        relations.collectRows(new Step("project", relations.addStep(createStep(declared))).addAll(tests))
             .getFirst();
     List<Field> narrowed = new ArrayList<>(fields);
     for (int i = 0; i < indexes.size(); i++) {
@@ -257,14 +251,11 @@ final class ReadTranslator {
 
   private List<Field> describeFiles(Map<String, String> definitionOptions) {
     return Lists.map(
-        runner.describeQuery(formatQuery(createStep(definitionOptions))),
+        relations.describeStep(relations.addStep(createStep(definitionOptions))),
         column -> new Field(column.name(), column.type()));
   }
 
-  private static String formatQuery(Step files) {
-    StepList steps = new StepList();
-    return steps.formatQuery(steps.addStep(files));
-  }
+  
 
   private Step createStep(Map<String, String> definitionOptions) {
     StringJoiner definition = new StringJoiner("&", paths + "?", "");

@@ -48,9 +48,7 @@ final class RelationTranslator {
     return expressions;
   }
 
-  QueryRunner getRunner() {
-    return runner;
-  }
+  
 
   List<Observation> getObservations() {
     return observations;
@@ -100,7 +98,7 @@ final class RelationTranslator {
 
   private Step createStep(Relation relation) {
     return switch (relation.getRelTypeCase()) {
-      case READ -> ReadTranslator.translateRead(relation.getRead(), runner);
+      case READ -> ReadTranslator.translateRead(relation.getRead(), this);
       case LOCAL_RELATION, CACHED_LOCAL_RELATION, CHUNKED_CACHED_LOCAL_RELATION ->
           LocalRows.translateRelation(relation, runner);
       case CATALOG -> LocalRows.createStep(runner.readCatalog(relation.getCatalog()));

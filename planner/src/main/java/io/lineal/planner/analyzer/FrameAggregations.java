@@ -1,5 +1,6 @@
 package io.lineal.planner.analyzer;
 
+import io.lineal.planner.logical.Expressions;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.Functions;
@@ -101,7 +102,7 @@ final class FrameAggregations {
     return new Relation(output.plan(), columns);
   }
 
-  /** Analyzes {@code pivot(input)(key, ...)(column)(value AS name, ...)(aggregate, ...)}. */
+  /** Analyzes {@code pivot(input)(key, ...)(column)(value, ...)(aggregate, ...)}. */
   static FrameRows pivotRows(FrameStep step) {
     FrameRows input = step.readInput();
     List<Item> keys = FrameProjections.expandItems(step, input, step.getItems(1));
@@ -125,10 +126,10 @@ final class FrameAggregations {
                     ? FrameProjections.createItem(
                         Frame.getExpression(item), names.getColumnName(Frame.getExpression(item)))
                     : item);
-    step.getItems(3).forEach(step::getAlias);
+    List<SqlNode> values = Lists.map(step.syntax().getExpressions(3), value -> FrameProjections.createItem(value, getValueName(value, step.context())));
     Relation output =
         PivotAnalyzer.analyzePivot(
-            new Syntax.Pivot(step.getNode(), aggregates, pivotName, step.getItems(3)),
+            new Syntax.Pivot(step.getNode(), aggregates, pivotName, values),
             new Relation(prepared.getPlan(), scope),
             Lists.map(keyColumns, NamedColumn::column),
             step.context());
@@ -136,8 +137,12 @@ final class FrameAggregations {
         keepKeyNames(output, Lists.map(keyColumns, key -> new Item(step.getNode(), key))));
   }
 
-  /**
-   * Analyzes {@code unpivot(input)(name column, value column)(id, ...)(value, ...)}. Without the
+  private static String getValueName(SqlNode value, QueryContext context) {
+return Expressions.isNull(ExpressionAnalyzer.analyzeConstant(context, value, "pivot")) ? "null" : (String) context.evaluateConstant(Syntax.wrap(new Syntax.Cast(value, DataType.STRING, false), value), DataType.STRING, "pivot");
+}
+
+/**
+ * Analyzes {@code unpivot(input)(name column, value column)(id, ...)(value, ...)}. Without the
    * last list, the values are all columns that are no ids.
    */
   static FrameRows unpivotRows(FrameStep step) {

@@ -38,8 +38,9 @@ record NamedColumn(
     return new NamedColumn(qualifier, spelling, column, false, planIds);
   }
 
-  NamedColumn addPlanId(String stepId) {
-    return new NamedColumn(qualifier, name, column, qualifiedOnly, planIds.add(stepId));
+  /** A key that USING has hidden is no column of later steps. */
+NamedColumn addPlanId(String stepId) {
+return qualifiedOnly ? this : new NamedColumn(qualifier, name, column, qualifiedOnly, planIds.add(stepId));
   }
 
   boolean isVisibleWith(@Nullable String referenceQualifier) {

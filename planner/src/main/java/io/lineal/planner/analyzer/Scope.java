@@ -45,7 +45,7 @@ record Scope(List<NamedColumn> columns, @Nullable Scope outer) {
   /** Returns the columns that a DataFrame step has emitted, in this scope and those around it. */
   Scope selectStep(String stepId) {
     return new Scope(
-        Lists.filter(columns, column -> column.planIds().contains(stepId)),
+        Lists.filter(columns, column -> column.qualifiedOnly() || column.planIds().contains(stepId)),
         outer == null ? null : outer.selectStep(stepId));
   }
 

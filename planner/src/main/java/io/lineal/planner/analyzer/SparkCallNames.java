@@ -17,13 +17,7 @@ final class SparkCallNames {
 
   static String formatCall(String function, boolean isDistinct, List<String> arguments) {
     String format = FORMATS.get(function + "/" + arguments.size());
-    if (format != null && !isDistinct) {
-      return format.formatted(arguments.toArray());
-    }
-    return "%s(%s%s)"
-        .formatted(
-            FORMATS.getOrDefault(function, function),
-            isDistinct ? "DISTINCT " : "",
-            String.join(", ", arguments));
+    String text = format != null ? format.formatted(arguments.toArray()) : FORMATS.getOrDefault(function, function) + "(" + String.join(", ", arguments) + ")";
+return isDistinct ? text.replaceFirst("\\(", "(DISTINCT ") : text;
   }
 }

@@ -1,5 +1,6 @@
 package io.lineal.planner.analyzer;
 
+import io.lineal.core.type.Field;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.text.ValueFormatter;
@@ -115,6 +116,10 @@ record SparkNames(Scope scope, SourceText source) {
     private String formatCast(Syntax.Cast cast, SqlNode node) {
       String text = getText(node).toUpperCase(Locale.ROOT);
       String type = SqlText.formatType(cast.type());
+// A client's NaN or decimal is written with this operator, and counts as a literal.
+if (Syntax.unwrap(cast.operand()) instanceof Syntax.Constant && text.endsWith("::" + type)) {
+return format(cast.operand());
+}
       return text.startsWith(type + " ")
           ? "%s '%s'".formatted(type, format(cast.operand()))
           : "%s(%s AS %s)"
@@ -159,7 +164,7 @@ record SparkNames(Scope scope, SourceText source) {
         case LIKE -> "%s %s %s".formatted(first, operator, operands.get(1));
         case RLIKE -> "RLIKE(%s, %s)".formatted(first, last);
         case BETWEEN -> "between(%s)".formatted(String.join(", ", operands));
-        case ITEM -> (isStruct(nodes.getFirst()) ? "%s.%s" : "%s[%s]").formatted(first, last);
+        case ITEM -> (isFieldAccess(call) ? "%s.%s" : "%s[%s]").formatted(first, last);
         case DOT -> first + "." + last;
         case ROW -> "struct(%s)".formatted(String.join(", ", operands));
         default ->
@@ -171,16 +176,20 @@ record SparkNames(Scope scope, SourceText source) {
       };
     }
 
-    /**
-     * Returns whether {@code node} names a column or field that is a struct or an array of them.
-     */
-    private boolean isStruct(SqlNode node) {
-      if (!(node instanceof SqlIdentifier name)) {
-        return node.getKind() == SqlKind.ITEM && isStruct(((SqlCall) node).operand(0));
+    /** Tells a field from a key of a map. Only the types of columns and fields are known here. */
+    private boolean isFieldAccess(SqlCall access) {
+      if (!(Syntax.unwrap(access.operand(1)) instanceof Syntax.Constant(Literal key)) || !key.type().equals(DataType.STRING)) {
+        return false;
       }
-      return names.scope.columns().stream()
-          .filter(column -> name.names.stream().anyMatch(column.name()::equalsIgnoreCase))
-          .anyMatch(column -> column.column().type().kind() == TypeKind.STRUCT);
+      SqlNode operand = access.operand(0);
+      if (operand instanceof SqlIdentifier name) {
+        return names.scope.columns().stream().noneMatch(column -> hasMap(new Field(column.name(), column.column().type()), name.names.getLast()));
+      }
+      return !(Syntax.unwrap(operand) instanceof Syntax.FunctionCall call && call.name().matches("map(?!_entries).*|str_to_map|transform_(keys|values)"));
+    }
+
+    private static boolean hasMap(Field field, String name) {
+      return (field.type().kind() == TypeKind.MAP && field.name().equalsIgnoreCase(name)) || field.type().children().stream().anyMatch(child -> hasMap(child, name));
     }
 
     private String formatCall(Syntax.FunctionCall call) {
