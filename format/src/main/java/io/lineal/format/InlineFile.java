@@ -98,7 +98,7 @@ public record InlineFile(
       if (writer.getFileBytes() > MAX_FILE_BYTES) {
         throw new LinealException(
             ErrorCode.TABLE_UNSUPPORTED,
-            "The first %d rows of table %s exceed %d MiB, the limit of a metadata table"
+            "The first %d rows of table %s exceed %d MiB, the limit of a metadata table and of a chunk of local data"
                 .formatted(writer.getRowCount(), tableName, MAX_FILE_BYTES >> 20));
       }
     }

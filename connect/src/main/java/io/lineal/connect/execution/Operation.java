@@ -1,5 +1,6 @@
 package io.lineal.connect.execution;
 
+import java.util.function.Supplier;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.connect.arrow.ArrowRows;
@@ -125,7 +126,12 @@ final class Operation implements QueryRunner {
   }
 
   @Override
-  public byte[] readArtifact(String hash) {
+public String storeFiles(String filesKey, List<Supplier<byte[]>> files) {
+return session.store().writeFiles(session, filesKey, files);
+}
+
+@Override
+public byte[] readArtifact(String hash) {
     return session.store().readArtifact(session, hash);
   }
 

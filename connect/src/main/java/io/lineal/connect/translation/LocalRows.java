@@ -18,46 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class LocalRows {
   private LocalRows() {}
 
-  static Step translateRelation(Relation relation, QueryRunner runner) {
-    if (relation.hasChunkedCachedLocalRelation()) {
-      var cached = relation.getChunkedCachedLocalRelation();
-      return decodeRows(
-          Lists.map(cached.getDataHashesList(), runner::readArtifact),
-          cached.hasSchemaHash()
-              ? new String(runner.readArtifact(cached.getSchemaHash()), StandardCharsets.UTF_8)
-              : "");
-    }
-    try {
-      LocalRelation local =
-          relation.hasLocalRelation()
-              ? relation.getLocalRelation()
-              : LocalRelation.parseFrom(
-                  runner.readArtifact(relation.getCachedLocalRelation().getHash()));
-      return decodeRows(
-          local.hasData() ? List.of(local.getData().toByteArray()) : List.of(), local.getSchema());
-    } catch (InvalidProtocolBufferException e) {
-      throw Refusals.createInvalid("The cached local data is malformed: " + e.getMessage());
-    }
-  }
-
-  /** A non-empty {@code schema} renames and casts the columns of the streams. */
-  private static Step decodeRows(List<byte[]> arrowStreams, String schema) {
-    List<ArrowRows> chunks = Lists.map(arrowStreams, ArrowReader::readRows);
-    List<Field> fields = chunks.isEmpty() ? List.of() : chunks.getFirst().fields();
-    List<ColumnDescription> columns =
-        schema.isEmpty()
-            ? Lists.map(fields, field -> createColumn(field.name(), field.type()))
-            : Types.parseSchema(schema);
-    if (chunks.stream()
-        .anyMatch(chunk -> !chunk.fields().equals(fields) || fields.size() != columns.size())) {
-      throw Refusals.createInvalid(
-          "The local data has %d columns, but its schema has %d"
-              .formatted(fields.size(), columns.size()));
-    }
-    return createStep(
-        columns, Lists.map(fields, Field::type), Lists.flatMap(chunks, ArrowRows::rows));
-  }
-
   static ColumnDescription createColumn(String name, DataType type) {
     return new ColumnDescription(name, type, false, null);
   }
@@ -75,7 +35,7 @@ final class LocalRows {
     return createStep(columns, Lists.map(columns, ColumnDescription::type), rows);
   }
 
-  private static Step createStep(
+  static Step createStep(
       List<ColumnDescription> columns,
       List<DataType> valueTypes,
       List<List<@Nullable Object>> rows) {

@@ -1,5 +1,6 @@
 package io.lineal.connect.translation;
 
+import java.util.function.Supplier;
 import io.lineal.connect.arrow.ArrowRows;
 import io.lineal.core.table.ColumnDescription;
 import java.util.List;
@@ -22,6 +23,12 @@ public interface QueryRunner {
   /** Returns the data that the client has uploaded under the SHA-256 {@code hash}. */
   byte[] readArtifact(String hash);
 
-  /** Returns the session's value of a Spark property, or else its default. */
+  /**
+ * Stores Parquet files for the rest of the session, unless it has them under {@code key}, and
+ * returns their directory.
+ */
+String storeFiles(String key, List<Supplier<byte[]>> files);
+
+/** Returns the session's value of a Spark property, or else its default. */
   @Nullable String getConfiguration(String key);
 }

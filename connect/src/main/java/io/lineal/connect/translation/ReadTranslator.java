@@ -258,6 +258,10 @@ final class ReadTranslator {
   
 
   private Step createStep(Map<String, String> definitionOptions) {
+return createFilesStep(paths, definitionOptions);
+}
+
+static Step createFilesStep(String paths, Map<String, String> definitionOptions) {
     StringJoiner definition = new StringJoiner("&", paths + "?", "");
     definitionOptions.forEach(
         (name, value) ->

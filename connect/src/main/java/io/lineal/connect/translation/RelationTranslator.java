@@ -100,7 +100,7 @@ final class RelationTranslator {
     return switch (relation.getRelTypeCase()) {
       case READ -> ReadTranslator.translateRead(relation.getRead(), this);
       case LOCAL_RELATION, CACHED_LOCAL_RELATION, CHUNKED_CACHED_LOCAL_RELATION ->
-          LocalRows.translateRelation(relation, runner);
+          new UploadTranslator(this, runner).translateRelation(relation);
       case CATALOG -> LocalRows.createStep(runner.readCatalog(relation.getCatalog()));
       case RANGE -> translateRange(relation.getRange());
       case SQL -> Step.createQuery(getQuery(relation.getSql()));

@@ -113,10 +113,10 @@ public final class StagePlanner {
       case Filter filter ->
           (filter.input() instanceof Scan scan
                   ? scans.planScan(context, scan, filter.conjuncts())
-                  : planFragment(filter.input(), preferredKeys))
+                  : planChainInput(filter.input(), preferredKeys))
               .addFilter(Expressions.combineConjuncts(filter.conjuncts()));
       case Project project ->
-          planFragment(project.input(), SharedKeys.translateKeys(preferredKeys, project))
+          planChainInput(project.input(), SharedKeys.translateKeys(preferredKeys, project))
               .addProject(project.assignments());
       case Aggregate aggregate -> {
         scans.interleavePrunableScans(aggregate);
@@ -135,7 +135,13 @@ public final class StagePlanner {
     };
   }
 
-  private Fragment planValues(Values values) {
+  /** Ends the stage in a long chain of filters and projections. Each task keeps its rows. */
+private Fragment planChainInput(LogicalNode plan, List<ColumnReference> preferredKeys) {
+Fragment input = planFragment(plan, preferredKeys);
+return PlanLimits.hasLongChain(input.root()) ? graph.shuffleRows(input, Partitioning.ByTask::new, input.taskCount(), estimator.estimateSize(plan), "").withDistribution(input.distribution()) : input;
+}
+
+private Fragment planValues(Values values) {
     return createContext()
         .createSource(
             new PlanNode.Values(values.rows(), Fragment.getTypes(values.columns())),
