@@ -1,0 +1,263 @@
+"""What programs.py and the doctests do not cover: draws, files, tables, limits and refusals."""
+
+import datetime
+import decimal
+import gc
+import os
+import pathlib
+import subprocess
+import sys
+import tempfile
+import unittest
+
+import pandas
+from pyspark import errors
+from pyspark.sql import Observation, SparkSession, Window
+from pyspark.sql import functions as F
+
+EXAMPLES = pathlib.Path(os.environ["LINEAL"]).parent.parent / "examples"
+sys.path.append(str(EXAMPLES))
+import attribution
+
+
+def read_rows(frame):
+    return sorted((tuple(row) for row in frame.collect()), key=repr)
+
+
+class SessionTest(unittest.TestCase):
+    def setUp(self):
+        self.spark = SparkSession.builder.create()
+        self.addCleanup(self.spark.stop)
+        self.directory = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.spark.conf.set("spark.sql.warehouse.dir", str(self.directory / "warehouse"))
+
+    def assert_refused(self, message, action):
+        with self.assertRaisesRegex(errors.AnalysisException, message):
+            action()
+
+    def write_file(self, name, text):
+        path = self.directory / name
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(text)
+        return str(path)
+
+
+class AttributionTest(SessionTest):
+    def test_has_the_plan_and_the_rows_of_the_script(self):
+        logs = self.directory / "logs"
+        subprocess.run(
+            [os.environ["LINEAL"], "generate", "--clicks=20000", "--data=realistic", "--worker-cores=2", f"--output={logs}"],
+            check=True, capture_output=True)
+        names = ["clicks", "orders", "hot_visitors", "salts"]
+        tables = [self.spark.read.parquet(str(logs / name)) for name in names]
+        for name, table in zip(names, tables):
+            table.createTempView(name)
+        self.spark.conf.set("spark.lineal.scan.late_materialization", "exceptions")
+        script = (EXAMPLES / "attribution.sql").read_text().replace("INSERT OVERWRITE attributed_clicks", "")
+
+        def list_operators(frame):
+            lines = frame._explain_string().splitlines()
+            return [line.split()[0] for line in lines if line.startswith(("Stage", "    ")) and "Project" not in line]
+
+        for draw in [F.expr("rand()"), F.rand()]:
+            result = attribution.attribute_clicks(*tables, draw)
+            result.writeTo("attributed_clicks").createOrReplace()
+
+            self.assertIn("ExceptionMerge", list_operators(result))
+            self.assertEqual(list_operators(result), list_operators(self.spark.sql(script)))
+            self.assertEqual(read_rows(self.spark.sql((EXAMPLES / "attribution_check.sql").read_text())), [(0, 1)])
+            self.assertGreater(self.spark.table("attributed_clicks").select("salt").distinct().count(), 10)
+
+
+class DrawTest(SessionTest):
+    def test_a_dataframe_with_several_readers_draws_once(self):
+        drawn = self.spark.range(0, 500, 1, 4).withColumn("draw", F.expr("rand()"))
+        self.assertEqual(drawn.join(drawn, ["id", "draw"]).count(), 500)
+        self.assertEqual(drawn.union(drawn).distinct().count(), 500)
+
+    def test_generated_seeds_repeat_in_each_action(self):
+        drawn = self.spark.range(0, 200, 1, 3).select(F.rand(), F.uuid(), F.randstr(12), F.shuffle(F.sequence(F.lit(1), F.lit(20))))
+        rows = read_rows(drawn)
+        self.assertEqual(read_rows(drawn), rows)
+        self.assertEqual([len({str(row[i]) for row in rows}) for i in range(4)], [200] * 4)
+
+    def test_only_a_seed_of_the_user_is_refused(self):
+        rows = self.spark.range(4000)
+
+        def list_uses(draw):
+            return [
+                rows.select(F.when(draw < 0.5, 1).when(draw < 0.5, 0).otherwise(0).alias("x")).where("x = 1"),
+                rows.where(F.exists(F.array("id"), lambda _: draw < 0.5)),
+                rows.join(self.spark.range(1).toDF("other"), draw < 0.5, "left").where("other = 0"),
+            ]
+
+        for frame in list_uses(F.rand()):
+            self.assertAlmostEqual(frame.count(), 2000, delta=300)
+        for frame in list_uses(F.rand(7)):
+            self.assert_refused(r"rand\(7\)", frame.count)
+
+    def test_the_parts_of_a_split_are_disjoint_and_complete(self):
+        self.spark.range(0, 3000, 1, 5).select("id", (F.col("id") % 1000).alias("key")).write.saveAsTable("numbers")
+        table = self.spark.table("numbers")
+        for frame in [table, table.select("key"), table.groupBy("key").count(), table.repartition(7).withColumn("r", F.rand())]:
+            parts = [read_rows(part) for part in frame.randomSplit([0.1] * 3 + [0.7])]
+            self.assertTrue(all(parts))
+            self.assertEqual(sorted(sum(parts, []), key=repr), read_rows(frame))
+
+    def test_a_split_of_rows_that_can_differ_is_refused(self):
+        rows = self.spark.range(100)
+        for frame in [rows.where("rand() < 0.5"), rows.limit(10), rows.withColumn("k", F.lit(1)).dropDuplicates(["k"])]:
+            self.assert_refused("randomSplit needs the same rows", frame.randomSplit([1.0, 1.0])[0].count)
+
+    def test_samples_have_their_fractions(self):
+        rows = self.spark.range(10000)
+        sample = rows.sample(0.3, seed=1)
+        self.assertAlmostEqual(sample.count(), 3000, delta=200)
+        self.assertEqual(rows.subtract(sample).count(), 10000 - sample.count())
+        repeated = rows.sample(True, 2.0, 1)
+        self.assertAlmostEqual(repeated.count(), 20000, delta=600)
+        self.assertAlmostEqual(repeated.distinct().count(), 8647, delta=200)
+        strata = dict(rows.select((F.col("id") % 4).alias("k")).sampleBy("k", {0: 1.0, 1: 0.2}, 1).groupBy("k").count().collect())
+        self.assertEqual((sorted(strata), strata[0]), ([0, 1], 2500))
+        self.assertAlmostEqual(strata[1], 500, delta=80)
+
+
+class ColumnTest(SessionTest):
+    def test_resolves_columns_by_their_dataframe(self):
+        frame = self.spark.createDataFrame([(1, 2), (2, 3)], "a int, b int")
+        left, right = frame.alias("l"), frame.alias("r")
+        self.assertEqual(read_rows(left.join(right, left.b == right.a).select(left.a, right.b, right["r.a"])), [(1, 3, 2)])
+        totals = frame.groupBy("a").agg(F.sum("b").alias("total"))
+        self.assertEqual(frame.join(totals, frame.a == totals.a).count(), 2)
+        self.assertEqual(frame.select("a").where(frame.b > 2).orderBy("b").collect()[0].a, 2)
+        self.assertEqual(read_rows(frame.groupBy("a").count().where(F.max("b") == 2)), [(1, 1)])
+        self.assert_refused("ambiguous", frame.join(frame, frame.a == frame.b).collect)
+        self.assert_refused("'a' does not exist", frame.withColumn("a", F.lit(0)).select(frame.a).collect)
+        self.assert_refused("beside an aggregate", frame.select("a", F.sum("b")).collect)
+
+    def test_keeps_text_as_data(self):
+        names = ["select", "a.b", "x`y", "$1", "it's -- /*"]
+        values = ("'), (1", "\\'", "${x}", "$1 = ;", "\n")
+        frame = self.spark.createDataFrame([values], names).select("*", F.lit(values[2]).alias(")"))
+        self.assertEqual((frame.columns, read_rows(frame)), (names + [")"], [values + ("${x}",)]))
+        self.assertRaises(errors.AnalysisException, frame.selectExpr("1), $9 = limit($1)(0").collect)
+        self.assertEqual(read_rows(self.spark.sql("SELECT 1-:n, ':n' -- :n", {"n": -2})), [(3, ":n")])
+
+    def test_keeps_the_types_of_literals(self):
+        values = [-0.0, float("inf"), decimal.Decimal("-1.50"), b"\x00", datetime.timedelta(days=-1, microseconds=1),
+                  datetime.datetime(1969, 1, 2, 3, 4, 5, 6), datetime.date(1, 1, 1), -(2**63), None]
+        self.assertEqual(repr(list(self.spark.range(1).select([F.lit(value) for value in values]).first())), repr(values))
+
+    def test_declares_nullability(self):
+        frame = self.spark.range(3).join(self.spark.range(2).toDF("other"), F.expr("id = other"), "left").select(
+            "id", "other", F.col("id") + 1, F.coalesce("other", F.lit(0)), F.rank().over(Window.orderBy("id")))
+        self.assertEqual([field.nullable for field in frame.schema], [False, True, False, False, False])
+
+    def test_runs_a_chain_of_500_columns(self):
+        sys.setrecursionlimit(10000)
+        frame = self.spark.range(0, 50, 1, 3).orderBy(F.desc("id")).withColumn("x", F.col("id"))
+        for index in range(500):
+            frame = frame.withColumn("x", F.expr(f"if(x > {index}, x, x + 1)"))
+        self.assertEqual([tuple(row) for row in frame.collect()], [(i, 500) for i in range(49, -1, -1)])
+
+    def test_reads_large_local_data(self):
+        self.spark.conf.set("spark.sql.session.localRelationCacheThreshold", 100_000)
+        for row_count in [3000, 25_000]:
+            data = pandas.DataFrame({"id": range(row_count), "a b": [[str(i)] for i in range(row_count)], "none": None})
+            self.assertEqual([tuple(row) for row in self.spark.createDataFrame(data).collect()], [tuple(row) for row in data.values])
+
+    def test_a_view_keeps_the_view_that_it_replaces(self):
+        self.spark.range(5).createOrReplaceTempView("v")
+        self.spark.table("v").createTempView("first")
+        for _ in range(2):
+            self.spark.sql("SELECT id FROM v WHERE id > (SELECT min(id) FROM v)").createOrReplaceTempView("v")
+        self.assertEqual(read_rows(self.spark.table("v")), [(2,), (3,), (4,)])
+        self.spark.catalog.dropTempView("v")
+        self.assertEqual(self.spark.table("first").count(), 5)
+
+
+class ReaderTest(SessionTest):
+    def test_reads_csv_with_the_defaults_of_spark(self):
+        path = self.write_file("t/day=7/a.csv", 'id,big,when,text\n1,3000000000,01/02/2024,"a\\"b"\n2,1,03/04/2024,\n')
+        root = str(self.directory / "t")
+        self.assertEqual(self.spark.read.csv(path).dtypes, [(f"_c{i}", "string") for i in range(4)])
+        self.assertEqual(self.spark.read.csv(path).count(), 3)
+        self.assertEqual(read_rows(self.spark.read.csv(root, header=True)),
+                         [("1", "3000000000", "01/02/2024", 'a"b', 7), ("2", "1", "03/04/2024", None, 7)])
+        self.assertEqual([kind for _, kind in self.spark.read.csv(path, header=True, inferSchema=True).dtypes],
+                         ["int", "bigint", "string", "string"])
+        by_position = self.spark.read.csv(path, "big int, id long, c string, d string", header=True)
+        self.assertEqual(read_rows(by_position.select("big", "id")), [(1, 3000000000), (2, 1)])
+
+    def test_sorts_json_fields_and_reads_lines(self):
+        path = self.write_file("a,b.json", '{"z": 1, "a": {"y": "s", "x": [2.5]}}\n\n')
+        self.assertEqual(self.spark.read.json(path).dtypes, [("a", "struct<x:array<double>,y:string>"), ("z", "bigint")])
+        self.assertEqual(read_rows(self.spark.read.text(path).select(F.length("value"))), [(0,), (37,)])
+        self.assertRegex(self.spark.read.json(path).select("z").select(F.input_file_name()).first()[0], r"b\.json$")
+
+    def test_refuses_what_it_would_otherwise_ignore(self):
+        path = self.write_file("a.csv", "1\n")
+        self.assert_refused("comment", self.spark.read.csv(path, comment="#").collect)
+        self.assert_refused("DROPMALFORMED", self.spark.read.csv(path, mode="DROPMALFORMED").collect)
+        self.assert_refused("format orc", self.spark.read.orc(path).collect)
+        self.assert_refused("mergeSchema", lambda: self.spark.range(1).write.option("mergeSchema", True).saveAsTable("t"))
+        self.assert_refused("no data file", self.spark.read.parquet(path + "x").collect)
+
+
+class WriterTest(SessionTest):
+    def create_rows(self, *rows):
+        return self.spark.createDataFrame(rows, "id int, part string")
+
+    def assert_table(self, *rows):
+        self.assertEqual(read_rows(self.spark.table("t")), list(rows))
+
+    def test_applies_the_save_modes(self):
+        self.create_rows((1, "a")).write.partitionBy("part").saveAsTable("t")
+        self.assert_refused("exists", lambda: self.create_rows((2, "a")).write.saveAsTable("t"))
+        self.create_rows((2, "a")).write.mode("ignore").saveAsTable("t")
+        self.create_rows((3, "b")).select("part", "id").write.mode("append").saveAsTable("t")
+        self.create_rows((4, "b")).toDF("x", "y").write.insertInto("t")
+        self.assert_table((1, "a"), (3, "b"), (4, "b"))
+        self.create_rows((5, "b")).write.option("partitionOverwriteMode", "dynamic").insertInto("t", overwrite=True)
+        self.assert_table((1, "a"), (5, "b"))
+        self.spark.table("t").select("id").write.mode("overwrite").saveAsTable("t")
+        self.assert_table((1,), (5,))
+
+    def test_a_missing_table_is_an_error(self):
+        rows = self.create_rows((1, "a"))
+        writer = rows.writeTo("t")
+        for action in [writer.append, writer.replace, writer.overwritePartitions, lambda: writer.overwrite(F.lit(True)),
+                       lambda: writer.overwrite(F.col("id") > 0), lambda: rows.write.insertInto("t")]:
+            self.assert_refused("TABLE_OR_VIEW_NOT_FOUND", action)
+
+    def test_overwrites_parts_of_a_table(self):
+        self.create_rows((1, "a"), (2, "b")).writeTo("t").partitionedBy("part", F.partitioning.bucket(1, "id")).tableProperty("k", "v").create()
+        self.create_rows((3, "b")).writeTo("t").overwritePartitions()
+        self.create_rows((4, "c")).writeTo("t").append()
+        self.create_rows((5, "a")).writeTo("t").overwrite(F.col("part") == "a")
+        self.assert_table((3, "b"), (4, "c"), (5, "a"))
+        self.assert_refused("reads the same table", lambda: self.spark.table("t").writeTo("t").overwrite(F.col("id") > 0))
+        first = self.spark.table("t.snapshots").orderBy("committed_at").first().snapshot_id
+        self.assertEqual(self.spark.read.option("snapshot-id", first).table("t").count(), 2)
+
+    def test_merges_rows(self):
+        self.create_rows((1, "a"), (2, "b"), (3, "c")).write.saveAsTable("t")
+        source = self.create_rows((1, "x"), (2, "gone"), (4, "d")).alias("s")
+        (source.mergeInto("t", F.col("t.id") == source.id)
+         .whenMatched(F.col("s.part") == "gone").delete()
+         .whenMatched().update({"part": F.concat("t.part", "s.part")})
+         .whenNotMatched().insertAll()
+         .whenNotMatchedBySource().update({"part": F.lit(None)})
+         .merge())
+        self.assert_table((1, "ax"), (3, None), (4, "d"))
+
+    def test_observes_a_write(self):
+        observation = Observation()
+        self.create_rows((1, "a"), (2, None)).observe(observation, F.count("part").alias("n"), F.max("id")).write.saveAsTable("t")
+        self.assertEqual(observation.get, {"n": 1, "max(id)": 2})
+
+
+if __name__ == "__main__":
+    # The finalizers of PySpark can deadlock with several sessions.
+    gc.disable()
+    unittest.main()
