@@ -159,7 +159,7 @@ def print_report(results):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("url", help="such as sc://localhost:15002")
+    parser.add_argument("url", nargs="?", default=os.environ.get("SPARK_REMOTE"), help="by default $SPARK_REMOTE")
     parser.add_argument("--match", default=".", help="a regular expression for the tests' names")
     parser.add_argument("--baseline", help="the --output of a run on Spark; only its passing tests run")
     parser.add_argument("--output", help="a JSON file for the result of each test")

@@ -7,6 +7,7 @@ import gc
 import hashlib
 import json
 import logging
+import os
 import random
 import re
 
@@ -284,7 +285,7 @@ def compute_digest(result):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("url", help="of the server under test")
+    parser.add_argument("url", nargs="?", default=os.environ.get("SPARK_REMOTE"), help="by default $SPARK_REMOTE")
     parser.add_argument("--spark", help="the URL of Spark's server")
     parser.add_argument("--seed", type=int, default=0, help="of the first program")
     parser.add_argument("--count", type=int, default=100)

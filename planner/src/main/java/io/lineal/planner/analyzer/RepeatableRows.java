@@ -1,5 +1,6 @@
 package io.lineal.planner.analyzer;
 
+import io.lineal.planner.logical.Ordering;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
@@ -64,7 +65,7 @@ final class RepeatableRows {
       LogicalNode node, Set<ColumnReference> needed, boolean needsIdentity) {
     return switch (node) {
       case LogicalNode.Limit _
-          when needsIdentity || !Collections.disjoint(node.getColumns(), needed) ->
+          when needsIdentity || !isOrderedByNeededColumns(node, needed) ->
           "a limit";
       case LogicalNode.Aggregate aggregate ->
           aggregate.aggregations().stream()
@@ -93,4 +94,9 @@ final class RepeatableRows {
     return !call.arguments().isEmpty()
         && Set.of("uuid", "assert_true", "raise_error").contains(call.function());
   }
+
+/** Rows that tie are then equal in all that matters. */
+private static boolean isOrderedByNeededColumns(LogicalNode limit, Set<ColumnReference> needed) {
+return Ordering.getColumns(Plans.findOrderings(limit)).containsAll(Lists.filter(limit.getColumns(), needed::contains));
+}
 }

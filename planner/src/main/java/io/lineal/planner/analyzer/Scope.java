@@ -1,5 +1,6 @@
 package io.lineal.planner.analyzer;
 
+import io.lineal.planner.parser.Frame;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Lists;
@@ -55,6 +56,10 @@ record Scope(List<NamedColumn> columns, @Nullable Scope outer) {
   }
 
   LinealException createUnknownColumnError(String name, SqlNode node) {
+String[] parts = name.split("\\.", 2);
+if (parts.length == 2 && Frame.isStepId(parts[0])) {
+return SqlErrors.createInvalid(node, "Column '%s' does not exist here: its DataFrame is no input, or the column was replaced or dropped since. The columns are %s".formatted(parts[1], formatNames(columns)));
+}
     return SqlErrors.createInvalid(
         node,
         "Column '%s' does not exist; the columns are %s".formatted(name, formatNames(columns)));

@@ -1,0 +1,52 @@
+package io.lineal.testing.connect;
+
+import io.lineal.testing.process.LinealCommand;
+import java.nio.file.Path;
+import io.lineal.testing.process.ProcessCluster;
+import io.lineal.testsupport.Slow;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import io.lineal.testing.process.SparkClients;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The programs in {@code resources/connect} have the assertions. */
+@Slow
+class DataFrameTest {
+  private static final Path PROGRAMS = LinealCommand.HOME.resolve("testing/src/test/resources/connect");
+
+  @TempDir Path directory;
+
+  @Test
+  void runsTheAttributionJobAndSamples() {
+    runProgram("test_dataframes.py", "AttributionTest", "DrawTest");
+  }
+
+  @Test
+  void resolvesColumnsReadsAndWrites() {
+    runProgram("test_dataframes.py", "ColumnTest", "ReaderTest", "WriterTest");
+  }
+
+  /** {@code bin/pyspark-differential} runs all doctests, and records the digests. */
+  @Test
+  void hasTheResultsOfSpark() {
+    try (ProcessCluster cluster = startCluster()) {
+      SparkClients clients = new SparkClients(cluster, directory);
+      clients.runPython(PROGRAMS.resolve("programs.py"), "--digests=" + PROGRAMS.resolve("program-digests.txt"));
+      clients.runPython(
+          PROGRAMS.resolve("doctests.py"),
+          "--require-all",
+          "--match=DataFrame\\.(show|transpose|unpivot|tail|crosstab|lateralJoin|to|unionByName|colRegex|approxQuantile)$");
+    }
+  }
+
+  private void runProgram(String name, String... arguments) {
+    try (ProcessCluster cluster = startCluster()) {
+      new SparkClients(cluster, directory).runPython(PROGRAMS.resolve(name), arguments);
+    }
+  }
+
+  private ProcessCluster startCluster() {
+    return new ProcessCluster(LinealCommand.DEFAULT, directory, "--workers=1", "--worker-cores=2", "--worker-memory=512m");
+  }
+}
