@@ -50,7 +50,11 @@ class FirstRowMarkTest {
     List<DataType> types = appendBigint(keyTypes);
     PlanNode node =
         new PlanNode.FirstRowMark(
-            stage.addShuffle(random, types, rowsByTask), keyColumns, keyCount, keyCount, appendBigint(types));
+            stage.addShuffle(random, types, rowsByTask),
+            keyColumns,
+            keyCount,
+            keyCount,
+            appendBigint(types));
 
     for (long budget : TestStage.BUDGETS) {
       Reference.assertSameRows(stage.setBudget(budget).run(node).rows(), expected);

@@ -78,7 +78,17 @@ class FunctionReferenceTest {
             "covar_pop",
             "covar_samp",
             "corr",
-            "regr_slope");
+            "regr_slope",
+            "regr_avgx",
+            "regr_avgy",
+            "regr_sxx",
+            "regr_syy",
+            "regr_sxy",
+            "regr_intercept",
+            "regr_r2",
+            "skewness",
+            "kurtosis",
+            "product");
   }
 
   /** A family that is loaded later would otherwise replace a name, depending on earlier lookups. */

@@ -1,6 +1,5 @@
 package io.lineal.connect.execution;
 
-import java.util.function.Supplier;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.connect.arrow.ArrowRows;
@@ -126,12 +125,12 @@ final class Operation implements QueryRunner {
   }
 
   @Override
-public String storeFiles(String filesKey, List<Supplier<byte[]>> files) {
-return session.store().writeFiles(session, filesKey, files);
-}
+  public String storeFiles(String filesKey, List<Supplier<byte[]>> files) {
+    return session.store().writeFiles(session, filesKey, files);
+  }
 
-@Override
-public byte[] readArtifact(String hash) {
+  @Override
+  public byte[] readArtifact(String hash) {
     return session.store().readArtifact(session, hash);
   }
 

@@ -1,7 +1,5 @@
 package io.lineal.connect.session;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Striped;
@@ -17,11 +15,13 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,40 +110,48 @@ public final class SessionStore {
     return callLocked(
         session.key(),
         () -> {
-          checkUploadBytes(listObjects(session.key()).stream().mapToLong(Store.ObjectInfo::size).sum() + content.length);
+          checkUploadBytes(
+              listObjects(session.key()).stream().mapToLong(Store.ObjectInfo::size).sum()
+                  + content.length);
           store.putObject(getArtifactUri(session, hash), List.of(ByteBuffer.wrap(content)));
           return hash;
         });
   }
 
   /** Stores the missing ones of {@code files} in the directory for {@code key}, and returns it. */
-public String writeFiles(Session session, String key, List<Supplier<byte[]>> files) {
-String uri = Uris.resolveUri(directoryUri, session.key() + "/local-" + Digests.computeDigest(key));
-return callLocked(session.key(), () -> {
-List<Store.ObjectInfo> objects = listObjects(session.key());
-Set<String> storedUris = objects.stream().map(Store.ObjectInfo::uri).collect(Collectors.toSet());
-long byteCount = objects.stream().mapToLong(Store.ObjectInfo::size).sum();
-for (int index = 0; index < files.size(); index++) {
-String fileUri = Uris.resolveUri(uri, "%08d.parquet".formatted(index));
-if (!storedUris.contains(fileUri)) {
-byte[] content = files.get(index).get();
-byteCount += content.length;
-checkUploadBytes(byteCount);
-// A job may have pinned the version that an earlier leader wrote.
-var _ = store.putIfAbsent(fileUri, content);
-}
-}
-return uri;
-});
-}
+  public String writeFiles(Session session, String key, List<Supplier<byte[]>> files) {
+    String uri =
+        Uris.resolveUri(directoryUri, session.key() + "/local-" + Digests.computeDigest(key));
+    return callLocked(
+        session.key(),
+        () -> {
+          List<Store.ObjectInfo> objects = listObjects(session.key());
+          Set<String> storedUris =
+              objects.stream().map(Store.ObjectInfo::uri).collect(Collectors.toSet());
+          long byteCount = objects.stream().mapToLong(Store.ObjectInfo::size).sum();
+          for (int index = 0; index < files.size(); index++) {
+            String fileUri = Uris.resolveUri(uri, "%08d.parquet".formatted(index));
+            if (!storedUris.contains(fileUri)) {
+              byte[] content = files.get(index).get();
+              byteCount += content.length;
+              checkUploadBytes(byteCount);
+              // A job may have pinned the version that an earlier leader wrote.
+              var _ = store.putIfAbsent(fileUri, content);
+            }
+          }
+          return uri;
+        });
+  }
 
-private static void checkUploadBytes(long byteCount) {
-if (byteCount > MAX_ARTIFACT_BYTES) {
-throw new LinealException(ErrorCode.INVALID_ARGUMENT, "The session's uploads would exceed %d MiB".formatted(MAX_ARTIFACT_BYTES >> 20));
-}
-}
+  private static void checkUploadBytes(long byteCount) {
+    if (byteCount > MAX_ARTIFACT_BYTES) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The session's uploads would exceed %d MiB".formatted(MAX_ARTIFACT_BYTES >> 20));
+    }
+  }
 
-public boolean hasArtifact(Session session, String hash) {
+  public boolean hasArtifact(Session session, String hash) {
     return callLocked(session.key(), () -> store.findObject(getArtifactUri(session, hash)) != null);
   }
 

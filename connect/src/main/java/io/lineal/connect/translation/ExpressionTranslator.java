@@ -243,9 +243,10 @@ final class ExpressionTranslator {
           formatCall(name, arguments.subList(0, arguments.size() - 1))
               + (operands.getLast().getLiteral().getBoolean() ? " IGNORE NULLS" : "");
       // A tie always gives the least value, as the flag of mode can demand.
-case "mode/2" -> formatCall(name, arguments.subList(0, 1));
-case "percentile/3" -> formatCall(name, arguments.getLast().equals("1") ? arguments.subList(0, 2) : arguments);
-case "from_json/2" -> {
+      case "mode/2" -> formatCall(name, arguments.subList(0, 1));
+      case "percentile/3" ->
+          formatCall(name, arguments.getLast().equals("1") ? arguments.subList(0, 2) : arguments);
+      case "from_json/2" -> {
         String schema = operands.getLast().getLiteral().getString();
         if (Types.isJson(schema)) {
           arguments.set(1, SqlText.quoteString(Types.formatType(Types.parseType(schema))));

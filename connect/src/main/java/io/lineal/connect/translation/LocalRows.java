@@ -1,17 +1,11 @@
 package io.lineal.connect.translation;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.lineal.connect.arrow.ArrowReader;
 import io.lineal.connect.arrow.ArrowRows;
 import io.lineal.core.table.ColumnDescription;
 import io.lineal.core.type.DataType;
-import io.lineal.core.type.Field;
 import io.lineal.planner.logical.Lists;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.apache.spark.connect.proto.LocalRelation;
-import org.apache.spark.connect.proto.Relation;
 import org.jspecify.annotations.Nullable;
 
 /** Writes rows that a client has sent, or that the server has computed, into the plan. */

@@ -1,9 +1,9 @@
 package io.lineal.connect.translation;
 
-import java.util.function.Supplier;
 import io.lineal.connect.arrow.ArrowRows;
 import io.lineal.core.table.ColumnDescription;
 import java.util.List;
+import java.util.function.Supplier;
 import org.apache.spark.connect.proto.Catalog;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +24,11 @@ public interface QueryRunner {
   byte[] readArtifact(String hash);
 
   /**
- * Stores Parquet files for the rest of the session, unless it has them under {@code key}, and
- * returns their directory.
- */
-String storeFiles(String key, List<Supplier<byte[]>> files);
+   * Stores Parquet files for the rest of the session, unless it has them under {@code key}, and
+   * returns their directory.
+   */
+  String storeFiles(String key, List<Supplier<byte[]>> files);
 
-/** Returns the session's value of a Spark property, or else its default. */
+  /** Returns the session's value of a Spark property, or else its default. */
   @Nullable String getConfiguration(String key);
 }

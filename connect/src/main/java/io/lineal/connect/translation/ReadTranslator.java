@@ -52,7 +52,10 @@ final class ReadTranslator {
     if (format.equals("iceberg") && paths.size() == 1 && !paths.getFirst().contains("/")) {
       return readTable(paths.getFirst(), options);
     }
-    return new ReadTranslator(relations, options, String.join(",", Lists.map(paths, ReadTranslator::translatePattern)))
+    return new ReadTranslator(
+            relations,
+            options,
+            String.join(",", Lists.map(paths, ReadTranslator::translatePattern)))
         .readFiles(
             format,
             source.getSchema().isEmpty() ? null : Types.parseType(source.getSchema()).children());
@@ -209,7 +212,8 @@ final class ReadTranslator {
                         Integer.MIN_VALUE,
                         Integer.MAX_VALUE));
     List<@Nullable Object> fits =
-        relations.collectRows(new Step("project", relations.addStep(createStep(declared))).addAll(tests))
+        relations
+            .collectRows(new Step("project", relations.addStep(createStep(declared))).addAll(tests))
             .getFirst();
     List<Field> narrowed = new ArrayList<>(fields);
     for (int i = 0; i < indexes.size(); i++) {
@@ -255,13 +259,11 @@ final class ReadTranslator {
         column -> new Field(column.name(), column.type()));
   }
 
-  
-
   private Step createStep(Map<String, String> definitionOptions) {
-return createFilesStep(paths, definitionOptions);
-}
+    return createFilesStep(paths, definitionOptions);
+  }
 
-static Step createFilesStep(String paths, Map<String, String> definitionOptions) {
+  static Step createFilesStep(String paths, Map<String, String> definitionOptions) {
     StringJoiner definition = new StringJoiner("&", paths + "?", "");
     definitionOptions.forEach(
         (name, value) ->

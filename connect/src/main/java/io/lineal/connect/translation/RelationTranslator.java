@@ -48,8 +48,6 @@ final class RelationTranslator {
     return expressions;
   }
 
-  
-
   List<Observation> getObservations() {
     return observations;
   }

@@ -150,7 +150,12 @@ public sealed interface PlanNode {
       implements PlanNode {}
 
   /** Appends a BIGINT: among the rows with equal keys, the id of the least by order and then id. */
-  record FirstRowMark(PlanNode input, List<Integer> keyColumns, int orderColumn, int rowIdColumn, List<DataType> outputTypes)
+  record FirstRowMark(
+      PlanNode input,
+      List<Integer> keyColumns,
+      int orderColumn,
+      int rowIdColumn,
+      List<DataType> outputTypes)
       implements PlanNode {}
 
   /** One row per task, which is NULL except for the task's default row id. */

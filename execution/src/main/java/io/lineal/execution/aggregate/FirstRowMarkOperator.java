@@ -43,8 +43,8 @@ public final class FirstRowMarkOperator implements Operator {
   private int[] selectedRows = new int[0];
   private long[] leastRowIds = new long[0];
 
-/** For each group, the least value of the order column. */
-private long[] leastRanks = new long[0];
+  /** For each group, the least value of the order column. */
+  private long[] leastRanks = new long[0];
 
   public FirstRowMarkOperator(
       BatchResources resources, Operator input, PlanNode.FirstRowMark node) {
@@ -135,20 +135,21 @@ private long[] leastRanks = new long[0];
     }
     if (leastRowIds.length < table.getGroupCount()) {
       leastRowIds = Heap.copyArray(leastRowIds, 2 * table.getGroupCount());
-leastRanks = Heap.copyArray(leastRanks, leastRowIds.length);
-}
+      leastRanks = Heap.copyArray(leastRanks, leastRowIds.length);
+    }
     Arrays.fill(leastRowIds, oldGroupCount, table.getGroupCount(), Long.MAX_VALUE);
     Arrays.fill(leastRanks, oldGroupCount, table.getGroupCount(), Long.MAX_VALUE);
-long[] rowIds = getRowIds(page);
-long[] ranks = ((LongColumn) page.getColumn(node.orderColumn()).flatten()).values();
-for (int i = 0; i < rows.length; i++) {
-int group = groupIds[i];
-long rank = ranks[rows[i]];
-if (rank < leastRanks[group] || (rank == leastRanks[group] && rowIds[rows[i]] < leastRowIds[group])) {
-leastRanks[group] = rank;
-leastRowIds[group] = rowIds[rows[i]];
-}
-}
+    long[] rowIds = getRowIds(page);
+    long[] ranks = ((LongColumn) page.getColumn(node.orderColumn()).flatten()).values();
+    for (int i = 0; i < rows.length; i++) {
+      int group = groupIds[i];
+      long rank = ranks[rows[i]];
+      if (rank < leastRanks[group]
+          || (rank == leastRanks[group] && rowIds[rows[i]] < leastRowIds[group])) {
+        leastRanks[group] = rank;
+        leastRowIds[group] = rowIds[rows[i]];
+      }
+    }
     return new GroupedPage(page, rows, groupIds);
   }
 
@@ -182,7 +183,7 @@ leastRowIds[group] = rowIds[rows[i]];
       table = new KeyTable(keyTypes);
       filter = new RepeatFilter(keyTypes);
       leastRowIds = new long[0];
-leastRanks = new long[0];
-}
+      leastRanks = new long[0];
+    }
   }
 }

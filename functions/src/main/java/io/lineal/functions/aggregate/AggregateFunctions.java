@@ -184,18 +184,29 @@ public final class AggregateFunctions {
         family,
         "regr_slope(DOUBLE, DOUBLE)",
         moments -> moments.squaresY() == 0 ? null : moments.products() / moments.squaresY());
-// The first argument of a regression, which Moments calls x, is the dependent variable.
-defineMoments(family, "regr_avgy(DOUBLE, DOUBLE)", Moments::meanX);
-defineMoments(family, "regr_avgx(DOUBLE, DOUBLE)", Moments::meanY);
-defineMoments(family, "regr_syy(DOUBLE, DOUBLE)", Moments::squaresX);
-defineMoments(family, "regr_sxx(DOUBLE, DOUBLE)", Moments::squaresY);
-defineMoments(family, "regr_sxy(DOUBLE, DOUBLE)", Moments::products);
-defineMoments(family, "regr_intercept(DOUBLE, DOUBLE)", moments -> moments.squaresY() == 0 ? null : moments.meanX() - moments.products() / moments.squaresY() * moments.meanY());
-defineMoments(family, "regr_r2(DOUBLE, DOUBLE)", AggregateFunctions::computeDetermination);
-for (String name : List.of("skewness", "kurtosis")) {
-family.defineAggregate(name + "(DOUBLE) -> DOUBLE", ORDER_SENSITIVE, EmptyResult.NULL).implementAggregate((binding, _) -> new ShapeAccumulator(binding, name.equals("kurtosis")));
-}
-family.defineAggregate("product(DOUBLE) -> DOUBLE", ORDER_SENSITIVE, EmptyResult.NULL).implementAggregate((binding, _) -> new ProductAccumulator(binding));
+    // The first argument of a regression, which Moments calls x, is the dependent variable.
+    defineMoments(family, "regr_avgy(DOUBLE, DOUBLE)", Moments::meanX);
+    defineMoments(family, "regr_avgx(DOUBLE, DOUBLE)", Moments::meanY);
+    defineMoments(family, "regr_syy(DOUBLE, DOUBLE)", Moments::squaresX);
+    defineMoments(family, "regr_sxx(DOUBLE, DOUBLE)", Moments::squaresY);
+    defineMoments(family, "regr_sxy(DOUBLE, DOUBLE)", Moments::products);
+    defineMoments(
+        family,
+        "regr_intercept(DOUBLE, DOUBLE)",
+        moments ->
+            moments.squaresY() == 0
+                ? null
+                : moments.meanX() - moments.products() / moments.squaresY() * moments.meanY());
+    defineMoments(family, "regr_r2(DOUBLE, DOUBLE)", AggregateFunctions::computeDetermination);
+    for (String name : List.of("skewness", "kurtosis")) {
+      family
+          .defineAggregate(name + "(DOUBLE) -> DOUBLE", ORDER_SENSITIVE, EmptyResult.NULL)
+          .implementAggregate(
+              (binding, _) -> new ShapeAccumulator(binding, name.equals("kurtosis")));
+    }
+    family
+        .defineAggregate("product(DOUBLE) -> DOUBLE", ORDER_SENSITIVE, EmptyResult.NULL)
+        .implementAggregate((binding, _) -> new ProductAccumulator(binding));
     family
         .defineAggregate(
             "approx_count_distinct(ANY, DOUBLE?) -> BIGINT", DETERMINISTIC, EmptyResult.ZERO)
@@ -291,13 +302,15 @@ family.defineAggregate("product(DOUBLE) -> DOUBLE", ORDER_SENSITIVE, EmptyResult
   }
 
   private static @Nullable Double computeDetermination(Moments moments) {
-if (moments.squaresY() == 0) {
-return null;
-}
-return moments.squaresX() == 0 ? 1 : moments.products() * moments.products() / (moments.squaresX() * moments.squaresY());
-}
+    if (moments.squaresY() == 0) {
+      return null;
+    }
+    return moments.squaresX() == 0
+        ? 1
+        : moments.products() * moments.products() / (moments.squaresX() * moments.squaresY());
+  }
 
-private static void defineMoments(
+  private static void defineMoments(
       FunctionFamily family,
       String call,
       Function<Moments, @Nullable Double> statistic,

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /** Variance and correlation from central moments, merged by Chan's pairwise formula. */
 final class MomentsAccumulator extends FixedWidthAccumulator {
   /** The sums of the squared deviations of x and y, and of their products. */
-  record Moments(long count, double squaresX, double squaresY, double products, double meanX, double meanY) {}
+  record Moments(
+      long count, double squaresX, double squaresY, double products, double meanX, double meanY) {}
 
   private static final int COUNT = 0;
   private static final int MEAN_X = 1;
@@ -96,7 +97,9 @@ final class MomentsAccumulator extends FixedWidthAccumulator {
               states[base + COUNT],
               getField(base, SQUARES_X),
               getField(base, SQUARES_Y),
-              getField(base, PRODUCTS), getField(base, MEAN_X), getField(base, MEAN_Y));
+              getField(base, PRODUCTS),
+              getField(base, MEAN_X),
+              getField(base, MEAN_Y));
       JavaValues.appendValue(
           DataType.DOUBLE, output, moments.count() == 0 ? null : statistic.apply(moments));
     }

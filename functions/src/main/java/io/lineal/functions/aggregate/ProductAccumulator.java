@@ -1,10 +1,11 @@
 package io.lineal.functions.aggregate;
 
-import io.lineal.functions.catalog.Binding;
 import io.lineal.core.column.Column;
-import io.lineal.functions.value.Columns;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
+import io.lineal.functions.catalog.Binding;
+import io.lineal.functions.value.Columns;
+
 /** Multiplies doubles. A state is the count of the factors and the bits of their product. */
 final class ProductAccumulator extends FixedWidthAccumulator {
   ProductAccumulator(Binding binding) {
@@ -35,11 +36,14 @@ final class ProductAccumulator extends FixedWidthAccumulator {
     int rowCount = arguments.rowCount();
     return new Page(
         rowCount,
-        new Column[] {countRows(findIncompleteRows(arguments), rowCount), removeNulls(arguments.getColumn(0))});
+        new Column[] {
+          countRows(findIncompleteRows(arguments), rowCount), removeNulls(arguments.getColumn(0))
+        });
   }
 
   @Override
   public Column getResults(int firstGroup, int count) {
-    return new LongColumn(count, copyField(1, firstGroup, count), findEmptyGroups(0, firstGroup, count));
+    return new LongColumn(
+        count, copyField(1, firstGroup, count), findEmptyGroups(0, firstGroup, count));
   }
 }

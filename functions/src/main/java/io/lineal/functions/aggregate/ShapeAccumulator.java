@@ -1,15 +1,16 @@
 package io.lineal.functions.aggregate;
 
-import java.util.Arrays;
-import io.lineal.functions.catalog.Binding;
-import io.lineal.core.column.Column;
-import io.lineal.core.column.ColumnBuilder;
-import io.lineal.functions.value.Columns;
-import io.lineal.core.type.DataType;
-import io.lineal.core.column.JavaValues;
-import io.lineal.core.column.Page;
 import static java.lang.Double.doubleToRawLongBits;
 import static java.lang.Double.longBitsToDouble;
+
+import io.lineal.core.column.Column;
+import io.lineal.core.column.ColumnBuilder;
+import io.lineal.core.column.JavaValues;
+import io.lineal.core.column.Page;
+import io.lineal.core.type.DataType;
+import io.lineal.functions.catalog.Binding;
+import io.lineal.functions.value.Columns;
+import java.util.Arrays;
 
 /** Skewness and excess kurtosis, from central moments that Pébay's pairwise formulas merge. */
 final class ShapeAccumulator extends FixedWidthAccumulator {
@@ -60,7 +61,10 @@ final class ShapeAccumulator extends FixedWidthAccumulator {
         FOURTH_POWERS,
         longBitsToDouble(input[FOURTH_POWERS][row])
             + spread * delta * delta * (1 - 3 * oldShare * newShare)
-            + 6 * delta * delta * (oldShare * oldShare * newSquares + newShare * newShare * oldSquares)
+            + 6
+                * delta
+                * delta
+                * (oldShare * oldShare * newSquares + newShare * newShare * oldSquares)
             + 4 * delta * (oldShare * newCubes - newShare * getField(base, CUBES)));
     addToField(
         base,
@@ -90,7 +94,9 @@ final class ShapeAccumulator extends FixedWidthAccumulator {
       double result =
           isKurtosis
               ? rowCount * getField(base, FOURTH_POWERS) / (squares * squares) - 3
-              : Math.sqrt(rowCount) * getField(base, CUBES) / Math.sqrt(squares * squares * squares);
+              : Math.sqrt(rowCount)
+                  * getField(base, CUBES)
+                  / Math.sqrt(squares * squares * squares);
       JavaValues.appendValue(DataType.DOUBLE, output, squares == 0 ? null : result);
     }
     return output.build();

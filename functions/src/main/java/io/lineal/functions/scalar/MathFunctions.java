@@ -168,11 +168,13 @@ public final class MathFunctions {
     defineUnary(family, "cosh", StrictMath::cosh);
     defineUnary(family, "tanh", StrictMath::tanh);
     defineUnary(family, "sec", value -> 1 / StrictMath.cos(value));
-defineUnary(family, "csc", value -> 1 / StrictMath.sin(value));
-defineUnary(family, "acosh", value -> value < 1 ? Double.NaN : invertHyperbolic(value, -1));
-defineUnary(family, "asinh", value -> Math.copySign(invertHyperbolic(Math.abs(value), 1), value));
-defineUnary(family, "atanh", value -> 0.5 * (StrictMath.log1p(value) - StrictMath.log1p(-value)));
-defineUnary(family, "degrees", Math::toDegrees);
+    defineUnary(family, "csc", value -> 1 / StrictMath.sin(value));
+    defineUnary(family, "acosh", value -> value < 1 ? Double.NaN : invertHyperbolic(value, -1));
+    defineUnary(
+        family, "asinh", value -> Math.copySign(invertHyperbolic(Math.abs(value), 1), value));
+    defineUnary(
+        family, "atanh", value -> 0.5 * (StrictMath.log1p(value) - StrictMath.log1p(-value)));
+    defineUnary(family, "degrees", Math::toDegrees);
     defineUnary(family, "radians", Math::toRadians);
     defineBinary(family, "atan2", (y, x) -> StrictMath.atan2(y + 0.0, x + 0.0));
     family.define("pi() -> DOUBLE", TOTAL).implementKernel(Kernels.computeDouble(_ -> Math.PI));
@@ -222,11 +224,13 @@ defineUnary(family, "degrees", Math::toDegrees);
   }
 
   /** Returns ln(x + sqrt(x * x + offset)), without an overflow of the square. */
-private static double invertHyperbolic(double value, int offset) {
-return value > 1e150 ? StrictMath.log(value) + StrictMath.log(2) : StrictMath.log(value + Math.sqrt(value * value + offset));
-}
+  private static double invertHyperbolic(double value, int offset) {
+    return value > 1e150
+        ? StrictMath.log(value) + StrictMath.log(2)
+        : StrictMath.log(value + Math.sqrt(value * value + offset));
+  }
 
-private static void defineUnary(
+  private static void defineUnary(
       FunctionFamily family, String name, DoubleUnaryOperator function, String... aliases) {
     family
         .define(name + "(DOUBLE) -> DOUBLE", TOTAL)

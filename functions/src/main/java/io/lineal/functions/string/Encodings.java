@@ -49,26 +49,30 @@ final class Encodings {
         "unbase64(STRING) -> BINARY",
         FALLIBLE,
         row -> Base64.getMimeDecoder().decode(row.getSlice(0).copyBytes()));
-    family.defineObject("to_binary(STRING, STRING?) -> BINARY", FALLIBLE, Encodings::parseBinary).addTryVariant("try_to_binary");
-family.defineObject("encode(STRING, STRING) -> BINARY", FALLIBLE, Encodings::encodeText);
+    family
+        .defineObject("to_binary(STRING, STRING?) -> BINARY", FALLIBLE, Encodings::parseBinary)
+        .addTryVariant("try_to_binary");
+    family.defineObject("encode(STRING, STRING) -> BINARY", FALLIBLE, Encodings::encodeText);
     family.defineObject("decode(BINARY, STRING) -> STRING", FALLIBLE, Encodings::decodeText);
   }
 
   private static byte[] parseBinary(Arguments row) {
-String format = row.getArgumentCount() > 1 ? row.getString(1).toLowerCase(Locale.ROOT) : "hex";
-byte[] bytes = switch (format) {
-case "hex" -> parseHex(row.getString(0));
-case "utf-8", "utf8" -> row.getSlice(0).copyBytes();
-case "base64" -> Base64.getDecoder().decode(row.getString(0).replaceAll("\\s", ""));
-default -> throw RowErrors.createInvalidArgument("the format must be hex, base64 or utf-8");
-};
-if (bytes == null) {
-throw RowErrors.createInvalidArgument("the string is not hexadecimal");
-}
-return bytes;
-}
+    String format = row.getArgumentCount() > 1 ? row.getString(1).toLowerCase(Locale.ROOT) : "hex";
+    byte[] bytes =
+        switch (format) {
+          case "hex" -> parseHex(row.getString(0));
+          case "utf-8", "utf8" -> row.getSlice(0).copyBytes();
+          case "base64" -> Base64.getDecoder().decode(row.getString(0).replaceAll("\\s", ""));
+          default ->
+              throw RowErrors.createInvalidArgument("the format must be hex, base64 or utf-8");
+        };
+    if (bytes == null) {
+      throw RowErrors.createInvalidArgument("the string is not hexadecimal");
+    }
+    return bytes;
+  }
 
-private static byte @Nullable [] parseHex(String digits) {
+  private static byte @Nullable [] parseHex(String digits) {
     return digits.chars().allMatch(HexFormat::isHexDigit)
         ? HexFormat.of().parseHex(digits.length() % 2 == 0 ? digits : "0" + digits)
         : null;

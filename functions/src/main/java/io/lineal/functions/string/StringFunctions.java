@@ -36,8 +36,8 @@ public final class StringFunctions {
         .implementPerCall(site -> createLike(site, true));
     Substrings.defineFunctions(family);
     Concatenation.defineFunctions(family);
-TextCodes.defineFunctions(family);
-XmlFunctions.defineFunctions(family);
+    TextCodes.defineFunctions(family);
+    XmlFunctions.defineFunctions(family);
     defineSearches(family);
     family
         .define("lower(STRING) -> STRING", TOTAL)

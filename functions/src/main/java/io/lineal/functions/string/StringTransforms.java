@@ -53,9 +53,9 @@ final class StringTransforms {
         "levenshtein(STRING, STRING, INT?) -> INT",
         FALLIBLE,
         row -> {
-long distance = computeEditDistance(getCodePoints(row, 0), getCodePoints(row, 1));
-return distance <= row.getInt(2, Integer.MAX_VALUE) ? distance : -1;
-});
+          long distance = computeEditDistance(getCodePoints(row, 0), getCodePoints(row, 1));
+          return distance <= row.getInt(2, Integer.MAX_VALUE) ? distance : -1;
+        });
     family
         .define("elt(INT, STRING, STRING...) -> STRING", FALLIBLE)
         .acceptNulls()

@@ -1,12 +1,13 @@
 package io.lineal.functions.string;
 
-import io.lineal.functions.kernel.Arguments;
-import io.lineal.functions.catalog.FunctionFamily;
-import org.jspecify.annotations.Nullable;
-import io.lineal.functions.kernel.RowErrors;
-import com.google.common.base.Ascii;
 import static io.lineal.functions.catalog.FunctionProperties.FALLIBLE;
 import static io.lineal.functions.catalog.FunctionProperties.TOTAL;
+
+import com.google.common.base.Ascii;
+import io.lineal.functions.catalog.FunctionFamily;
+import io.lineal.functions.kernel.Arguments;
+import io.lineal.functions.kernel.RowErrors;
+import org.jspecify.annotations.Nullable;
 
 /** Functions that replace the characters of a string by their class or their sound. */
 final class TextCodes {
@@ -17,9 +18,13 @@ final class TextCodes {
 
   static void defineFunctions(FunctionFamily family) {
     family
-        .defineObject("mask(STRING, STRING?, STRING?, STRING?, STRING?) -> STRING", FALLIBLE, TextCodes::maskText)
+        .defineObject(
+            "mask(STRING, STRING?, STRING?, STRING?, STRING?) -> STRING",
+            FALLIBLE,
+            TextCodes::maskText)
         .acceptNulls();
-    family.defineObject("soundex(STRING) -> STRING", TOTAL, row -> computeSoundex(row.getString(0)));
+    family.defineObject(
+        "soundex(STRING) -> STRING", TOTAL, row -> computeSoundex(row.getString(0)));
   }
 
   /** The arguments replace capitals, small letters, digits and the rest. NULL keeps them. */

@@ -1,17 +1,17 @@
 package io.lineal.functions.string;
 
-import io.lineal.functions.kernel.Arguments;
-import java.util.ArrayList;
-import java.util.function.Function;
-import io.lineal.functions.catalog.FunctionFamily;
-import java.io.IOException;
-import io.lineal.functions.kernel.Kernels;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.lineal.functions.kernel.RowErrors;
-import java.util.function.UnaryOperator;
 import static io.lineal.functions.catalog.FunctionProperties.FALLIBLE;
 
+import io.lineal.functions.catalog.FunctionFamily;
+import io.lineal.functions.kernel.Arguments;
+import io.lineal.functions.kernel.Kernels;
+import io.lineal.functions.kernel.RowErrors;
+import java.io.IOException;
+import java.io.StringReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import javax.xml.XMLConstants;
 import javax.xml.namespace.QName;
 import javax.xml.parsers.DocumentBuilder;
@@ -21,18 +21,23 @@ import javax.xml.xpath.XPath;
 import javax.xml.xpath.XPathConstants;
 import javax.xml.xpath.XPathExpressionException;
 import javax.xml.xpath.XPathFactory;
+import org.jspecify.annotations.Nullable;
 import org.w3c.dom.NodeList;
 import org.xml.sax.InputSource;
 import org.xml.sax.SAXException;
 import org.xml.sax.helpers.DefaultHandler;
-import java.io.StringReader;
 
 /** The XPath functions. A document type is refused, so no document can name a file or a URL. */
 final class XmlFunctions {
   private XmlFunctions() {}
 
   static void defineFunctions(FunctionFamily family) {
-    defineFunction(family, "xpath", "ARRAY<STRING>", XPathConstants.NODESET, nodes -> listValues((NodeList) nodes));
+    defineFunction(
+        family,
+        "xpath",
+        "ARRAY<STRING>",
+        XPathConstants.NODESET,
+        nodes -> listValues((NodeList) nodes));
     defineFunction(family, "xpath_string", "STRING", XPathConstants.STRING, text -> text);
     defineFunction(family, "xpath_boolean", "BOOLEAN", XPathConstants.BOOLEAN, flag -> flag);
     defineNumber(family, "xpath_double", "DOUBLE", Double::doubleValue);
@@ -43,11 +48,18 @@ final class XmlFunctions {
     defineNumber(family, "xpath_short", "SMALLINT", Double::shortValue);
   }
 
-  private static void defineNumber(FunctionFamily family, String name, String type, Function<Double, Object> conversion) {
-    defineFunction(family, name, type, XPathConstants.NUMBER, number -> conversion.apply((Double) number));
+  private static void defineNumber(
+      FunctionFamily family, String name, String type, Function<Double, Object> conversion) {
+    defineFunction(
+        family, name, type, XPathConstants.NUMBER, number -> conversion.apply((Double) number));
   }
 
-  private static void defineFunction(FunctionFamily family, String name, String type, QName resultKind, UnaryOperator<Object> conversion) {
+  private static void defineFunction(
+      FunctionFamily family,
+      String name,
+      String type,
+      QName resultKind,
+      UnaryOperator<Object> conversion) {
     family
         .define(name + "(STRING, STRING) -> " + type, FALLIBLE)
         .implementPerCall(
@@ -62,9 +74,13 @@ final class XmlFunctions {
             });
   }
 
-  private static Object evaluatePath(Arguments row, DocumentBuilder parser, XPath path, QName resultKind) {
+  private static Object evaluatePath(
+      Arguments row, DocumentBuilder parser, XPath path, QName resultKind) {
     try {
-      return path.evaluate(row.getString(1), parser.parse(new InputSource(new StringReader(row.getString(0)))), resultKind);
+      return path.evaluate(
+          row.getString(1),
+          parser.parse(new InputSource(new StringReader(row.getString(0)))),
+          resultKind);
     } catch (XPathExpressionException | SAXException | IOException e) {
       throw RowErrors.createInvalidArgument(String.valueOf(e.getMessage()));
     }

@@ -1,11 +1,11 @@
 package io.lineal.planner.analyzer;
 
-import io.lineal.planner.logical.Expressions;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.Functions;
 import io.lineal.planner.analyzer.FrameProjections.Item;
 import io.lineal.planner.logical.Assignment;
+import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.parser.Frame;
@@ -126,7 +126,10 @@ final class FrameAggregations {
                     ? FrameProjections.createItem(
                         Frame.getExpression(item), names.getColumnName(Frame.getExpression(item)))
                     : item);
-    List<SqlNode> values = Lists.map(step.syntax().getExpressions(3), value -> FrameProjections.createItem(value, getValueName(value, step.context())));
+    List<SqlNode> values =
+        Lists.map(
+            step.syntax().getExpressions(3),
+            value -> FrameProjections.createItem(value, getValueName(value, step.context())));
     Relation output =
         PivotAnalyzer.analyzePivot(
             new Syntax.Pivot(step.getNode(), aggregates, pivotName, values),
@@ -138,11 +141,17 @@ final class FrameAggregations {
   }
 
   private static String getValueName(SqlNode value, QueryContext context) {
-return Expressions.isNull(ExpressionAnalyzer.analyzeConstant(context, value, "pivot")) ? "null" : (String) context.evaluateConstant(Syntax.wrap(new Syntax.Cast(value, DataType.STRING, false), value), DataType.STRING, "pivot");
-}
+    return Expressions.isNull(ExpressionAnalyzer.analyzeConstant(context, value, "pivot"))
+        ? "null"
+        : (String)
+            context.evaluateConstant(
+                Syntax.wrap(new Syntax.Cast(value, DataType.STRING, false), value),
+                DataType.STRING,
+                "pivot");
+  }
 
-/**
- * Analyzes {@code unpivot(input)(name column, value column)(id, ...)(value, ...)}. Without the
+  /**
+   * Analyzes {@code unpivot(input)(name column, value column)(id, ...)(value, ...)}. Without the
    * last list, the values are all columns that are no ids.
    */
   static FrameRows unpivotRows(FrameStep step) {

@@ -102,10 +102,10 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
           node, call.name() + " must be a whole select item or a LATERAL VIEW");
     }
     if (DerivedFunctions.isDefined(call)) {
-return DerivedFunctions.analyzeCall(this);
-}
-return switch (call.name()) {
-case "grouping" -> analyzeIndicator(DataType.TINYINT);
+      return DerivedFunctions.analyzeCall(this);
+    }
+    return switch (call.name()) {
+      case "grouping" -> analyzeIndicator(DataType.TINYINT);
       case "grouping_id" -> analyzeIndicator(DataType.BIGINT);
       case TimeWindow.NAME -> TimeWindow.resolveCall(this);
       case FileNameTable.FUNCTION_NAME -> FileNameTable.resolveCall(this);

@@ -142,7 +142,9 @@ record Generator(ExpressionAnalyzer analyzer, SqlNode node, String name, boolean
   private Expression stackRows(long rowCount, List<Expression> values) {
     if (rowCount < 1 || rowCount > Math.max(values.size(), 1000)) {
       throw SqlErrors.createInvalid(
-          node, "stack needs a row count of 1 to %d, not %d".formatted(Math.max(values.size(), 1000), rowCount));
+          node,
+          "stack needs a row count of 1 to %d, not %d"
+              .formatted(Math.max(values.size(), 1000), rowCount));
     }
     int width = Math.ceilDiv(values.size(), (int) rowCount);
     List<Expression> rows = new ArrayList<>();

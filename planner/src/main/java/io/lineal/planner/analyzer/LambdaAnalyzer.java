@@ -1,10 +1,10 @@
 package io.lineal.planner.analyzer;
 
-import io.lineal.planner.logical.Expressions;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Lambdas;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;
+import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Syntax;
@@ -25,10 +25,17 @@ record LambdaAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, Sql
   }
 
   Expression analyzeCall() {
-if (call.name().equals("map_zip_with") && call.arguments().size() == 3 && Syntax.unwrap(call.arguments().getLast()) instanceof Syntax.Lambda lambda) {
-return analyzer.context().factory().bindValues(Lists.map(call.arguments().subList(0, 2), analyzer::analyzeExpression), maps -> zipMaps(maps, lambda));
-}
-List<Expression> arguments = new ArrayList<>();
+    if (call.name().equals("map_zip_with")
+        && call.arguments().size() == 3
+        && Syntax.unwrap(call.arguments().getLast()) instanceof Syntax.Lambda lambda) {
+      return analyzer
+          .context()
+          .factory()
+          .bindValues(
+              Lists.map(call.arguments().subList(0, 2), analyzer::analyzeExpression),
+              maps -> zipMaps(maps, lambda));
+    }
+    List<Expression> arguments = new ArrayList<>();
     for (SqlNode argument : call.arguments()) {
       arguments.add(
           Syntax.unwrap(argument) instanceof Syntax.Lambda lambda
@@ -40,20 +47,36 @@ List<Expression> arguments = new ArrayList<>();
   }
 
   /** Applies a lambda of a key and both values to each key of either map. */
-private Expression zipMaps(List<Expression> maps, Syntax.Lambda lambda) {
-Expression keys = analyzer.createCall(node, "array_union", Lists.map(maps, map -> analyzer.createCall(node, "map_keys", map)));
-List<DataType> types = Lists.concat(List.of(keys.type().getElementType()), Lists.map(maps, map -> map.type().getValueType()));
-// The arguments of a lambda are its parameters and its body.
-List<Expression> parts = Expressions.getArguments(analyzeLambda(lambda, types, node));
-Expression key = parts.getFirst();
-Expression body = parts.getLast();
-for (int i = 0; i < maps.size(); i++) {
-body = Expressions.createCall("let", body.type(), analyzer.createCall(node, "get_item", maps.get(i), key), Lambdas.createLambda(List.of(parts.get(i + 1)), body));
-}
-return analyzer.createCall(node, "map_from_arrays", keys, analyzer.createCall(node, "transform", keys, Lambdas.createLambda(List.of(key), body)));
-}
+  private Expression zipMaps(List<Expression> maps, Syntax.Lambda lambda) {
+    Expression keys =
+        analyzer.createCall(
+            node,
+            "array_union",
+            Lists.map(maps, map -> analyzer.createCall(node, "map_keys", map)));
+    List<DataType> types =
+        Lists.concat(
+            List.of(keys.type().getElementType()),
+            Lists.map(maps, map -> map.type().getValueType()));
+    // The arguments of a lambda are its parameters and its body.
+    List<Expression> parts = Expressions.getArguments(analyzeLambda(lambda, types, node));
+    Expression key = parts.getFirst();
+    Expression body = parts.getLast();
+    for (int i = 0; i < maps.size(); i++) {
+      body =
+          Expressions.createCall(
+              "let",
+              body.type(),
+              analyzer.createCall(node, "get_item", maps.get(i), key),
+              Lambdas.createLambda(List.of(parts.get(i + 1)), body));
+    }
+    return analyzer.createCall(
+        node,
+        "map_from_arrays",
+        keys,
+        analyzer.createCall(node, "transform", keys, Lambdas.createLambda(List.of(key), body)));
+  }
 
-private List<DataType> getParameterTypes(List<Expression> preceding, int declaredCount) {
+  private List<DataType> getParameterTypes(List<Expression> preceding, int declaredCount) {
     TypeKind inputKind = MAP_FUNCTIONS.contains(call.name()) ? TypeKind.MAP : TypeKind.ARRAY;
     DataType input = preceding.isEmpty() ? DataType.NULL : preceding.getFirst().type();
     if (input.kind() == inputKind) {

@@ -39,8 +39,10 @@ record NamedColumn(
   }
 
   /** A key that USING has hidden is no column of later steps. */
-NamedColumn addPlanId(String stepId) {
-return qualifiedOnly ? this : new NamedColumn(qualifier, name, column, qualifiedOnly, planIds.add(stepId));
+  NamedColumn addPlanId(String stepId) {
+    return qualifiedOnly
+        ? this
+        : new NamedColumn(qualifier, name, column, qualifiedOnly, planIds.add(stepId));
   }
 
   boolean isVisibleWith(@Nullable String referenceQualifier) {

@@ -28,7 +28,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.parser.SqlParserPos;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,10 +87,7 @@ final class Namespace {
   Map<String, SessionState.TemporaryView> describeViews() {
     Map<String, SessionState.TemporaryView> described = new TreeMap<>();
     views.forEach(
-        (key, view) ->
-            described.put(
-                key,
-                view.describeTemporaryView(names.getDefaultNamespace())));
+        (key, view) -> described.put(key, view.describeTemporaryView(names.getDefaultNamespace())));
     return described;
   }
 
@@ -140,17 +136,18 @@ final class Namespace {
     String key = getKey(statement.name());
     View view = new View(statement, names.findUsedNamespace());
     View replaced = views.put(key, view);
-if (replaced == null) {
-view.tableKeys.add(key);
-} else if (!statement.replace()) {
-throw SqlErrors.createInvalid(statement.name(), "View '" + key + "' exists; use CREATE OR REPLACE");
-} else {
-views.values().forEach(reader -> reader.keepReplacedView(key, replaced));
-view.offerReplacedView(key, replaced);
-}
-invalidateViews(new Dependency(key, true));
-resolveView(view, context);
-view.replacedViews.keySet().retainAll(view.viewKeys);
+    if (replaced == null) {
+      view.tableKeys.add(key);
+    } else if (!statement.replace()) {
+      throw SqlErrors.createInvalid(
+          statement.name(), "View '" + key + "' exists; use CREATE OR REPLACE");
+    } else {
+      views.values().forEach(reader -> reader.keepReplacedView(key, replaced));
+      view.offerReplacedView(key, replaced);
+    }
+    invalidateViews(new Dependency(key, true));
+    resolveView(view, context);
+    view.replacedViews.keySet().retainAll(view.viewKeys);
     // Only a statement that uses the view reads its tables.
     readKeys.clear();
   }
@@ -164,10 +161,10 @@ view.replacedViews.keySet().retainAll(view.viewKeys);
 
   void dropView(SqlIdentifier name) {
     View dropped = views.remove(getKey(name));
-if (dropped != null) {
-views.values().forEach(reader -> reader.keepReplacedView(getKey(name), dropped));
-}
-invalidateViews(new Dependency(getKey(name), true));
+    if (dropped != null) {
+      views.values().forEach(reader -> reader.keepReplacedView(getKey(name), dropped));
+    }
+    invalidateViews(new Dependency(getKey(name), true));
   }
 
   /** Analyzes the query of a view for the catalog, which would outlast any temporary view. */
@@ -322,13 +319,15 @@ invalidateViews(new Dependency(getKey(name), true));
 
   Relation readRelation(SqlIdentifier givenName, QueryContext context) {
     View reader = findOpenView();
-View replaced = reader == null ? null : reader.replacedViews.get(getKey(givenName));
-if (replaced != null || isView(givenName)) {
-if (reader != null) {
-reader.viewKeys.add(getKey(givenName));
-}
-return readView(replaced != null ? replaced : Objects.requireNonNull(views.get(getKey(givenName))), context);
-}
+    View replaced = reader == null ? null : reader.replacedViews.get(getKey(givenName));
+    if (replaced != null || isView(givenName)) {
+      if (reader != null) {
+        reader.viewKeys.add(getKey(givenName));
+      }
+      return readView(
+          replaced != null ? replaced : Objects.requireNonNull(views.get(getKey(givenName))),
+          context);
+    }
     if (reader != null) {
       reader.tableKeys.add(getKey(givenName));
     }

@@ -1,6 +1,5 @@
 package io.lineal.planner.analyzer;
 
-import io.lineal.planner.logical.Ordering;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
@@ -9,9 +8,9 @@ import io.lineal.planner.logical.Aggregation;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.Ordering;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.SeededCalls;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -64,8 +63,7 @@ final class RepeatableRows {
   private static @Nullable String findOrderDependence(
       LogicalNode node, Set<ColumnReference> needed, boolean needsIdentity) {
     return switch (node) {
-      case LogicalNode.Limit _
-          when needsIdentity || !isOrderedByNeededColumns(node, needed) ->
+      case LogicalNode.Limit _ when needsIdentity || !isOrderedByNeededColumns(node, needed) ->
           "a limit";
       case LogicalNode.Aggregate aggregate ->
           aggregate.aggregations().stream()
@@ -95,8 +93,9 @@ final class RepeatableRows {
         && Set.of("uuid", "assert_true", "raise_error").contains(call.function());
   }
 
-/** Rows that tie are then equal in all that matters. */
-private static boolean isOrderedByNeededColumns(LogicalNode limit, Set<ColumnReference> needed) {
-return Ordering.getColumns(Plans.findOrderings(limit)).containsAll(Lists.filter(limit.getColumns(), needed::contains));
-}
+  /** Rows that tie are then equal in all that matters. */
+  private static boolean isOrderedByNeededColumns(LogicalNode limit, Set<ColumnReference> needed) {
+    return Ordering.getColumns(Plans.findOrderings(limit))
+        .containsAll(Lists.filter(limit.getColumns(), needed::contains));
+  }
 }

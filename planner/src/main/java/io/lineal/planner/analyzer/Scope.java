@@ -1,9 +1,9 @@
 package io.lineal.planner.analyzer;
 
-import io.lineal.planner.parser.Frame;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Lists;
+import io.lineal.planner.parser.Frame;
 import io.lineal.planner.parser.SqlErrors;
 import java.util.List;
 import org.apache.calcite.sql.SqlNode;
@@ -46,7 +46,8 @@ record Scope(List<NamedColumn> columns, @Nullable Scope outer) {
   /** Returns the columns that a DataFrame step has emitted, in this scope and those around it. */
   Scope selectStep(String stepId) {
     return new Scope(
-        Lists.filter(columns, column -> column.qualifiedOnly() || column.planIds().contains(stepId)),
+        Lists.filter(
+            columns, column -> column.qualifiedOnly() || column.planIds().contains(stepId)),
         outer == null ? null : outer.selectStep(stepId));
   }
 
@@ -56,10 +57,13 @@ record Scope(List<NamedColumn> columns, @Nullable Scope outer) {
   }
 
   LinealException createUnknownColumnError(String name, SqlNode node) {
-String[] parts = name.split("\\.", 2);
-if (parts.length == 2 && Frame.isStepId(parts[0])) {
-return SqlErrors.createInvalid(node, "Column '%s' does not exist here: its DataFrame is no input, or the column was replaced or dropped since. The columns are %s".formatted(parts[1], formatNames(columns)));
-}
+    String[] parts = name.split("\\.", 2);
+    if (parts.length == 2 && Frame.isStepId(parts[0])) {
+      return SqlErrors.createInvalid(
+          node,
+          "Column '%s' does not exist here: its DataFrame is no input, or the column was replaced or dropped since. The columns are %s"
+              .formatted(parts[1], formatNames(columns)));
+    }
     return SqlErrors.createInvalid(
         node,
         "Column '%s' does not exist; the columns are %s".formatted(name, formatNames(columns)));

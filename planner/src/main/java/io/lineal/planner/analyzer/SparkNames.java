@@ -1,10 +1,10 @@
 package io.lineal.planner.analyzer;
 
-import io.lineal.core.type.Field;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.text.ValueFormatter;
 import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
 import io.lineal.core.type.TypeKind;
 import io.lineal.functions.type.TypeCoercion;
 import io.lineal.planner.logical.Lists;
@@ -116,10 +116,10 @@ record SparkNames(Scope scope, SourceText source) {
     private String formatCast(Syntax.Cast cast, SqlNode node) {
       String text = getText(node).toUpperCase(Locale.ROOT);
       String type = SqlText.formatType(cast.type());
-// A client's NaN or decimal is written with this operator, and counts as a literal.
-if (Syntax.unwrap(cast.operand()) instanceof Syntax.Constant && text.endsWith("::" + type)) {
-return format(cast.operand());
-}
+      // A client's NaN or decimal is written with this operator, and counts as a literal.
+      if (Syntax.unwrap(cast.operand()) instanceof Syntax.Constant && text.endsWith("::" + type)) {
+        return format(cast.operand());
+      }
       return text.startsWith(type + " ")
           ? "%s '%s'".formatted(type, format(cast.operand()))
           : "%s(%s AS %s)"
@@ -178,18 +178,24 @@ return format(cast.operand());
 
     /** Tells a field from a key of a map. Only the types of columns and fields are known here. */
     private boolean isFieldAccess(SqlCall access) {
-      if (!(Syntax.unwrap(access.operand(1)) instanceof Syntax.Constant(Literal key)) || !key.type().equals(DataType.STRING)) {
+      if (!(Syntax.unwrap(access.operand(1)) instanceof Syntax.Constant(Literal key))
+          || !key.type().equals(DataType.STRING)) {
         return false;
       }
       SqlNode operand = access.operand(0);
       if (operand instanceof SqlIdentifier name) {
-        return names.scope.columns().stream().noneMatch(column -> hasMap(new Field(column.name(), column.column().type()), name.names.getLast()));
+        return names.scope.columns().stream()
+            .noneMatch(
+                column ->
+                    hasMap(new Field(column.name(), column.column().type()), name.names.getLast()));
       }
-      return !(Syntax.unwrap(operand) instanceof Syntax.FunctionCall call && call.name().matches("map(?!_entries).*|str_to_map|transform_(keys|values)"));
+      return !(Syntax.unwrap(operand) instanceof Syntax.FunctionCall call
+          && call.name().matches("map(?!_entries).*|str_to_map|transform_(keys|values)"));
     }
 
     private static boolean hasMap(Field field, String name) {
-      return (field.type().kind() == TypeKind.MAP && field.name().equalsIgnoreCase(name)) || field.type().children().stream().anyMatch(child -> hasMap(child, name));
+      return (field.type().kind() == TypeKind.MAP && field.name().equalsIgnoreCase(name))
+          || field.type().children().stream().anyMatch(child -> hasMap(child, name));
     }
 
     private String formatCall(Syntax.FunctionCall call) {

@@ -1,8 +1,5 @@
 package io.lineal.planner.analyzer;
 
-import java.util.HashMap;
-import io.lineal.planner.session.SessionState;
-import org.apache.calcite.sql.parser.SqlParserPos;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression.ColumnReference;
@@ -14,6 +11,8 @@ import io.lineal.planner.parser.ScriptParser;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.SqlText;
 import io.lineal.planner.parser.Statement;
+import io.lineal.planner.session.SessionState;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +21,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.parser.SqlParserPos;
 import org.jspecify.annotations.Nullable;
 
 /** A view's definition, and what its first analysis fixes for the later ones. */
@@ -35,12 +35,12 @@ final class View {
   final Set<String> tableKeys = new HashSet<>();
 
   /** The names that denote temporary views in this view. */
-final Set<String> viewKeys = new HashSet<>();
+  final Set<String> viewKeys = new HashSet<>();
 
-/** As in Spark, the view of a DataFrame keeps the views that it was defined on. */
-final Map<String, View> replacedViews = new HashMap<>();
+  /** As in Spark, the view of a DataFrame keeps the views that it was defined on. */
+  final Map<String, View> replacedViews = new HashMap<>();
 
-/** Of the unqualified names in the query; null for the warehouse's default. */
+  /** Of the unqualified names in the query; null for the warehouse's default. */
   final @Nullable List<String> namespace;
 
   private final @Nullable String catalogName;
@@ -76,34 +76,41 @@ final Map<String, View> replacedViews = new HashMap<>();
   }
 
   static View restoreView(String key, SessionState.TemporaryView stored) {
-View view = new View(new SqlIdentifier(key, new SqlParserPos(1, 1)), stored.definition(), false);
-view.tableKeys.addAll(stored.tableKeys());
-view.viewKeys.addAll(stored.viewKeys());
-stored.replacedViews().forEach((name, old) -> view.replacedViews.put(name, restoreView(name, old)));
-return view;
-}
+    View view =
+        new View(new SqlIdentifier(key, new SqlParserPos(1, 1)), stored.definition(), false);
+    view.tableKeys.addAll(stored.tableKeys());
+    view.viewKeys.addAll(stored.viewKeys());
+    stored
+        .replacedViews()
+        .forEach((name, old) -> view.replacedViews.put(name, restoreView(name, old)));
+    return view;
+  }
 
-SessionState.TemporaryView describeTemporaryView(List<String> defaultNamespace) {
-Map<String, SessionState.TemporaryView> replaced = new HashMap<>();
-replacedViews.forEach((key, old) -> replaced.put(key, old.describeTemporaryView(defaultNamespace)));
-return new SessionState.TemporaryView(createDefinition(defaultNamespace), tableKeys, viewKeys, replaced);
-}
+  SessionState.TemporaryView describeTemporaryView(List<String> defaultNamespace) {
+    Map<String, SessionState.TemporaryView> replaced = new HashMap<>();
+    replacedViews.forEach(
+        (key, old) -> replaced.put(key, old.describeTemporaryView(defaultNamespace)));
+    return new SessionState.TemporaryView(
+        createDefinition(defaultNamespace), tableKeys, viewKeys, replaced);
+  }
 
-/** Lets a DataFrame's view go on reading {@code old}, which has just lost the name {@code key}. */
-void keepReplacedView(String key, View old) {
-replacedViews.values().forEach(kept -> kept.keepReplacedView(key, old));
-if (viewKeys.contains(key) && !equals(old)) {
-offerReplacedView(key, old);
-}
-}
+  /**
+   * Lets a DataFrame's view go on reading {@code old}, which has just lost the name {@code key}.
+   */
+  void keepReplacedView(String key, View old) {
+    replacedViews.values().forEach(kept -> kept.keepReplacedView(key, old));
+    if (viewKeys.contains(key) && !equals(old)) {
+      offerReplacedView(key, old);
+    }
+  }
 
-void offerReplacedView(String key, View old) {
-if (text.startsWith("TABLE DATAFRAME")) {
-replacedViews.putIfAbsent(key, old);
-}
-}
+  void offerReplacedView(String key, View old) {
+    if (text.startsWith("TABLE DATAFRAME")) {
+      replacedViews.putIfAbsent(key, old);
+    }
+  }
 
-/** Removes the name that the view's author had for the catalog. */
+  /** Removes the name that the view's author had for the catalog. */
   List<String> removeCatalogName(List<String> parts) {
     return parts.size() > 1 && parts.getFirst().equalsIgnoreCase(catalogName)
         ? parts.subList(1, parts.size())

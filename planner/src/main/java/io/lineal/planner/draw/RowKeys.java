@@ -161,9 +161,12 @@ final class RowKeys {
 
   /** The least key of a group is cheaper to shuffle than its values, which digests can replace. */
   private KeyedPlan addToAggregate(Aggregate aggregate, KeyedPlan input) {
-    Aggregation call = factory.createAggregation(registry, "min", List.of(input.keyColumn()), null, SourcePosition.NONE);
-ColumnReference result = registry.createColumn(ColumnRegistry.ROW_KEY_NAME, call.column());
-Aggregation leastKey = call.mapColumns(column -> column.equals(call.column()) ? result : column);
+    Aggregation call =
+        factory.createAggregation(
+            registry, "min", List.of(input.keyColumn()), null, SourcePosition.NONE);
+    ColumnReference result = registry.createColumn(ColumnRegistry.ROW_KEY_NAME, call.column());
+    Aggregation leastKey =
+        call.mapColumns(column -> column.equals(call.column()) ? result : column);
     Aggregate keyed =
         new Aggregate(
             input.plan(), aggregate.keys(), Lists.append(aggregate.aggregations(), leastKey));

@@ -125,7 +125,11 @@ public record ExceptionRule(
         table instanceof Aggregate aggregate ? aggregate.keys() : List.of();
     Aggregate groups = digestKeys.apply(new Aggregate(rows.createPlan(), distinctKeys, List.of()));
     Aggregation leastKey = findLeastRowKey(table);
-ExceptionCriteria criteria = new ExceptionCriteria(rows, groups.keys(), leastKey == null ? rows.getRowId() : leastKey.column(),
+    ExceptionCriteria criteria =
+        new ExceptionCriteria(
+            rows,
+            groups.keys(),
+            leastKey == null ? rows.getRowId() : leastKey.column(),
             readsAllRows ? distinctKeys : List.of(),
             values.getConditions(),
             matches,
@@ -184,14 +188,16 @@ ExceptionCriteria criteria = new ExceptionCriteria(rows, groups.keys(), leastKey
       return input;
     }
     Aggregation leastKey = findLeastRowKey(aggregate);
-List<Aggregation> others = Lists.filter(aggregate.aggregations(), call -> !call.equals(leastKey));
-if (aggregate.keys().isEmpty() || !Lists.map(others, Aggregation::arguments).equals(List.of(List.of(rowId)))) {
-return null;
-}
-Map<ColumnReference, Expression> values = new LinkedHashMap<>(input.values());
-if (leastKey != null) {
-values.put(leastKey.column(), input.expandColumns(leastKey.arguments().getFirst()));
-}
+    List<Aggregation> others =
+        Lists.filter(aggregate.aggregations(), call -> !call.equals(leastKey));
+    if (aggregate.keys().isEmpty()
+        || !Lists.map(others, Aggregation::arguments).equals(List.of(List.of(rowId)))) {
+      return null;
+    }
+    Map<ColumnReference, Expression> values = new LinkedHashMap<>(input.values());
+    if (leastKey != null) {
+      values.put(leastKey.column(), input.expandColumns(leastKey.arguments().getFirst()));
+    }
     for (ColumnReference key : aggregate.keys()) {
       if (key.type().isFloatingPoint()) {
         Expression zero = factory.createCast(Expressions.createInt(0), key.type());
@@ -207,18 +213,23 @@ values.put(leastKey.column(), input.expandColumns(leastKey.arguments().getFirst(
   }
 
   /**
- * Returns the call that gives a group its key for seeded draws. The row with that key survives,
- * so the result is a value of that row.
- */
-private @Nullable Aggregation findLeastRowKey(LogicalNode plan) {
-return plan instanceof Aggregate aggregate ? aggregate.aggregations().stream().filter(call -> isRowKey(call.column())).findFirst().orElse(null) : null;
-}
+   * Returns the call that gives a group its key for seeded draws. The row with that key survives,
+   * so the result is a value of that row.
+   */
+  private @Nullable Aggregation findLeastRowKey(LogicalNode plan) {
+    return plan instanceof Aggregate aggregate
+        ? aggregate.aggregations().stream()
+            .filter(call -> isRowKey(call.column()))
+            .findFirst()
+            .orElse(null)
+        : null;
+  }
 
-private boolean isRowKey(ColumnReference column) {
-return registry.getName(column).equals(ColumnRegistry.ROW_KEY_NAME);
-}
+  private boolean isRowKey(ColumnReference column) {
+    return registry.getName(column).equals(ColumnRegistry.ROW_KEY_NAME);
+  }
 
-/** Each column must follow from the table's row, or be equal in all rows but the exceptions. */
+  /** Each column must follow from the table's row, or be equal in all rows but the exceptions. */
   private static boolean isRestorable(RowLookup lookup, RowFlow.Carried flow) {
     return flow.filters().isEmpty()
         && listInputColumns(lookup).stream()

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * with a frequent partition key is one without being compared. See journal/exception-rows.md.
  *
  * @param duplicateKeys of the rows that are equal in these columns, all but the one with the least
- * {@code survivorOrder}, and then the least row id, are dropped; empty to drop none
+ *     {@code survivorOrder}, and then the least row id, are dropped; empty to drop none
  * @param speculableKeys the columns behind {@code duplicateKeys}, which may be their digests; empty
  *     if the lookup may end before it has seen every row
  * @param conditions a row for which one of them is true is an exception
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record ExceptionCriteria(
     TableRows rows,
     List<ColumnReference> duplicateKeys,
-ColumnReference survivorOrder,
+    ColumnReference survivorOrder,
     List<ColumnReference> speculableKeys,
     List<Expression> conditions,
     List<Match> matches,

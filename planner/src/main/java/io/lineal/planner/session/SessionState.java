@@ -19,12 +19,18 @@ public record SessionState(
     @Nullable List<String> currentNamespace,
     Map<String, TemporaryView> temporaryViews) {
   /**
-   * {@code tableKeys} are the names that denote tables in the view, even if a later view has one, and {@code viewKeys} those that denote views. {@code replacedViews} has the earlier definitions that the view of a DataFrame still reads.
-*/
-public record TemporaryView(ViewDefinition definition, Set<String> tableKeys, Set<String> viewKeys, Map<String, TemporaryView> replacedViews) {
-public TemporaryView {
-viewKeys = Set.copyOf(viewKeys);
-replacedViews = Map.copyOf(replacedViews);
+   * {@code tableKeys} are the names that denote tables in the view, even if a later view has one,
+   * and {@code viewKeys} those that denote views. {@code replacedViews} has the earlier definitions
+   * that the view of a DataFrame still reads.
+   */
+  public record TemporaryView(
+      ViewDefinition definition,
+      Set<String> tableKeys,
+      Set<String> viewKeys,
+      Map<String, TemporaryView> replacedViews) {
+    public TemporaryView {
+      viewKeys = Set.copyOf(viewKeys);
+      replacedViews = Map.copyOf(replacedViews);
       tableKeys = Set.copyOf(tableKeys);
     }
   }

@@ -171,7 +171,9 @@ final class ExceptionPlanner {
         .withRoot(
             new PlanNode.FirstRowMark(
                 input.root(),
-                input.getIndexes(keys), Fragment.getIndex(criteria.survivorOrder(), input.columns()), Fragment.getIndex(rowId, input.columns()),
+                input.getIndexes(keys),
+                Fragment.getIndex(criteria.survivorOrder(), input.columns()),
+                Fragment.getIndex(rowId, input.columns()),
                 Fragment.getTypes(columns)),
             columns)
         .addColumns(

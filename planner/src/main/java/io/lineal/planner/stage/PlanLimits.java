@@ -16,8 +16,8 @@ import java.util.List;
 public final class PlanLimits {
   private static final int MAX_DEPTH = 400;
 
-/** Leaves room for the expressions, and for the operators around the chain. */
-private static final int MAX_CHAIN_LENGTH = 200;
+  /** Leaves room for the expressions, and for the operators around the chain. */
+  private static final int MAX_CHAIN_LENGTH = 200;
 
   /** As many nodes as the longest script has characters. */
   private static final long MAX_SIZE = 4 << 20;
@@ -61,14 +61,16 @@ private static final int MAX_CHAIN_LENGTH = 200;
   }
 
   static boolean hasLongChain(PlanNode root) {
-int length = 0;
-for (PlanNode node = root; node instanceof PlanNode.Project || node instanceof PlanNode.Filter; node = node.getInputs().getFirst()) {
-length++;
-}
-return length >= MAX_CHAIN_LENGTH;
-}
+    int length = 0;
+    for (PlanNode node = root;
+        node instanceof PlanNode.Project || node instanceof PlanNode.Filter;
+        node = node.getInputs().getFirst()) {
+      length++;
+    }
+    return length >= MAX_CHAIN_LENGTH;
+  }
 
-static void checkDepth(PlanNode root) {
+  static void checkDepth(PlanNode root) {
     int depth = measureDepth(root);
     if (depth > MAX_DEPTH) {
       throw new LinealException(

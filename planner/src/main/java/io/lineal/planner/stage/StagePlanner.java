@@ -136,12 +136,21 @@ public final class StagePlanner {
   }
 
   /** Ends the stage in a long chain of filters and projections. Each task keeps its rows. */
-private Fragment planChainInput(LogicalNode plan, List<ColumnReference> preferredKeys) {
-Fragment input = planFragment(plan, preferredKeys);
-return PlanLimits.hasLongChain(input.root()) ? graph.shuffleRows(input, Partitioning.ByTask::new, input.taskCount(), estimator.estimateSize(plan), "").withDistribution(input.distribution()) : input;
-}
+  private Fragment planChainInput(LogicalNode plan, List<ColumnReference> preferredKeys) {
+    Fragment input = planFragment(plan, preferredKeys);
+    return PlanLimits.hasLongChain(input.root())
+        ? graph
+            .shuffleRows(
+                input,
+                Partitioning.ByTask::new,
+                input.taskCount(),
+                estimator.estimateSize(plan),
+                "")
+            .withDistribution(input.distribution())
+        : input;
+  }
 
-private Fragment planValues(Values values) {
+  private Fragment planValues(Values values) {
     return createContext()
         .createSource(
             new PlanNode.Values(values.rows(), Fragment.getTypes(values.columns())),

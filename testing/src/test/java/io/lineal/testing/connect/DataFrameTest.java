@@ -1,19 +1,18 @@
 package io.lineal.testing.connect;
 
 import io.lineal.testing.process.LinealCommand;
-import java.nio.file.Path;
 import io.lineal.testing.process.ProcessCluster;
-import io.lineal.testsupport.Slow;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import io.lineal.testing.process.SparkClients;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import io.lineal.testsupport.Slow;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The programs in {@code resources/connect} have the assertions. */
 @Slow
 class DataFrameTest {
-  private static final Path PROGRAMS = LinealCommand.HOME.resolve("testing/src/test/resources/connect");
+  private static final Path PROGRAMS =
+      LinealCommand.HOME.resolve("testing/src/test/resources/connect");
 
   @TempDir Path directory;
 
@@ -32,7 +31,8 @@ class DataFrameTest {
   void hasTheResultsOfSpark() {
     try (ProcessCluster cluster = startCluster()) {
       SparkClients clients = new SparkClients(cluster, directory);
-      clients.runPython(PROGRAMS.resolve("programs.py"), "--digests=" + PROGRAMS.resolve("program-digests.txt"));
+      clients.runPython(
+          PROGRAMS.resolve("programs.py"), "--digests=" + PROGRAMS.resolve("program-digests.txt"));
       clients.runPython(
           PROGRAMS.resolve("doctests.py"),
           "--require-all",
@@ -47,6 +47,11 @@ class DataFrameTest {
   }
 
   private ProcessCluster startCluster() {
-    return new ProcessCluster(LinealCommand.DEFAULT, directory, "--workers=1", "--worker-cores=2", "--worker-memory=512m");
+    return new ProcessCluster(
+        LinealCommand.DEFAULT,
+        directory,
+        "--workers=1",
+        "--worker-cores=2",
+        "--worker-memory=512m");
   }
 }

@@ -134,13 +134,14 @@ class ExceptionRowsTest {
   }
 
   @Test
-void seededDrawsAreEqualWithoutExceptions() {
-String sql = SALTED_QUERY.replace("rand() * 2", "rand(7) * 1000").replace("SELECT tag,", "SELECT");
+  void seededDrawsAreEqualWithoutExceptions() {
+    String sql =
+        SALTED_QUERY.replace("rand() * 2", "rand(7) * 1000").replace("SELECT tag,", "SELECT");
 
-givesTheSameRows(true, sql);
-}
+    givesTheSameRows(true, sql);
+  }
 
-private static List<String> runQuery(JobPlan plan) {
+  private static List<String> runQuery(JobPlan plan) {
     return PlanRunner.runPlan(plan, directory).stream().map(Object::toString).sorted().toList();
   }
 

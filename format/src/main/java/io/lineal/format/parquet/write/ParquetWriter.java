@@ -1,6 +1,5 @@
 package io.lineal.format.parquet.write;
 
-import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.Release;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.Expression;
@@ -170,7 +169,11 @@ public final class ParquetWriter {
   private void finishRowGroup() {
     long start = content.getSize();
     List<WrittenChunk> written = new ArrayList<>();
-    RowGroup rowGroup = new RowGroup().setNum_rows(rowGroupRowCount).setFile_offset(start).setColumns(new ArrayList<>());
+    RowGroup rowGroup =
+        new RowGroup()
+            .setNum_rows(rowGroupRowCount)
+            .setFile_offset(start)
+            .setColumns(new ArrayList<>());
     long uncompressedBytes = 0;
     for (ChunkWriter chunk : chunks) {
       written.add(chunk.finishChunk(content));
