@@ -89,7 +89,7 @@ final class ShapeAccumulator extends FixedWidthAccumulator {
   public Column getResults(int firstGroup, int count) {
     ColumnBuilder output = ColumnBuilder.create(DataType.DOUBLE);
     for (int base = firstGroup * width; base < (firstGroup + count) * width; base += width) {
-      long rowCount = states[base + COUNT];
+      double rowCount = (double) states[base + COUNT];
       double squares = getField(base, SQUARES);
       double result =
           isKurtosis
