@@ -21,6 +21,28 @@ I expected the larger writes to halve the rest. They gained 18%, because my time
 
 A small GET costs 1 to 1.5 ms of CPU in a young JVM, nearly all in the SDK's request pipeline, so callers should read few large ranges. Using only the SDK's signer would remove most of that, and was not tried. The first request took 0.8 to 1.0 s of class loading, so the AOT training run includes S3 requests.
 
+## HTTPS
+
+A profile of the main job's production path, on 1 GB and a warm worker of a loaded machine, had 86 CPU s. GETs took 3.7 of them, the input cache 2.9, checkpoints 2.2, and other uploads and their threads about 3.
+The SDK's work per request was about 1.6 s of that, and the second CRC32C of a checkpoint 0.1 s. No single copy exceeded 0.9 s.
+
+The changes were timed with three threads that alternate 0.5 GB of PUTs and 0.5 GB of GETs, under the launcher's JIT options and without the start-up cache. Figures are the process's CPU s per GB.
+
+| Change | First 0.5 GB of PUTs | Later PUTs | Later GETs |
+| --- | --- | --- | --- |
+| None | 11.2, 11.0 | 1.8 to 2.1 | 2.6 to 3.2 |
+| **Compile `com.sun.crypto.provider` at a hundredth of the thresholds** | 4.8, 4.9 | 1.9 to 2.1 | 2.7 to 3.1 |
+| None, in a quieter series | 8.6, 8.5 | 1.3 to 1.8 | 1.8 to 2.5 |
+| A socket below TLS that reads 64 KiB and writes 128 KiB at a time; not kept | 9.4, 9.1 | 1.3 to 1.8 | 1.6 to 2.3 |
+
+The JDK's AES-GCM uses the processor's instructions only in code from C2, and the launcher's high thresholds delayed that by hundreds of megabytes. Each new process saves about 3 CPU s.
+
+**Wrong guess: system calls.** The JDK reads each record of 16 KiB with two of them, and writes it with one. Buffering lowered their time from 4.1 to 3.8 s per 10 GB, and its copies added 0.8 s.
+The kernel's cost is per byte. Warm, the ciphers take about 0.2 s per GB, so another cipher suite has little to gain, and was not tried.
+
+With `benchmarks/run main_job --production --running-cluster` on 1.1 GB and 4 loaded cores, the job took 50.6 and 45.8 CPU s per GB, and 0.3.0 took 41.1 and 48.8.
+The store's client is about an eighth of that, so it cannot bring the job to 0.65 of that release.
+
 ## Timeouts
 
 The SDK's retries are off: they do not cover reading the body, and one loop of ours counts and classifies every failure. A socket timeout does not end a blocked write. The first version limited an upload's duration by its size, which would also have cancelled slow uploads that were making progress on an overloaded server. The watchdog aborts only after a period without progress.
