@@ -8,9 +8,13 @@ Statement Insert(SqlNodeList withList) :
     List<PartitionField> partitionColumns = null;
     SqlNodeList columns = SqlNodeList.EMPTY;
     boolean byName = false;
+    SqlNode condition = null;
     final SqlNode query;
 }
 {
+    LOOKAHEAD({ isNext("OVERWRITE DIRECTORY") && (getToken(3).kind == STRING_VALUE || getToken(3).kind == USING) })
+    <IDENTIFIER> <IDENTIFIER> { return Export(withList); }
+|
     ( <INTO> { mode = WriteMode.APPEND; } | Word("OVERWRITE") { mode = WriteMode.OVERWRITE; } )
     [ <TABLE> ] table = CompoundIdentifier()
     [
@@ -28,10 +32,31 @@ Statement Insert(SqlNodeList withList) :
         // An optional group would be entered by the parenthesis of a query.
         {}
     )
+    [ LOOKAHEAD({ isNext("REPLACE WHERE") && mode == WriteMode.APPEND && partitionColumns == null }) <IDENTIFIER> condition = Where() ]
     query = OrderedQueryOrExpr(ExprContext.ACCEPT_QUERY) {
-        return new Statement.Write(table, mode, partitionColumns, partitionValues,
+        final Statement.Write write = new Statement.Write(table, mode, partitionColumns, partitionValues,
             Syntax.getNames(columns), byName, false, Map.of(), Map.of(), false, addWith(withList, query));
+        return condition == null ? write : Statement.ReplaceRows.create(withList, write, condition);
     }
+}
+
+Statement Export(SqlNodeList withList) :
+{
+    final SqlIdentifier keyword = new SqlIdentifier("DIRECTORY", ScriptParser.getParserPosition(token));
+    String path = null;
+    final String format;
+    final Map<String, String> properties = new LinkedHashMap<String, String>();
+    final SqlNode query;
+}
+{
+    [ path = Text() ]
+    (
+        <USING> format = Identifier() [ LOOKAHEAD({ isNext("OPTIONS") }) <IDENTIFIER> AddProperties(properties) ]
+    |
+        Word("STORED") <AS> Word("PARQUET") { format = "parquet"; }
+    )
+    query = OrderedQueryOrExpr(ExprContext.ACCEPT_QUERY)
+    { return new Statement.Export(keyword, path, format, properties, addWith(withList, query)); }
 }
 
 void AddPartition(List<PartitionField> columns, Map<String, SqlNode> values) :

@@ -130,7 +130,7 @@ String PropertyKey() :
     final SqlIdentifier key;
 }
 {
-    <STRING_VALUE> { return token.image; }
+    ( <STRING_VALUE> | <ESCAPE> ) { return token.image; }
 |
     key = CompoundIdentifier() { return String.join(".", key.names); }
 }

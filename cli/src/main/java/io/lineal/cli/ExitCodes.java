@@ -57,9 +57,10 @@ public final class ExitCodes {
 
   /** Prints the tables that a job created and its error, if any, and returns its exit code. */
   public static int reportOutcome(JobStatus status) {
-    // A mistyped name in INSERT creates a table, which would otherwise go unnoticed.
+    // A mistyped name in INSERT creates a table, which would otherwise go unnoticed. An export has
+    // a URI as its name.
     status.outputs().stream()
-        .filter(JobStatus.Output::created)
+        .filter(output -> output.created() && !output.table().contains("://"))
         .forEach(
             output ->
                 System.err.printf("Created table %s at %s%n", output.table(), output.location()));

@@ -118,6 +118,16 @@ public final class MountedStore implements Store {
   }
 
   @Override
+  public void copyObject(String sourceUri, String targetUri) {
+    runWrite(
+        targetUri,
+        () -> {
+          delegate.copyObject(sourceUri, targetUri);
+          return new Write(targetUri, true);
+        });
+  }
+
+  @Override
   public boolean putIfAbsent(String uri, byte[] content) {
     return runWrite(uri, () -> new Write(uri, delegate.putIfAbsent(uri, content))).isCreated();
   }

@@ -40,6 +40,18 @@ public interface Store extends RangeReader {
     return candidateUris.getFirst();
   }
 
+  /**
+   * Like {@link #putObject}, with the content of an immutable object in the same bucket or file
+   * system. {@code targetUri} never has another content.
+   */
+  default void copyObject(String sourceUri, String targetUri) {
+    byte[] content = readObject(sourceUri);
+    if (content == null) {
+      throw ObjectChangedException.createForMissingObject(sourceUri);
+    }
+    putObject(targetUri, List.of(ByteBuffer.wrap(content)));
+  }
+
   /** Atomically and durably creates an object. Returns false if it exists, maybe from our retry. */
   boolean putIfAbsent(String uri, byte[] content);
 

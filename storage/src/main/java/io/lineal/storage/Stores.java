@@ -58,6 +58,11 @@ public final class Stores implements Store, AutoCloseable {
   }
 
   @Override
+  public void copyObject(String sourceUri, String targetUri) {
+    selectStore(targetUri).copyObject(sourceUri, targetUri);
+  }
+
+  @Override
   public boolean putIfAbsent(String uri, byte[] content) {
     return selectStore(uri).putIfAbsent(uri, content);
   }

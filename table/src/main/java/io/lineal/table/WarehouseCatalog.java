@@ -69,6 +69,7 @@ public final class WarehouseCatalog implements Catalog {
   private final Map<String, PinnedTable> writtenTables = new LinkedHashMap<>();
 
   private final TargetLocator locator;
+  private final PlannedExports exports;
 
   /** Creates the catalog of one job; {@code definitions} maps NAME to PATH[?options]. */
   public WarehouseCatalog(
@@ -78,8 +79,10 @@ public final class WarehouseCatalog implements Catalog {
     this.resolver = new TableResolver(store, definitions, warehouse);
     this.locator = new TargetLocator(store, resolver);
     this.settings = settings;
+    this.exports = new PlannedExports(store, pinnedTables, this::checkWritable);
     this.metastore =
-        new WarehouseMetastore(this, resolver, settings.getValue(SqlSettings.CATALOG_NAME));
+        new WarehouseMetastore(
+            this, resolver, exports, settings.getValue(SqlSettings.CATALOG_NAME));
   }
 
   @Override
@@ -358,6 +361,7 @@ public final class WarehouseCatalog implements Catalog {
       PinnedTable table,
       TableUris uris,
       TableLayout layout) {
+    exports.addUses(List.of(uris.location(), uris.dataLocation()));
     table.writtenName = Objects.requireNonNullElse(table.writtenName, name);
     writtenTables.put(name.toLowerCase(Locale.ROOT), table);
     Snapshot latest = TableChanges.findLatestSnapshot(table.metadata, branch.name());
@@ -393,6 +397,7 @@ public final class WarehouseCatalog implements Catalog {
     if (catalog instanceof RestCatalog) {
       return null;
     }
+    exports.addUses(definition.getUris());
     return new PlainTables(store, resolver, settings)
         .openTable(name, definition, catalog != null, version);
   }

@@ -17,14 +17,25 @@ public final class WarehouseMetastore implements Metastore {
   private final PlannedViews views;
   private final PlannedTables tables;
   final WarehouseSnapshots snapshots;
+  private final PlannedExports exports;
 
-  WarehouseMetastore(WarehouseCatalog catalog, TableResolver resolver, String catalogName) {
+  WarehouseMetastore(
+      WarehouseCatalog catalog,
+      TableResolver resolver,
+      PlannedExports exports,
+      String catalogName) {
+    this.exports = exports;
     this.resolver = resolver;
     names = new PlannedNames(resolver, catalogName, name -> catalog.findSuffix(name) != null);
     namespaces = new PlannedNamespaces(resolver, catalog::checkWritable);
     views = new PlannedViews(resolver, names, namespaces, catalog::checkWritable);
     tables = new PlannedTables(catalog, resolver, names, views);
     snapshots = new WarehouseSnapshots(catalog, tables);
+  }
+
+  @Override
+  public Exports getExports() {
+    return exports;
   }
 
   @Override
@@ -65,7 +76,7 @@ public final class WarehouseMetastore implements Metastore {
             .flatMap(List::stream)
             .toList();
     return snapshots.createUpdate(
-        changes.isEmpty() ? null : resolver.getWarehouse().getUri(), changes);
+        changes.isEmpty() ? null : resolver.getWarehouse().getUri(), changes, exports.listUris());
   }
 
   /**

@@ -152,15 +152,16 @@ final class WarehouseSnapshots implements Metastore.Snapshots {
   }
 
   /** Returns null if nothing follows the last commit. */
-  @Nullable CatalogUpdate createUpdate(@Nullable String warehouse, List<CatalogChange> changes) {
+  @Nullable CatalogUpdate createUpdate(
+      @Nullable String warehouse, List<CatalogChange> changes, List<String> exportUris) {
     // The files of a dropped table are left to its removal.
     List<String> expiredNames =
         expiredTableNames.stream()
             .filter(name -> catalog.getWrittenTable(name).planned.findDefinition() != null)
             .toList();
-    return changes.isEmpty() && expiredNames.isEmpty() && result == null
+    return changes.isEmpty() && expiredNames.isEmpty() && exportUris.isEmpty() && result == null
         ? null
-        : new CatalogUpdate(warehouse, changes, expiredNames, result);
+        : new CatalogUpdate(warehouse, changes, expiredNames, exportUris, result);
   }
 
   private PinnedTables.PinnedTable getTable(String name) {

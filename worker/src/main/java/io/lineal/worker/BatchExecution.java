@@ -28,6 +28,7 @@ import io.lineal.core.task.TaskResults;
 import io.lineal.execution.runtime.SharedValue;
 import io.lineal.execution.runtime.SpillFile;
 import io.lineal.format.DataFileWriter;
+import io.lineal.format.export.ExportFiles;
 import io.lineal.format.output.RemovalSink;
 import io.lineal.format.parquet.write.EncodingHistory;
 import io.lineal.format.scan.ScanMemory;
@@ -227,6 +228,8 @@ final class BatchExecution {
     ExecutionId executionId = getId().executionId();
     return switch (stage.getPlan().output()) {
       case StageOutput.Shuffle shuffle -> writeSegment(shuffle.partitioning(), outputBytes);
+      case StageOutput.TableWrite(TableTarget target) when ExportFiles.isText(target) ->
+          writeText(new ExportFiles(tableStore, target, getOutputDirectory(), outputBytes), target);
       case StageOutput.TableWrite write -> writeTable(write.target(), outputBytes, slotRelease);
       case StageOutput.Discard _ -> discardRows();
       case StageOutput.Result result ->
@@ -293,13 +296,24 @@ final class BatchExecution {
           stage.getPlan().output() instanceof StageOutput.TableWrite(TableTarget target)
               ? OutputFiles.createForTable(writeManifests(target, files), removedFileKeys)
               : OutputFiles.createForResult(files);
-      // If a mount has gone since the start, the files are in its mount point.
-      checkMounts();
-      BatchMetrics metrics = collectMetrics(files.stream().mapToLong(DataFile::size).sum());
-      return new BatchOutcome(
-          new WorkerMessage.BatchSucceeded(getId(), results, output, PartitionSizes.NONE, metrics),
-          null);
+      return reportFiles(results, files, output);
     }
+  }
+
+  private BatchOutcome writeText(ExportFiles writer, TableTarget target) {
+    TaskResults results = executeTasks(writer);
+    List<DataFile> files = writer.finishFiles();
+    return reportFiles(
+        results, files, OutputFiles.createForTable(writeManifests(target, files), List.of()));
+  }
+
+  private BatchOutcome reportFiles(TaskResults results, List<DataFile> files, OutputFiles output) {
+    // If a mount has gone since the start, the files are in its mount point.
+    checkMounts();
+    BatchMetrics metrics = collectMetrics(files.stream().mapToLong(DataFile::size).sum());
+    return new BatchOutcome(
+        new WorkerMessage.BatchSucceeded(getId(), results, output, PartitionSizes.NONE, metrics),
+        null);
   }
 
   private List<OutputManifest> writeManifests(TableTarget target, List<DataFile> files) {

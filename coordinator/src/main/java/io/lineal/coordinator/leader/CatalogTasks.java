@@ -25,6 +25,7 @@ import io.lineal.table.Warehouse;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogUpdater;
 import io.lineal.table.maintenance.DeletedFiles;
+import io.lineal.table.maintenance.ExportPublisher;
 import io.lineal.table.maintenance.TableMaintenance;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -45,6 +46,9 @@ record CatalogTasks(Store store, StateLayout layout) {
     CatalogUpdate update = getUpdate(command);
     try {
       Store jobStore = MountedStore.guardVolumes(store, command.job().plan().volumes());
+      command.job().listTargets().stream()
+          .filter(target -> update.exportUris().contains(target.name()))
+          .forEach(target -> new ExportPublisher(jobStore, target).publishExport());
       Map<String, DeletedFiles> deletions = deleteExpiredFiles(jobStore, command);
       if (update.warehouse() != null) {
         CatalogClient client = Warehouse.open(jobStore, update.warehouse()).getClient();

@@ -10,11 +10,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param warehouse to which it applies {@code changes} in order; null if there are none
  * @param expiredTableNames the tables from which it first deletes the files of expired snapshots
+ * @param exportUris the directories that it replaces by the files which the last commit has staged
  */
 public record CatalogUpdate(
     @Nullable String warehouse,
     List<CatalogChange> changes,
     List<String> expiredTableNames,
+    List<String> exportUris,
     @Nullable ProcedureResult result) {
   /**
    * The job's result, which only its commit to a table decides.
@@ -24,9 +26,11 @@ public record CatalogUpdate(
   public record ProcedureResult(String tableName, List<Field> fields, boolean countsDeletions) {}
 
   public List<String> describeChanges() {
-    return Stream.concat(
+    return Stream.of(
+            exportUris.stream().map(uri -> "INSERT OVERWRITE DIRECTORY " + uri),
             expiredTableNames.stream().map(name -> "CALL system.expire_snapshots for " + name),
             changes.stream().map(CatalogChange::describeChange))
+        .flatMap(descriptions -> descriptions)
         .toList();
   }
 }

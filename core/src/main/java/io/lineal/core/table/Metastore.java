@@ -1,5 +1,6 @@
 package io.lineal.core.table;
 
+import io.lineal.core.type.Field;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -110,6 +111,16 @@ public interface Metastore {
 
     void setResult(CatalogUpdate.ProcedureResult result);
   }
+
+  interface Exports {
+    /** Returns whether the directory has an entry. */
+    boolean hasFiles(String directory);
+
+    /** Returns the table in which a commit stages the files that then replace {@code directory}. */
+    TableTarget planExport(String directory, List<Field> schema, ExportFormat format);
+  }
+
+  Exports getExports();
 
   Snapshots getSnapshots();
 

@@ -49,6 +49,7 @@ public final class ScriptAnalyzer {
   private final CacheAnalyzer caches;
   private final TableHandler tables;
   private final CompactionAnalyzer compactions;
+  private final ExportAnalyzer exports;
   private final Map<String, String> settings;
   private final List<QueryOutput> results = new ArrayList<>();
   private @Nullable SqlNode resultNode;
@@ -78,6 +79,7 @@ public final class ScriptAnalyzer {
     caches = new CacheAnalyzer(context);
     tables = new TableHandler(context, writes, caches);
     compactions = new CompactionAnalyzer(context);
+    exports = new ExportAnalyzer(context);
     settings = new TreeMap<>(session.settings().values());
     applyAuditSettings();
   }
@@ -107,11 +109,11 @@ public final class ScriptAnalyzer {
                         .handleCall(call, commitGroup));
         return resultNode == null ? callResult.fields() : List.of();
       }
-      case Statement.Write write -> {
-        SqlIdentifier name = namespace.resolveTarget(write.table());
-        writes.addWrite(
-            write.withTable(write.mode().definesTable() ? name : names.applyAuditBranch(name)),
-            commitGroup);
+      case Statement.Write write -> writes.addWrite(write, commitGroup);
+      case Statement.ReplaceRows replacement -> writes.addReplacement(replacement, commitGroup);
+      case Statement.Export export -> {
+        SqlErrors.runAt(export.keyword(), () -> exports.addExport(export));
+        writes.addQuery(commitGroup);
       }
       case Statement.ChangeRows change -> writes.addChange(change, commitGroup);
       case Statement.Definition definition ->
@@ -176,10 +178,12 @@ public final class ScriptAnalyzer {
       Optional.ofNullable(callResult.origin())
           .ifPresent(names.getMetastore().getSnapshots()::setResult);
     }
+    List<QueryOutput> exportOutputs = exports.createOutputs(commitGroup);
     finishGroup();
     List<QueryOutput> writeOutputs =
         Lists.concat(writes.createOutputs(), compactions.createOutputs(writes::addRefReads));
-    return Stream.of(caches.getOutputs(), tables.addAlterations(writeOutputs), results)
+    return Stream.of(
+            caches.getOutputs(), tables.addAlterations(writeOutputs), exportOutputs, results)
         .flatMap(List::stream)
         .sorted(Comparator.comparingInt(QueryOutput::commitGroup))
         .toList();

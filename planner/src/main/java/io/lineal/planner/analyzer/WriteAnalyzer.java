@@ -83,8 +83,29 @@ final class WriteAnalyzer {
   }
 
   void addWrite(Statement.Write statement, int commitGroup) {
+    addWrite(
+        resolveTarget(statement),
+        QueryAnalyzer.analyzeQuery(statement.query(), context),
+        commitGroup);
+  }
+
+  void addReplacement(Statement.ReplaceRows statement, int commitGroup) {
+    Relation query = QueryAnalyzer.analyzeQuery(statement.insertion().query(), context);
+    addChange(statement.deletion(), commitGroup);
+    addWrite(resolveTarget(statement.insertion()), query, commitGroup);
+  }
+
+  private Statement.Write resolveTarget(Statement.Write statement) {
+    SqlIdentifier name = context.namespace().resolveTarget(statement.table());
+    return statement.withTable(
+        statement.mode().definesTable()
+            ? name
+            : context.namespace().getNames().applyAuditBranch(name));
+  }
+
+  private void addWrite(Statement.Write statement, Relation rowsOfQuery, int commitGroup) {
     SqlIdentifier name = statement.table();
-    Relation query = QueryAnalyzer.analyzeQuery(statement.query(), context);
+    Relation query = rowsOfQuery;
     Relation content =
         needsContent(statement) ? context.namespace().findTarget(name, context.registry()) : null;
     if (content != null && statement.ifNotExists() && statement.mode() == WriteMode.CREATE) {
@@ -208,7 +229,10 @@ final class WriteAnalyzer {
   void addTruncation(SqlIdentifier name, SqlNode emptyQuery, int commitGroup) {
     PartitionOverwriteMode mode = overwriteMode;
     overwriteMode = PartitionOverwriteMode.STATIC;
-    addWrite(Statement.Write.createOverwrite(name, emptyQuery), commitGroup);
+    addWrite(
+        Statement.Write.createOverwrite(name, emptyQuery),
+        QueryAnalyzer.analyzeQuery(emptyQuery, context),
+        commitGroup);
     overwriteMode = mode;
   }
 

@@ -90,6 +90,18 @@ public sealed interface Statement {
     }
   }
 
+  /** INSERT with REPLACE WHERE. Its query sees the table before {@code deletion}. */
+  record ReplaceRows(ChangeRows deletion, Write insertion) implements Statement {
+    static ReplaceRows create(@Nullable SqlNodeList withList, Write insertion, SqlNode condition) {
+      SqlIdentifier table = insertion.table();
+      RowChange deletion = new RowChange(RowChange.Match.BOTH, null, true, List.of());
+      return new ReplaceRows(
+          new ChangeRows(
+              withList, table, table.names.getLast(), null, condition, List.of(deletion)),
+          insertion);
+    }
+  }
+
   /** {@code text} is that of {@code query}, with the values of its parameters. */
   record CreateView(
       SqlIdentifier name, List<String> columns, boolean replace, SqlNode query, String text)
@@ -122,6 +134,15 @@ public sealed interface Statement {
     /** {@code name} is in lower case, or null for a positional argument. */
     public record Argument(@Nullable String name, SqlNode value) {}
   }
+
+  /** INSERT OVERWRITE DIRECTORY. Without {@code path}, an option has it. */
+  record Export(
+      SqlNode keyword,
+      @Nullable String path,
+      String format,
+      Map<String, String> options,
+      SqlNode query)
+      implements Statement {}
 
   record Commit() implements Statement {}
 }

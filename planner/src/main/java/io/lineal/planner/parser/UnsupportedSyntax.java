@@ -42,15 +42,16 @@ final class UnsupportedSyntax {
               "CREATE TABLE LIKE", "^CREATE TABLE (IF NOT EXISTS )?\\w+ (\\. \\w+ )*+LIKE"),
           new Construct("The schema mode of a view", "^(CREATE|ALTER) .*? WITH SCHEMA"),
           new Construct("A query that starts with FROM", "^FROM"),
-          new Construct("INSERT to a directory", "OVERWRITE (LOCAL )?DIRECTORY"),
+          new Construct(
+              "INSERT to a LOCAL directory, or to a directory without USING and its format,",
+              "OVERWRITE (LOCAL DIRECTORY|DIRECTORY(?! (' )?(USING|STORED AS PARQUET)))"),
           new Construct("MERGE WITH SCHEMA EVOLUTION", "MERGE WITH SCHEMA"),
-          new Construct("REPLACE WHERE", "REPLACE WHERE"),
           new Construct(
               "A table option other than USING, PARTITIONED BY, COMMENT and TBLPROPERTIES",
-              "OPTIONS \\(|LOCATION '|STORED (AS|BY)|ROW FORMAT|(CLUSTERED|SKEWED) BY"),
+              "(?<!DIRECTORY (' )?USING \\w{1,9} )OPTIONS \\(|LOCATION '|STORED (AS|BY)|ROW FORMAT|(CLUSTERED|SKEWED) BY"),
           new Construct(
               "A table format other than parquet or iceberg",
-              "USING (?!PARQUET|ICEBERG|.* WHEN (NOT )?MATCHED )\\w+"),
+              "(?<!DIRECTORY |DIRECTORY ' )USING (?!PARQUET|ICEBERG|.* WHEN (NOT )?MATCHED )\\w+"),
           new Construct(
               "A column default, or a constraint other than NOT NULL on a top-level column,",
               "(?<!IS )NOT NULL|(PRIMARY|FOREIGN) KEY|GENERATED (ALWAYS|BY)|DEFAULT ('|\\d+|NULL)"),

@@ -98,6 +98,14 @@ public final class AtomicFiles {
     return created;
   }
 
+  /** Gives the content of {@code source} a second name, unless {@code target} exists. */
+  static void linkFile(Path source, Path target, Predicate<Path> isPrivate) throws IOException {
+    Path directory = Objects.requireNonNull(target.getParent());
+    createDirectories(directory, isPrivate);
+    var _ = createLink(target, source);
+    syncDirectory(directory);
+  }
+
   private static Path findExistingAncestor(Path path) {
     Path parent = path.getParent();
     return parent == null || Files.exists(path) ? path : findExistingAncestor(parent);
@@ -141,7 +149,7 @@ public final class AtomicFiles {
         : new FileAttribute<?>[0];
   }
 
-  private static void syncDirectory(Path directory) throws IOException {
+  static void syncDirectory(Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
       channel.force(true);
     }

@@ -95,6 +95,17 @@ public final class FileStore implements Store {
   }
 
   @Override
+  public void copyObject(String sourceUri, String targetUri) {
+    metrics.recordRequest(Operation.WRITE);
+    try {
+      AtomicFiles.linkFile(
+          Uris.convertToPath(sourceUri), Uris.convertToPath(targetUri), this::isPrivate);
+    } catch (IOException e) {
+      throw FileErrors.translateException("write", targetUri, e);
+    }
+  }
+
+  @Override
   public boolean putIfAbsent(String uri, byte[] content) {
     return writeFile(uri, List.of(ByteBuffer.wrap(content)), false, 0);
   }

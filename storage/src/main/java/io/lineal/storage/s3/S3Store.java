@@ -109,6 +109,30 @@ public final class S3Store implements Store, AutoCloseable {
     return transfers.putObject(candidates, content, this::verifyServer).toString();
   }
 
+  /** The servers of a sharded bucket cannot copy between each other. */
+  @Override
+  public void copyObject(String sourceUri, String targetUri) {
+    if (getServerIndex(sourceUri) != getServerIndex(targetUri)) {
+      Store.super.copyObject(sourceUri, targetUri);
+      return;
+    }
+    S3Location source = locateObject(sourceUri);
+    S3Location target = locateObject(targetUri);
+    var _ =
+        retrier.runRequest(
+            Operation.WRITE,
+            target,
+            () ->
+                getClient(target)
+                    .copyObject(
+                        request ->
+                            request
+                                .sourceBucket(source.bucket())
+                                .sourceKey(source.key())
+                                .destinationBucket(target.bucket())
+                                .destinationKey(target.key())));
+  }
+
   @Override
   public boolean putIfAbsent(String uri, byte[] content) {
     return transfers.putConditionally(locateObject(uri), content, null);

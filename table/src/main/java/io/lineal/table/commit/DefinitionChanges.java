@@ -2,6 +2,7 @@ package io.lineal.table.commit;
 
 import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.DefinitionChange.Structure;
+import io.lineal.core.table.ExportFormat;
 import io.lineal.core.table.TableTarget;
 import io.lineal.table.iceberg.DroppedTables;
 import java.util.Objects;
@@ -29,6 +30,7 @@ public final class DefinitionChanges {
   public static boolean isInternalProperty(String key) {
     return key.startsWith(TRANSACTION_PREFIX)
         || key.startsWith(DeclaredTypes.PROPERTY_PREFIX)
+        || ExportFormat.isFormatProperty(key)
         || key.equals(DroppedTables.PROPERTY);
   }
 

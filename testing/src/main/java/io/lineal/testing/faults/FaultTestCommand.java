@@ -141,6 +141,12 @@ public final class FaultTestCommand implements Callable<Integer> {
   boolean badQueries;
 
   @Option(
+      names = "--maintenance",
+      description =
+          "Runs DDL, compactions, branch writes and exports beside the jobs. Needs a local cluster and the workload APPEND.")
+  boolean runsMaintenance;
+
+  @Option(
       names = "--fault-interval",
       paramLabel = "DURATION",
       description = "The mean time between two faults.")
@@ -228,6 +234,15 @@ public final class FaultTestCommand implements Callable<Integer> {
       throw new CommandLine.ParameterException(
           specification.commandLine(),
           "--bad-queries needs --broken-workers, which needs a local cluster with --store=minio");
+    }
+    if (runsMaintenance
+        && (standalone
+            || coordinatorUrls != null
+            || !permanentFaultKinds.isEmpty()
+            || !workloads.contains(Workload.APPEND))) {
+      throw new CommandLine.ParameterException(
+          specification.commandLine(),
+          "--maintenance needs the workload APPEND, and a local cluster without --broken-workers");
     }
     checkCommitFaults();
     List<String> violations = new ArrayList<>();

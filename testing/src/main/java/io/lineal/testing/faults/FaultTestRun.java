@@ -178,6 +178,14 @@ final class FaultTestRun {
         return;
       }
       Path state = options.directory.resolve("store/state");
+      MaintenanceStream maintenance =
+          options.runsMaintenance
+              ? new MaintenanceStream(
+                  cluster.createClient(),
+                  store,
+                  warehouse.getAddress(),
+                  Uris.resolveUri(rootUri, "exports/rows"))
+              : null;
       try (var _ =
               new FaultInjector(
                   cluster,
@@ -191,6 +199,9 @@ final class FaultTestRun {
               commitFaults.startInjector(
                   state, cluster.createClient(), new ClusterLogFaults(cluster, state, history))) {
         load.generator().runJobs(() -> createClient(cluster.createClient()), load.storeLister());
+      }
+      if (maintenance != null) {
+        violations.addAll(maintenance.stopAndListViolations());
       }
       load.recordFinalState(cluster::listWorkerFiles);
     }

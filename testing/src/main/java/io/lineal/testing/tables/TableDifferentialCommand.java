@@ -39,6 +39,14 @@ public final class TableDifferentialCommand implements Callable<Integer> {
   boolean comparesDefinitions;
 
   @Option(
+      names = "--procedures",
+      description = "Compares branches, tags, write-audit-publish and CALL.")
+  boolean comparesProcedures;
+
+  @Option(names = "--exports", description = "Compares INSERT OVERWRITE DIRECTORY.")
+  boolean comparesExports;
+
+  @Option(
       names = "--rest",
       description = "Uses a REST catalog, and lets Spark commit during some of Lineal's commits.")
   boolean usesRestCatalog;
@@ -65,12 +73,18 @@ public final class TableDifferentialCommand implements Callable<Integer> {
         spark.readRows("CREATE NAMESPACE " + namespace);
       }
       for (long seed = firstSeed; seed < firstSeed + sequenceCount; seed++) {
-        Sequence sequence =
-            comparesReads
-                ? new ReadSequence(lineal, spark, seed, counts)
-                : comparesDefinitions
-                    ? new DefinitionSequence(lineal, spark, usesRestCatalog, seed, counts)
-                    : new StatementSequence(lineal, spark, catalog, seed, counts);
+        Sequence sequence;
+        if (comparesReads) {
+          sequence = new ReadSequence(lineal, spark, seed, counts);
+        } else if (comparesDefinitions) {
+          sequence = new DefinitionSequence(lineal, spark, usesRestCatalog, seed, counts);
+        } else if (comparesProcedures) {
+          sequence = new SnapshotSequence(lineal, spark, seed, counts);
+        } else if (comparesExports) {
+          sequence = new ExportSequence(lineal, spark, root.resolve("exports"), seed, counts);
+        } else {
+          sequence = new StatementSequence(lineal, spark, catalog, seed, counts);
+        }
         try {
           sequence.runSteps(stepCount);
         } catch (AssertionError | RuntimeException e) {

@@ -40,6 +40,8 @@ class BranchTest extends CatalogFixture {
       ALTER TABLE t REPLACE BRANCH b AS OF VERSION @0; COMMIT; UPDATE t.branch_b SET a = 7 ==> 1 2 ==> 7
       INSERT INTO t VALUES (3); CALL system.set_current_snapshot(table => 't', ref => 'b') ==> 1 2 ==> 1 2
       SET spark.wap.id = x; DELETE FROM t WHERE a = 1 ==> 1 2 ==> 1 2
+      INSERT INTO t REPLACE WHERE a > 1 SELECT a * 10 FROM t ==> 1 10 20 ==> 1 2
+      WITH v AS (SELECT 1 a) INSERT INTO t.branch_b BY NAME REPLACE WHERE a IN (TABLE v) SELECT 7 a ==> 1 2 ==> 2 7
       ALTER TABLE t ADD COLUMN c INT; INSERT INTO t.branch_b VALUES (3, 4) ==> 1 2 ==> 1 2 3
       """)
   void scriptChangesOnlyItsBranch(String script, String mainRows, String branchRows) {

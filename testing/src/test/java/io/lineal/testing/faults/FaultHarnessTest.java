@@ -7,6 +7,7 @@ import io.lineal.testing.faults.history.HistoryEvent;
 import io.lineal.testing.faults.history.HistoryFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +32,20 @@ class FaultHarnessTest {
     assertThat(history.getEvents(HistoryEvent.Outcome.class))
         .hasSize(9)
         .anyMatch(outcome -> !outcome.publishedTables().isEmpty());
+  }
+
+  @Test
+  void keepsPromisesBesideMaintenance(@TempDir Path directory) {
+    assertThat(
+            FaultTestCommand.runCommand(
+                "--directory=" + directory,
+                "--maintenance",
+                "--workloads=APPEND",
+                "--jobs=8",
+                "--clicks=5000",
+                "--workers=2",
+                "--max-outage=PT2S"))
+        .isZero();
   }
 
   @ParameterizedTest

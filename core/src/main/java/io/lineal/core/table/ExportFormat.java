@@ -1,0 +1,63 @@
+package io.lineal.core.table;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.lineal.core.Serialization;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of INSERT OVERWRITE DIRECTORY. It is a property of the table that stages them, whose
+ * columns for a text format are all strings, and for JSON only the line.
+ *
+ * @param codec a value of {@code write.parquet.compression-codec}; for text {@code gzip} or {@code
+ *     uncompressed}
+ * @param csv null for other formats
+ * @param isAtomic false if the user accepts that readers can see a part of the files
+ */
+public record ExportFormat(FileFormat format, String codec, @Nullable Csv csv, boolean isAtomic) {
+  /** Spark's options. {@code nullValue} and {@code emptyValue} are written as they are. */
+  public record Csv(
+      boolean hasHeader,
+      String delimiter,
+      char quote,
+      char escape,
+      boolean quotesAll,
+      String nullValue,
+      String emptyValue,
+      boolean trimsStart,
+      boolean trimsEnd) {}
+
+  private static final String PROPERTY = "lineal.export.format";
+
+  /** Returns null unless these are the properties of an export's table. */
+  public static @Nullable ExportFormat findFormat(Map<String, String> properties) {
+    try {
+      String json = properties.get(PROPERTY);
+      return json == null ? null : Serialization.JSON.readValue(json, ExportFormat.class);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public static boolean isFormatProperty(String key) {
+    return key.equals(PROPERTY);
+  }
+
+  public Map<String, String> createProperties() {
+    return Map.of(PROPERTY, Serialization.JSON.valueToTree(this).toString());
+  }
+
+  public boolean isGzipText() {
+    return format != FileFormat.PARQUET && codec.equals("gzip");
+  }
+
+  public String getExtension() {
+    return switch (format) {
+          case PARQUET -> ".parquet";
+          case CSV -> ".csv";
+          case JSON_LINES -> ".json";
+        }
+        + (isGzipText() ? ".gz" : "");
+  }
+}

@@ -1,0 +1,24 @@
+# Exports
+
+## Problem
+
+A file for another system could only be produced through the client. `INSERT OVERWRITE DIRECTORY` must keep the promises of a table, but a directory has no commit.
+
+## Options
+
+| Question | Chosen | Rejected, by reasoning only |
+| --- | --- | --- |
+| Where files are staged | In a hidden Iceberg table beside the directory. Attempts, manifests, the decision, cleanup and the order of concurrent exports are then those of any write | The job's result directory, which can be in another file system or bucket, and whose files the log would list. A second kind of table in the transaction protocol |
+| A local directory | Hard links in a new directory, and `renameat2` with `RENAME_EXCHANGE` | Two renames, between which there is no directory. A symbolic link, which changes what the path is |
+| S3 | Delete, copy on the server, `_SUCCESS` last, if the user accepts that | Workers that write the final names, which would show failed attempts |
+
+## Paused publishers
+
+An exchange is not idempotent, and a paused leader could install an old export over a new one. Each attempt therefore builds its own directory, and then checks that its snapshot is current and unpublished.
+A later publisher first renames the earlier attempts away, so a delayed exchange fails. In an object store it first expires the earlier snapshots, so a delayed copy finds no source,
+and a publisher deletes only what it has listed before that check.
+
+`ExportPublisherTest` interrupts a publisher before each request, and kills it or lets another one finish. The first version failed in two ways:
+
+- A publisher whose attempt the next leader had discarded created it again with only `_SUCCESS`, and installed that. It had checked only that no later export existed, not that its own was finished.
+- A delayed deletion removed the `_SUCCESS` of the finished export. No condition on a deletion is portable, so a publisher that has deleted it now writes it again once the current export is published.

@@ -1,0 +1,166 @@
+package io.lineal.table;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.ExportFormat;
+import io.lineal.core.table.Metastore;
+import io.lineal.core.table.TableDeclaration;
+import io.lineal.core.table.TableLayout;
+import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableUris;
+import io.lineal.core.type.Field;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.table.commit.WritePlanner;
+import io.lineal.table.files.ExportDirectory;
+import io.lineal.table.iceberg.DirectoryCatalog;
+import io.lineal.table.iceberg.IcebergErrors;
+import io.lineal.table.iceberg.Relocation;
+import io.lineal.table.iceberg.TableLocations;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.jspecify.annotations.Nullable;
+
+/** Plans one job's INSERT OVERWRITE DIRECTORY statements. */
+final class PlannedExports implements Metastore.Exports {
+  private static final Pattern GLOB_END = Pattern.compile("/[^/]*[*?\\[{].*");
+
+  private final Store store;
+  private final PinnedTables pinnedTables;
+  private final Consumer<String> writeCheck;
+
+  /** In the job's log, the names of tables ignore letter case. */
+  private final Set<String> exportUris = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+
+  /** The plain files that the job reads, and the tables that it writes. */
+  private final List<String> usedUris = new ArrayList<>();
+
+  PlannedExports(Store store, PinnedTables pinnedTables, Consumer<String> writeCheck) {
+    this.store = store;
+    this.pinnedTables = pinnedTables;
+    this.writeCheck = writeCheck;
+  }
+
+  List<String> listUris() {
+    return List.copyOf(exportUris);
+  }
+
+  /** {@code uris} may be globs. */
+  void addUses(List<String> uris) {
+    usedUris.addAll(uris);
+    exportUris.forEach(exportUri -> checkSeparate(exportUri, uris));
+  }
+
+  @Override
+  public boolean hasFiles(String directory) {
+    Store.DirectoryListing listing = store.listDirectory(resolveUri(directory));
+    return !listing.objects().isEmpty() || !listing.directoryUris().isEmpty();
+  }
+
+  @Override
+  public TableTarget planExport(String directory, List<Field> schema, ExportFormat format) {
+    String uri = resolveUri(directory);
+    writeCheck.accept("directory " + uri);
+    checkSeparate(uri, usedUris);
+    checkSeparate(uri, exportUris);
+    ExportDirectory destination = new ExportDirectory(store, uri);
+    destination.checkReplaceable();
+    if (format.isAtomic() && !destination.isAtomicallyReplaceable()) {
+      throw new LinealException(
+          ErrorCode.STORE_UNSUPPORTED,
+          "The store cannot replace %s atomically. Write a table, or accept with OPTIONS (atomic 'false') that its files are incomplete while _SUCCESS is missing"
+              .formatted(uri));
+    }
+    exportUris.add(uri);
+    String location = destination.getStagingUri();
+    DirectoryCatalog catalog = new DirectoryCatalog(store, location);
+    PinnedTables.PinnedTable table = pinnedTables.pinTable(catalog);
+    TableMetadata metadata = table.metadata;
+    if (metadata != null && Relocation.create(metadata).isCopy()) {
+      throw IcebergErrors.createUnsupportedException(
+          location, "has staged the exports of another directory; delete it");
+    }
+    TableUris uris =
+        new TableUris(catalog.resolveWriteLocation(metadata), location + "/data", null, null);
+    Snapshot current = metadata == null ? null : metadata.currentSnapshot();
+    return new TableTarget(
+        uri,
+        TableTarget.WriteMode.REPLACE,
+        uris,
+        planLayout(uri, metadata, schema, format),
+        current == null ? null : current.snapshotId(),
+        table.describeBase(),
+        false,
+        List.of(),
+        null);
+  }
+
+  /** Unlike a table's layout, it keeps the types that Iceberg widens, such as TINYINT. */
+  private static TableLayout planLayout(
+      String uri, @Nullable TableMetadata metadata, List<Field> schema, ExportFormat format) {
+    Map<String, String> properties =
+        new TreeMap<>(
+            Map.of(
+                TableProperties.PARQUET_COMPRESSION,
+                format.codec(),
+                TableProperties.DEFAULT_WRITE_METRICS_MODE,
+                "none"));
+    WritePlanner planner = new WritePlanner(uri, metadata);
+    TableTarget.WriteMode mode = TableTarget.WriteMode.REPLACE;
+    TableLayout layout =
+        planner.planLayout(
+            mode,
+            planner.planSchema(mode, schema),
+            new TableDeclaration(schema, Map.of(), List.of(), properties));
+    properties.putAll(format.createProperties());
+    return new TableLayout(
+        schema,
+        layout.fieldIds(),
+        Map.of(),
+        List.of(),
+        List.of(),
+        layout.order(),
+        layout.fileOptions(),
+        properties,
+        List.of(),
+        null);
+  }
+
+  private static String resolveUri(String directory) {
+    TableDefinition.checkAbsoluteLocation(directory);
+    if (directory.isBlank()) {
+      throw new LinealException(ErrorCode.INVALID_ARGUMENT, "The path of the directory is empty");
+    }
+    return TableLocations.resolveLinks(Uris.normalizeUri(directory));
+  }
+
+  /**
+   * A statement would not see the export, which is published last, or would lose its files to it.
+   */
+  private static void checkSeparate(String exportUri, Collection<String> otherUris) {
+    for (String otherUri : otherUris) {
+      String prefix =
+          TableLocations.resolveLinks(GLOB_END.matcher(otherUri).replaceFirst(""))
+                  .toLowerCase(Locale.ROOT)
+              + "/";
+      String exportPrefix = exportUri.toLowerCase(Locale.ROOT) + "/";
+      if (prefix.startsWith(exportPrefix) || exportPrefix.startsWith(prefix)) {
+        throw new LinealException(
+            ErrorCode.SQL_UNSUPPORTED,
+            "The job cannot overwrite the directory %s, because it also reads or writes %s"
+                .formatted(exportUri, otherUri));
+      }
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.lineal.table.files;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.storage.file.DirectoryExchange;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The destination of an export. A hidden Iceberg table beside it stages its files. */
+public record ExportDirectory(Store store, String uri) {
+  public static final String SUCCESS_NAME = "_SUCCESS";
+  private static final String STAGING_PREFIX = "_lineal-export-";
+
+  /** Finds each directory that is a table, if the destination is among its files. */
+  private static final Pattern TABLE_CHILD = Pattern.compile("/(data|metadata)(?=/|$)");
+
+  public String getStagingUri() {
+    return uri.substring(0, uri.lastIndexOf('/') + 1) + STAGING_PREFIX + Uris.getFileName(uri);
+  }
+
+  /**
+   * Refuses a path that holds more than an export, such as a table, a warehouse or a home
+   * directory.
+   */
+  public void checkReplaceable() {
+    if (!uri.matches("(file://|s3://[^/]+)(/[^/]+)+")
+        || uri.contains("/" + STAGING_PREFIX)
+        || store.findObject(uri) != null) {
+      throw createRefusal("it is a file, a root or reserved");
+    }
+    for (String childUri : store.listDirectory(uri).directoryUris()) {
+      if (!Uris.getFileName(childUri).matches("[^=]+=.*|_temporary")) {
+        throw createRefusal(
+            "it has the subdirectory %s, which is no partition"
+                .formatted(Uris.getFileName(childUri)));
+      }
+    }
+    for (Matcher child = TABLE_CHILD.matcher(uri); child.find(); ) {
+      String tableUri = uri.substring(0, child.start());
+      if (hasMetadata(tableUri + "/metadata")) {
+        throw createRefusal("it is in the Iceberg table " + tableUri);
+      }
+    }
+  }
+
+  public boolean isAtomicallyReplaceable() {
+    return uri.startsWith(Uris.FILE_PREFIX)
+        && DirectoryExchange.canReplace(Uris.convertToPath(uri));
+  }
+
+  /** Credentials for the destination need not permit a listing of its ancestors. */
+  private boolean hasMetadata(String directoryUri) {
+    try {
+      return !directoryUri.equals("s3://metadata")
+          && store.listDirectory(directoryUri).objects().stream()
+              .anyMatch(object -> object.uri().endsWith(".metadata.json"));
+    } catch (LinealException e) {
+      if (e.getCode() != ErrorCode.ACCESS_DENIED) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private LinealException createRefusal(String cause) {
+    return new LinealException(
+        ErrorCode.INVALID_ARGUMENT,
+        "INSERT OVERWRITE DIRECTORY does not replace %s, because %s".formatted(uri, cause));
+  }
+}

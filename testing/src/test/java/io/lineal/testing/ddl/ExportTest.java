@@ -1,0 +1,171 @@
+package io.lineal.testing.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.client.JobRequest;
+import io.lineal.core.error.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ExportTest extends CatalogFixture {
+  private Path destination;
+
+  @BeforeEach
+  void chooseDestination() {
+    destination = directory.resolve("exports").resolve(namespace).resolve("out");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "parquet",
+        "json",
+        "json OPTIONS (compression 'gzip')",
+        "csv OPTIONS (header true, compression 'gzip')"
+      })
+  void exportReplacesTheDirectoryAndIsReadBack(String format) throws IOException {
+    Files.createDirectories(destination.resolve("day=1"));
+    Files.writeString(destination.resolve("day=1/old.txt"), "old");
+
+    runExport(format, "SELECT 'first' AS other");
+    runExport(format, "SELECT id, concat('a,', id) AS text FROM range(3)");
+
+    assertThat(warehouse.readRows("TABLE files", Map.of("files", destination.toString())))
+        .containsExactly("0|a,0", "1|a,1", "2|a,2");
+    assertThat(listNames(destination)).hasSize(2).first().isEqualTo("_SUCCESS");
+    try (Stream<Path> staged = Files.walk(destination.resolveSibling("_lineal-export-out"))) {
+      assertThat(staged)
+          .noneMatch(path -> path.toString().matches(".*(\\.parquet|/part-.*|old.txt)"));
+    }
+  }
+
+  @Test
+  void textHasTheFormsOfSpark() throws IOException {
+    String query =
+        "SELECT '#x' a, ' q\"\\\\ ' b, '' c, CAST(NULL AS INT) d, TIMESTAMP '2027-01-02 03:04:05.678' e, 1.50 f";
+
+    runExport("csv OPTIONS (header 'true')", query);
+    assertThat(readLines())
+        .containsExactly("a,b,c,d,e,f", "\"#x\",\"q\\\"\\\\\",\"\",,2027-01-02T03:04:05.678Z,1.50");
+    runExport("json", query);
+    assertThat(readLines())
+        .containsExactly(
+            "{\"a\":\"#x\",\"b\":\" q\\\"\\\\ \",\"c\":\"\",\"e\":\"2027-01-02T03:04:05.678Z\",\"f\":1.50}");
+  }
+
+  @Test
+  void namesOfTheFilesFollowOrderBy() throws IOException {
+    String sql =
+        "INSERT OVERWRITE DIRECTORY USING csv OPTIONS (path '%s') SELECT id FROM range(50000) ORDER BY id DESC"
+            .formatted(destination);
+
+    warehouse.runJob(
+        new JobRequest(
+            sql,
+            Map.of(),
+            null,
+            Map.of("shuffle.partitions", "30", "scan.tasks", "4"),
+            Map.of(),
+            List.of(),
+            null));
+
+    assertThat(listNames(destination)).hasSizeGreaterThan(2);
+    assertThat(readLines())
+        .isEqualTo(IntStream.range(0, 50_000).mapToObj(i -> Integer.toString(49_999 - i)).toList());
+  }
+
+  @Test
+  void emptyExportKeepsTheColumns() throws IOException {
+    runExport("csv OPTIONS (header true)", "SELECT 1 a WHERE false");
+    assertThat(readLines()).containsExactly("a");
+
+    runExport("parquet", "SELECT 1 a WHERE false");
+    assertThat(
+            warehouse.readRows(
+                "SELECT count(a) FROM files", Map.of("files", destination.toString())))
+        .containsExactly("0");
+  }
+
+  @Test
+  void failedJobLeavesTheDirectoryUnchanged() throws IOException {
+    runExport("csv", "SELECT 1 a");
+
+    assertThatThrownBy(
+            () ->
+                runExport(
+                    "csv",
+                    "SELECT 2 a; CREATE TABLE t AS SELECT 1 a; COMMIT; SELECT assert_true(id > 0) FROM range(2)"))
+        .hasMessageContaining("assert");
+    runExport("csv OPTIONS (if_exists 'ignore')", "SELECT 3 a; SELECT 1");
+
+    assertThat(readLines()).containsExactly("1");
+  }
+
+  @Test
+  void refusesWhatItCannotDo() throws IOException {
+    runJob("CREATE TABLE t AS SELECT 1 a");
+    runExport("csv", "SELECT 1 a");
+    String table = loadMetadata("t").location();
+
+    """
+    '$T' USING csv SELECT 1 a ==> INVALID_ARGUMENT ==> no partition
+    '$T/metadata' USING csv SELECT 1 a ==> INVALID_ARGUMENT ==> is no partition
+    '$T/data/x=1' USING csv SELECT 1 a ==> INVALID_ARGUMENT ==> in the Iceberg table
+    '$D/_SUCCESS' USING csv SELECT 1 a ==> INVALID_ARGUMENT ==> is a file
+    'out' USING csv SELECT 1 a ==> INVALID_ARGUMENT ==> relative
+    '$D' USING csv SELECT 1 a, 2 A ==> SQL_INVALID ==> different names
+    '$D' USING csv SELECT array(1) a ==> SQL_INVALID ==> CSV cannot hold column a
+    '$D' USING csv OPTIONS (if_exists 'error') SELECT 1 a ==> SQL_INVALID ==> is not empty
+    '$D' USING csv OPTIONS (heder true) SELECT 1 a ==> SQL_UNSUPPORTED ==> heder
+    '$D' USING orc SELECT 1 a ==> SQL_UNSUPPORTED ==> parquet, csv or json
+    '$D' USING csv SELECT 1 a; INSERT OVERWRITE DIRECTORY '$D/x=1' USING csv SELECT 1 a ==> SQL_UNSUPPORTED ==> also reads or writes
+    """
+        .replace("$T", table)
+        .replace("$D", destination.toString())
+        .lines()
+        .map(line -> line.split(" ==> ", -1))
+        .forEach(
+            parts ->
+                assertFailure(
+                    "INSERT OVERWRITE DIRECTORY " + parts[0],
+                    ErrorCode.valueOf(parts[1]),
+                    parts[2]));
+    assertThatThrownBy(
+            () ->
+                warehouse.runJob(
+                    "INSERT OVERWRITE DIRECTORY '%s' USING csv SELECT 2 a; TABLE files"
+                        .formatted(destination),
+                    Map.of("files", destination + "/*.csv")))
+        .hasMessageContaining("also reads or writes");
+    assertThat(readLines()).containsExactly("1");
+  }
+
+  private void runExport(String format, String query) {
+    runJob("INSERT OVERWRITE DIRECTORY '%s' USING %s %s".formatted(destination, format, query));
+  }
+
+  private List<String> readLines() throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (String name : listNames(destination)) {
+      lines.addAll(Files.readAllLines(destination.resolve(name)));
+    }
+    return lines;
+  }
+
+  private static List<String> listNames(Path parent) throws IOException {
+    try (Stream<Path> paths = Files.list(parent)) {
+      return paths.map(path -> path.getFileName().toString()).sorted().toList();
+    }
+  }
+}
