@@ -13,12 +13,14 @@ import io.lineal.table.CommitRequest;
 import io.lineal.table.iceberg.IcebergSchemas;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
@@ -94,8 +96,7 @@ final class ConflictChecker {
       Store store, @Nullable TableMetadata table, CommitRequest request) {
     TableTarget target = request.target();
     Snapshot own = table == null ? null : findLastSnapshot(table, request.jobId());
-    Long expectedId =
-        collectOwnRefs(request).getOrDefault(target.branch().name(), target.baseSnapshotId());
+    Long expectedId = findExpectedSnapshotId(request);
     Snapshot latest = TableChanges.findLatestSnapshot(table, target);
     Long currentId = latest == null ? null : latest.snapshotId();
     if (!Objects.equals(currentId, expectedId)
@@ -130,6 +131,27 @@ final class ConflictChecker {
                     && jobId.equals(snapshot.summary().get(ConsistencyRecord.JOB_ID_PROPERTY)))
         .max(Comparator.comparingLong(Snapshot::sequenceNumber))
         .orElse(null);
+  }
+
+  /**
+   * Returns the latest snapshot of the written branch as the job knows it. A missing one follows
+   * main.
+   */
+  private static @Nullable Long findExpectedSnapshotId(CommitRequest request) {
+    TableTarget target = request.target();
+    Map<String, Long> knownIds =
+        new HashMap<>(target.base() == null ? Map.of() : target.base().readRefs());
+    knownIds.putAll(collectOwnRefs(request));
+    for (String name : List.of(target.branch().name(), SnapshotRef.MAIN_BRANCH)) {
+      Long snapshotId = knownIds.get(name);
+      if (snapshotId == null) {
+        return target.baseSnapshotId();
+      }
+      if (snapshotId != SnapshotEffects.NO_SNAPSHOT) {
+        return snapshotId;
+      }
+    }
+    return null;
   }
 
   /** Returns where the job's earlier commits have left the references that they moved. */

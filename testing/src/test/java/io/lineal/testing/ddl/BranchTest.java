@@ -42,6 +42,7 @@ class BranchTest extends CatalogFixture {
       SET spark.wap.id = x; DELETE FROM t WHERE a = 1 ==> 1 2 ==> 1 2
       INSERT INTO t REPLACE WHERE a > 1 SELECT a * 10 FROM t ==> 1 10 20 ==> 1 2
       WITH v AS (SELECT 1 a) INSERT INTO t.branch_b BY NAME REPLACE WHERE a IN (TABLE v) SELECT 7 a ==> 1 2 ==> 2 7
+      CALL system.rollback_to_snapshot('t', @0); ALTER TABLE t DROP BRANCH b; COMMIT; SET spark.wap.branch = b; UPDATE t SET a = 7; RESET spark.wap.branch ==> 1 ==> 7
       ALTER TABLE t ADD COLUMN c INT; INSERT INTO t.branch_b VALUES (3, 4) ==> 1 2 ==> 1 2 3
       """)
   void scriptChangesOnlyItsBranch(String script, String mainRows, String branchRows) {
