@@ -32,7 +32,7 @@ def write_with_spark(source: Path, destination: Path) -> dict:
     python = subprocess.check_output([common.HOME / "bin" / "tools", "pyspark"], text=True).strip()
     for table in ("clicks", "orders"):
         subprocess.run([python, "-c", SPARK_PROGRAM, source / table, destination / table], check=True,
-                       env=os.environ | {"PYSPARK_PYTHON": python}, stderr=subprocess.DEVNULL)
+                       env=os.environ | {"PYSPARK_PYTHON": python, "SPARK_LOCAL_IP": "127.0.0.1"})
     return attribution.get_expected_summary(source)
 
 
