@@ -43,6 +43,18 @@ eight tables, and running it again, lost 100 of their 800 rows. Two groups of fi
 
 Each of six removed safeguards violates a named invariant. The cluster simulation now runs the same classes in place of its own model of commits.
 
+## A deadlock through a new table
+
+Seed 6122 of the cluster simulation left two jobs waiting for each other until the 5-minute abort. One had skipped the missing table `t0` and marked `t1`. A third job created `t0`, and the second job marked it and waited for `t1`.
+
+| Option | Verdict |
+| --- | --- |
+| Abort one of them at once | Fails a job without a conflict |
+| Release one's markers while it waits | A paused release could arrive after that transaction's decision, and block it |
+| **The job that holds the later table passes the other's marker, and keeps it** | Built. The other is still undecided, and sees the commit as it would see another engine's |
+
+A cycle of three such jobs still ends by the abort.
+
 ## Latency
 
 A one-row `INSERT` behind `s3_proxy.py` takes 1.57 s, against 3.39 s in 0.3.0 (medians of 12 jobs, one pair of runs on a loaded machine).

@@ -2,6 +2,7 @@ package io.lineal.transaction;
 
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableUpdate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +37,8 @@ final class OtherMarkers {
         if (!isObsolete(marker)) {
           keptMarkers.add(marker);
         }
+      } else if (isWaitingForRecord(record, target, table, marker)) {
+        keptMarkers.add(marker);
       } else if (!finishedUris.contains(marker.uri())) {
         finishTransaction(target, marker);
         finishedUris.add(marker.uri());
@@ -50,6 +53,33 @@ final class OtherMarkers {
     return table.listMarkers().stream()
         .filter(marker -> !marker.transactionId().equals(record.getId()))
         .toList();
+  }
+
+  /**
+   * Returns whether the transaction of {@code marker} cannot be decided before {@code record} has
+   * ended. Tables are marked in the order of their UUIDs, except for one that was created after
+   * {@code record} had passed it. Waiting there would be a deadlock, so {@code record} goes first.
+   */
+  private boolean isWaitingForRecord(
+      TransactionRecord record, TableTarget target, LoadedTable table, Marker marker) {
+    TransactionRecord other =
+        record.hasSeveralTables() && record.isNewTable(target)
+            ? new TransactionDirectory(context.store(), marker.uri()).findRecord()
+            : null;
+    return other != null
+        && record.updates().stream()
+            .map(TableUpdate::target)
+            .filter(
+                own ->
+                    other.updates().stream()
+                        .anyMatch(update -> update.target().getAddress().equals(own.getAddress())))
+            .map(context.catalog()::loadTable)
+            .anyMatch(
+                later ->
+                    String.valueOf(later.findUuid()).compareTo(String.valueOf(table.findUuid())) > 0
+                        && later.findMarker(marker.transactionId()) == null
+                        && later.findMarker(record.getId()) instanceof Marker own
+                        && own.state() == Marker.State.PREPARED);
   }
 
   private void finishTransaction(TableTarget target, Marker marker) {

@@ -71,7 +71,9 @@ final class Preparer {
       if (markers != null) {
         table.checkConflicts(record, update);
         Marker marker = record.createMarker(Marker.State.PREPARED, table.findUuid(), null);
+        // With two PREPARED markers in a table, each transaction would wait for the other.
         if (!table.exists()
+            || markers.stream().anyMatch(other -> other.state() == Marker.State.PREPARED)
             || table.tryCommitMarkers(
                 Stream.concat(markers.stream(), Stream.of(marker)).toList())) {
           return;
