@@ -20,6 +20,7 @@ Rows that agree in an identifier, a timestamp and five further columns almost al
 | Which hash? | SHA-256 of the keyed digest | The digest alone is linear in the id and the value, so two pairs that swap their URLs cancel. A test has that case |
 | What happens after a refutation? | The first scan and its consumers restart. Only attempt 1 omits columns, so a new leader needs no further state | Planning again: the log does not have the request |
 | When is it tried? | If the product of the other keys' estimated value counts reaches the square of the row count | A sample stage, which finds only systematic differences, and delays the scan |
+| How does the next night avoid a restart? | A property of the output table, which the planner loads anyway | Job history, which a standalone run lacks; the snapshot summary, which expires after days |
 | A `LIMIT` above the lookup | Not speculated, since the sum needs every row | |
 
 ## Measurements

@@ -124,12 +124,13 @@ public final class Planner {
                       .optimizeOutputs(
                           SeededDraws.bindCalls(
                               outputs, analyzer.getGeneratedSeeds(), registry, factory));
+              Settings stageSettings = avoidRefutedSpeculation(settings, catalog, context);
               return planCheapestStages(
                   optimized,
                   settings,
                   () -> new LateMaterialization(registry, factory),
                   new SharedPlanReduction(registry, factory, settings, context.hasRemoteWorkers()),
-                  () -> new StagePlanner(source, registry, factory, settings, context));
+                  () -> new StagePlanner(source, registry, factory, stageSettings, context));
             });
     Metastore metastore = catalog.findMetastore();
     JobPlan plan =
@@ -235,5 +236,16 @@ public final class Planner {
       }
     }
     return cheapestStages;
+  }
+
+  private static Settings avoidRefutedSpeculation(
+      Settings settings, Catalog catalog, PlanningContext context) {
+    Metastore metastore = catalog.findMetastore();
+    return metastore != null
+            && settings.getValue(PlannerSettings.DISTINCT_SPECULATION)
+                == PlannerSettings.SpeculationMode.AUTO
+            && metastore.getSnapshots().hasRefutedSpeculation(context.submitTimeMicros() / 1000)
+        ? settings.withValue(PlannerSettings.DISTINCT_SPECULATION, "never")
+        : settings;
   }
 }

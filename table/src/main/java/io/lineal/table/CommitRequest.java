@@ -15,6 +15,7 @@ import java.util.Map;
  * @param stageAttemptIds the STAGE_ATTEMPT_ID of each nondeterministic ancestor, by stage id
  * @param earlierCommits the job's logged commits, to any table
  * @param isForced whether an operator accepts that rows which the job has read have changed
+ * @param refutedSpeculation see {@link io.lineal.table.commit.RefutedSpeculations}
  */
 public record CommitRequest(
     String jobId,
@@ -23,7 +24,8 @@ public record CommitRequest(
     List<TableScan> inputs,
     Map<Integer, Long> stageAttemptIds,
     List<TableCommit> earlierCommits,
-    boolean isForced) {
+    boolean isForced,
+    boolean refutedSpeculation) {
 
   /** Describes a commit that is not forced. */
   public CommitRequest(
@@ -33,7 +35,7 @@ public record CommitRequest(
       List<TableScan> inputs,
       Map<Integer, Long> stageAttemptIds,
       List<TableCommit> earlierCommits) {
-    this(jobId, target, files, inputs, stageAttemptIds, earlierCommits, false);
+    this(jobId, target, files, inputs, stageAttemptIds, earlierCommits, false, false);
   }
 
   /** Describes the first commit of a job. */

@@ -10,6 +10,7 @@ import io.lineal.core.table.Metastore;
 import io.lineal.core.table.SnapshotOperation;
 import io.lineal.core.table.TableLayout;
 import io.lineal.core.table.TableTarget;
+import io.lineal.table.commit.RefutedSpeculations;
 import io.lineal.table.compaction.CompactionPlanner;
 import io.lineal.table.iceberg.CompactedFiles;
 import io.lineal.table.iceberg.IcebergTable;
@@ -36,6 +37,12 @@ final class WarehouseSnapshots implements Metastore.Snapshots {
   WarehouseSnapshots(WarehouseCatalog catalog, PlannedTables tables) {
     this.catalog = catalog;
     this.tables = tables;
+  }
+
+  @Override
+  public boolean hasRefutedSpeculation(long nowMillis) {
+    return catalog.getWrittenTables().stream()
+        .anyMatch(table -> RefutedSpeculations.hasRecentRefutation(table.metadata, nowMillis));
   }
 
   @Override

@@ -42,6 +42,12 @@ public record Settings(Map<String, String> values) {
     return settings;
   }
 
+  public Settings withValue(SettingKey<?> key, String value) {
+    Map<String, String> changed = new TreeMap<>(values);
+    changed.put(key.name(), value);
+    return parse(changed);
+  }
+
   public static List<SettingKey<?>> getKeys() {
     return List.copyOf(KEYS.values());
   }

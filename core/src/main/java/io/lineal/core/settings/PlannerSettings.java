@@ -60,7 +60,7 @@ public final class PlannerSettings {
           "distinct.speculation",
           "auto",
           SettingParsers.createEnumParser(SpeculationMode.class),
-          "Whether DISTINCT first omits wide text columns, which the last stage then compares; if they differ, the job repeats its stages with all columns: always, never, or auto, if the other columns seem to identify a row and the script's recent runs found no difference.");
+          "Whether DISTINCT first omits wide text columns, which the last stage then compares; if they differ, the job repeats its stages with all columns: always, never, or auto, if the other columns seem to identify a row and no write to the job's tables found a difference in the last 90 days.");
 
   static final List<SettingKey<?>> KEYS =
       List.of(

@@ -109,6 +109,9 @@ public interface Metastore {
     /** Returns null if no file needs to be rewritten. */
     @Nullable Compaction planCompaction(String name, CompactionRequest request);
 
+    /** Returns whether a recent job that wrote one of this job's tables speculated wrongly. */
+    boolean hasRefutedSpeculation(long nowMillis);
+
     void setResult(CatalogUpdate.ProcedureResult result);
   }
 

@@ -14,9 +14,18 @@ public sealed interface TableUpdate {
    * Adds a snapshot.
    *
    * @param stageAttemptIds the STAGE_ATTEMPT_ID of each nondeterministic ancestor, by stage id
+   * @param refutedSpeculation whether the stages had to be repeated with an exact DISTINCT
    */
-  record DataChange(TableTarget target, OutputFiles files, Map<Integer, Long> stageAttemptIds)
-      implements TableUpdate {}
+  record DataChange(
+      TableTarget target,
+      OutputFiles files,
+      Map<Integer, Long> stageAttemptIds,
+      boolean refutedSpeculation)
+      implements TableUpdate {
+    public DataChange(TableTarget target, OutputFiles files, Map<Integer, Long> stageAttemptIds) {
+      this(target, files, stageAttemptIds, false);
+    }
+  }
 
   /** Changes the table's definition, and adds no snapshot. */
   record MetadataChange(TableTarget target) implements TableUpdate {}

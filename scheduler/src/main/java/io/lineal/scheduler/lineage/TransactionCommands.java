@@ -49,6 +49,10 @@ final class TransactionCommands {
         stageAttemptIds.put(run.stage.getId(), job.state.getStageAttemptId(run.getId()));
       }
     }
-    return new TableUpdate.DataChange(target, stage.getAttempt().getFiles(), stageAttemptIds);
+    return new TableUpdate.DataChange(
+        target,
+        stage.getAttempt().getFiles(),
+        stageAttemptIds,
+        lineage.stream().anyMatch(id -> job.state.getStage(id).wasRefuted()));
   }
 }

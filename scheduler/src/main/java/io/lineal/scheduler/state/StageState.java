@@ -18,6 +18,7 @@ public final class StageState {
   private int attemptNumber = 1;
   private @Nullable AttemptState attempt;
   private boolean reclassified;
+  private boolean refuted;
   private int chargedRollbackCount;
   private long recomputedTaskCount;
   private BatchMetrics metrics = BatchMetrics.ZERO;
@@ -49,6 +50,7 @@ public final class StageState {
     if (record.chargedStageIds().contains(plan.id())) {
       chargedRollbackCount++;
     }
+    refuted |= record.refutesSpeculation();
     reclassified |= Objects.equals(record.reclassifiedStageId(), plan.id());
   }
 
@@ -80,6 +82,11 @@ public final class StageState {
 
   public int getAttemptNumber() {
     return attemptNumber;
+  }
+
+  /** Returns whether a refuted speculation has restarted the stage. */
+  public boolean wasRefuted() {
+    return refuted;
   }
 
   public boolean isSealed() {

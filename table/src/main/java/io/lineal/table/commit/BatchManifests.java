@@ -81,7 +81,8 @@ public final class BatchManifests {
     return new TableUpdate.DataChange(
         target,
         OutputFiles.createForTable(manifests, change.files().removedFileKeys()),
-        change.stageAttemptIds());
+        change.stageAttemptIds(),
+        change.refutedSpeculation());
   }
 
   /** Returns no manifest for no files, and several only for a very large batch. */

@@ -260,6 +260,7 @@ final class IcebergVersion implements LoadedTable {
         record.inputs(),
         change.stageAttemptIds(),
         record.earlierCommits(),
-        isForced);
+        isForced,
+        change.refutedSpeculation());
   }
 }

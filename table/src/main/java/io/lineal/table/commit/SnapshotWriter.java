@@ -124,8 +124,12 @@ public final class SnapshotWriter {
       operations.addCompaction(
           snapshot, FileRewrite.getCompactionScan(request).splits().byteCount());
     }
+    TableMetadata noted =
+        request.refutedSpeculation()
+            ? RefutedSpeculations.addRefutation(table, snapshot.timestampMillis())
+            : table;
     TableMetadata updated =
-        operations.finishTable(TableChanges.addSnapshot(table, snapshot, target.branch(), summary));
+        operations.finishTable(TableChanges.addSnapshot(noted, snapshot, target.branch(), summary));
     TableCommit commit =
         new TableCommit(
             target.name(),

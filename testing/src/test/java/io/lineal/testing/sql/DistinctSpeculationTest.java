@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -83,6 +84,18 @@ class DistinctSpeculationTest {
 
     assertThat(plan.stages().stream().anyMatch(stage -> stage.root().containsSpeculation()))
         .isEqualTo(speculates);
+  }
+
+  @Test
+  void laterWriteToTheTableDoesNotSpeculateAgain() {
+    addCopies("id = 13", "'other'");
+    assertThat(isRefuted(writeResult(QUERY))).isTrue();
+
+    assertThat(isRefuted(writeResult(QUERY))).isFalse();
+
+    assertThat(warehouse.readRows("SELECT count(*) FROM t")).containsExactly("20001");
+    warehouse.runJob("ALTER TABLE t UNSET TBLPROPERTIES ('lineal.speculation-refuted-ms')");
+    assertThat(isRefuted(writeResult(QUERY))).isTrue();
   }
 
   private void addCopies(String condition, String url) {
