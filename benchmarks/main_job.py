@@ -58,6 +58,9 @@ def run_lineal(engine: str, args: argparse.Namespace, data_directory: Path, dire
             report = run_job(warehouse, f"--coordinator={cluster.url}")
     else:
         report = run_job(warehouse, f"--workers={worker_count}", f"--worker-cores={worker_cores}", memory_option)
+    if args.print_stages:
+        print("stages:", *(f"{stage['id']}:{stage['start_seconds']:.1f}-{stage['end_seconds']:.1f}/{stage['cpu_seconds']:.1f}"
+                           for stage in report["stages"] if stage["cpu_seconds"] >= 0.5))
     shuffle_bytes = sum(stage["output_bytes"] for stage in report["stages"][:-1])
     return {"wall_s": report["wall_seconds"], "cpu_s": report["cpu_seconds"], "shuffle_gb": shuffle_bytes / 1e9,
             "shuffle_per_memory": shuffle_bytes / (worker_count * worker_cores * args.memory_per_core << 20),
@@ -148,6 +151,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--store-port", type=int, default=0, help="MinIO's port; default: any free one")
     parser.add_argument("--running-cluster", action="store_true",
                         help=f"time Lineal on a cluster that has run the job {WARM_UP_JOB_COUNT} times, instead of in fresh processes")
+    parser.add_argument("--print-stages", action="store_true",
+                        help="print ID:START-END/CPU in seconds for each stage of at least 0.5 CPU s")
     parser.add_argument("--prepare-only", action="store_true",
                         help="generate the input and its reference, build each Lineal, and exit")
     args, run_options = parser.parse_known_args()
