@@ -1,5 +1,7 @@
 package io.lineal.shuffle;
 
+import io.lineal.core.message.BatchId;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -406,6 +408,23 @@ class ShuffleFailureTest {
       assertThat(failure.code()).isEqualTo(ErrorCode.DISK_FAILED);
     }
     Files.newOutputStream(file).close();
+  }
+
+  @Test
+  @Timeout(30)
+  void anUrgentUploadDoesNotWaitForBackgroundUploads() throws Exception {
+    CompletableFuture<Void> storeAnswer = new CompletableFuture<>();
+    BlockingQueue<WorkerMessage> reports = new LinkedBlockingQueue<>();
+    CheckpointQueue queue = new CheckpointQueue(1, writer.segments);
+    BatchId backgroundId = segments.getFirst().getId();
+    BatchId urgentId = segments.getLast().getId();
+
+    queue.addRequest(backgroundId, fixture.checkpoints, storeAnswer::join, false, reports::add);
+    queue.addRequest(urgentId, fixture.checkpoints, () -> {}, true, reports::add);
+
+    assertThat(reports.take()).isEqualTo(new WorkerMessage.CheckpointSucceeded(urgentId));
+    storeAnswer.complete(null);
+    assertThat(reports.take()).isEqualTo(new WorkerMessage.CheckpointSucceeded(backgroundId));
   }
 
   @Test

@@ -1,0 +1,131 @@
+package io.lineal.simulator;
+
+import io.lineal.scheduler.api.Command;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.plan.Determinism;
+import java.util.List;
+import java.util.stream.LongStream;
+import io.lineal.simulator.plan.PlanBuilder;
+import io.lineal.core.message.SegmentSource;
+import org.junit.jupiter.api.Test;
+import io.lineal.core.message.WorkerMessage;
+import static io.lineal.core.plan.Determinism.DETERMINISTIC;
+import static io.lineal.core.plan.Determinism.RANDOM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.simulator.ManualCluster.Assignment;
+
+/** The copies of a new leader's first job, and the work that continues through a loss. */
+class LossIsolationTest {
+  private static final int TASK_COUNT = 320;
+  private static final long LARGE_STAGE_BYTES = 1L << 30;
+
+  private final ManualCluster cluster = new ManualCluster(4);
+
+  private static PlanBuilder createPlan(Determinism producerClass, String checkpointMode) {
+    PlanBuilder plan = new PlanBuilder(TASK_COUNT).setSetting("checkpoint", checkpointMode);
+    plan.addStage(producerClass).setEstimatedBytes(LARGE_STAGE_BYTES);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    return plan;
+  }
+
+  @Test
+  void theRandomStageOfALargeFirstJobSurvivesAllWorkers() {
+    cluster.submitJob(createPlan(RANDOM, "auto"));
+    cluster.completeBatches(_ -> true);
+    assertThat(cluster.getStage(1).completedTaskCount()).isZero();
+    cluster.completeCheckpoints();
+
+    LongStream.rangeClosed(1, 4).forEach(cluster::killWorker);
+    cluster.addWorker();
+    cluster.advanceTime(250);
+    cluster.completePeerCopies();
+    cluster.completeBatches(_ -> true);
+
+    assertThat(cluster.getStage(2).completedTaskCount()).isEqualTo(TASK_COUNT);
+    assertThat(cluster.getStatus().rollbackCount()).isZero();
+  }
+
+  @Test
+  void aLoneWorkerCopiesNothing() {
+    ManualCluster standalone = new ManualCluster(1);
+    standalone.submitJob(createPlan(RANDOM, "auto"));
+
+    standalone.completeBatches(_ -> true);
+
+    assertThat(standalone.getStage(2).completedTaskCount()).isEqualTo(TASK_COUNT);
+    assertThat(standalone.getMessages(CoordinatorMessage.CheckpointSegments.class)).isEmpty();
+  }
+
+  @Test
+  void readersWaitForASilentHoldersRestoresAndKeepTheirInput() {
+    PlanBuilder plan = createPlan(DETERMINISTIC, "always");
+    plan.getStage(1).setEstimatedBytes(1L << 40);
+    cluster.submitJob(plan);
+    cluster.completeStagesBelow(2);
+    cluster.completeCheckpoints();
+    cluster.advanceTime(1500);
+    List<Assignment> readers = cluster.assignments.stream().filter(next -> next.workerId() != 1).toList();
+
+    cluster.pauseWorker(1);
+    cluster.advanceTime(12_000);
+
+    assertThat(cluster.getMessages(CoordinatorMessage.CopySegment.class)).hasSizeGreaterThan(16);
+    assertThat(cluster.assignments).containsAll(readers);
+    assertThat(listSources()).allMatch(source -> source.worker() != null);
+  }
+
+  @Test
+  void readersGetTheCheckpointsOnceTheRestoresHaveFailed() {
+    readersWaitForASilentHoldersRestoresAndKeepTheirInput();
+
+    for (Command.SendMessage send : cluster.getCommands(Command.SendMessage.class)) {
+      if (send.message() instanceof CoordinatorMessage.CopySegment copy) {
+        cluster.sendMessage(send.connectionIds().getFirst(), new WorkerMessage.CopyFinished(copy.segment(), false));
+      }
+    }
+    cluster.advanceTime(250);
+
+    assertThat(listSources().stream().filter(source -> source.worker() == null).flatMap(source -> source.segments().stream()))
+        .hasSizeGreaterThan(16)
+        .allMatch(SegmentSource.Segment::checkpointed);
+  }
+
+  private List<SegmentSource> listSources() {
+    return cluster.getMessages(CoordinatorMessage.UpdateSegments.class).stream()
+        .flatMap(update -> update.sources().stream())
+        .toList();
+  }
+
+  @Test
+  void aDrainUploadsTheRandomOutputThenTheMostExpensiveThenTheUnneeded() {
+    PlanBuilder plan = new PlanBuilder(TASK_COUNT);
+    plan.addStage(DETERMINISTIC);
+    plan.addStage(DETERMINISTIC);
+    plan.addStage(DETERMINISTIC, 1);
+    plan.addStage(RANDOM);
+    plan.addStage(DETERMINISTIC, 2, 3, 4).writeTable("output", 0);
+    cluster.submitJob(plan);
+    cluster.completeStagesBelow(5);
+
+    cluster.sendMessage(1, new WorkerMessage.Draining());
+
+    // Stage 3 costs as much as stage 2, and its loss also repeats a part of stage 1.
+    assertThat(
+            cluster.getMessages(CoordinatorMessage.CheckpointSegments.class).stream()
+                .map(request -> request.segments().getFirst().stage().stageId())
+                .distinct())
+        .containsExactly(4, 3, 2, 1);
+  }
+
+  @Test
+  void aDrainingWorkerLosesItsQueuedBatch() {
+    cluster.submitJob(createPlan(DETERMINISTIC, "auto"));
+    List<Assignment> assignments = cluster.assignments.stream().filter(next -> next.workerId() == 1).toList();
+
+    cluster.sendMessage(1, new WorkerMessage.Draining());
+
+    assertThat(cluster.getMessages(CoordinatorMessage.CancelBatch.class))
+        .containsExactly(new CoordinatorMessage.CancelBatch(assignments.getLast().getBatch()));
+  }
+}
