@@ -19,7 +19,7 @@ public final class SimulatorMain {
       Usage: schedules FIRST_SEED SEED_COUNT THREAD_COUNT
              trace SEED [REMOVED_PROTECTION]
              protections SEED_COUNT THREAD_COUNT
-             preemption SEED_COUNT [SETTING VALUE]
+             preemption TERABYTES WORKER_COUNT SEED_COUNT [SETTING VALUE]
              losses PHASE_COUNT
              calibration
              messages
@@ -43,10 +43,11 @@ public final class SimulatorMain {
               printTrace(Long.parseLong(arguments[1]), RemovedProtection.valueOf(arguments[2]));
           case "protections/2" ->
               removeProtections(Long.parseLong(arguments[1]), Integer.parseInt(arguments[2]));
-          case "preemption/1", "preemption/3" -> {
-            PreemptionStudy.printStudy(
-                Integer.parseInt(arguments[1]),
-                arguments.length == 2 ? Map.of() : Map.of(arguments[2], arguments[3]));
+          case "preemption/3", "preemption/5" -> {
+            new PreemptionStudy(1e12 * Double.parseDouble(arguments[1]), Integer.parseInt(arguments[2]))
+                .printStudy(
+                    Integer.parseInt(arguments[3]),
+                    arguments.length == 4 ? Map.of() : Map.of(arguments[4], arguments[5]));
             yield true;
           }
           case "losses/1" -> {

@@ -46,13 +46,13 @@ public enum JobShape {
       new StageCost(170, 0, 13_700e6, 430e6, 11_470e6, 7)),
   /**
    * The default plan, from journal/exception-rows.md: one wide shuffle of keys, whose exceptions
-   * pass through the random stage and the joins. Stage 4 stands for the four small broadcasts.
+   * pass through the random stage and the joins. Only the last stage reads the URLs. Stage 4 stands for the four small broadcasts.
    */
   EXCEPTION_ROWS(
       7,
       new StageCost(4, 200e6, 0, 0, 0.15e6).withKind(StageKind.SAMPLE),
       new StageCost(0.07, 0, 0, 0.15e6, 1e3, 1).withKind(StageKind.BROADCAST),
-      new StageCost(154, 13_700e6, 0, 0, 5580e6, 2),
+      new StageCost(88, 5360e6, 0, 0, 5580e6, 2),
       new StageCost(0.2, 16e3, 0, 0, 130e3).withKind(StageKind.BROADCAST),
       new StageCost(6, 140e6, 0, 0, 128e6, 4),
       new StageCost(54, 0, 0, 5690e6, 600e6, 3, 4, 5),
@@ -60,7 +60,7 @@ public enum JobShape {
       new StageCost(13, 0, 0, 616e6, 177e6, 5, 7),
       new StageCost(5, 0, 0, 177e6, 135e6, 8),
       new StageCost(8, 0, 0, 645e6, 60e6, 7, 9),
-      new StageCost(262, 0, 13_700e6, 97e6, 10_730e6, 6, 10));
+      new StageCost(262, 8340e6, 5360e6, 200e6, 10_730e6, 6, 10));
 
   enum StageKind {
     PARTITIONED,
@@ -156,12 +156,16 @@ public enum JobShape {
     return getCost(stageId).kind() == StageKind.BROADCAST;
   }
 
-  /** Returns the bytes of the input tables: the clicks and the orders. */
+  /** Returns the bytes of the clicks, which some stage reads whole, and of the orders. */
   double getInputBytes() {
-    return costs.stream()
-        .filter(cost -> cost.kind() == StageKind.PARTITIONED && cost.shuffleReadBytes() == 0)
-        .mapToDouble(StageCost::scanBytes)
-        .sum();
+    double clickBytes = costs.stream().mapToDouble(cost -> cost.scanBytes() + cost.lookupBytes()).max().orElseThrow();
+    double orderBytes =
+        costs.stream()
+            .filter(cost -> cost.kind() == StageKind.PARTITIONED && cost.shuffleReadBytes() == 0)
+            .mapToDouble(StageCost::scanBytes)
+            .min()
+            .orElseThrow();
+    return clickBytes + orderBytes;
   }
 
   PlanBuilder createBuilder(int taskCount) {

@@ -21,7 +21,7 @@ public final class LossStudy {
   /** The plan and the CPU time of release 0.3.0, for 700 million clicks. */
   static final Workload MEASURED_WORKLOAD = new Workload(JobShape.CACHED_LOOKUPS, 6.4, 8000, 0.95);
 
-  static final Workload WORKLOAD = new Workload(JobShape.EXCEPTION_ROWS, 7, 20_000, 1);
+  static final Workload WORKLOAD = new Workload(JobShape.EXCEPTION_ROWS, 8.5, 24_000, 1);
 
   private static final long REPLACEMENT_MILLIS = 2000;
   private static final long NOTICE_MILLIS = 2000;

@@ -8,17 +8,23 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Predicts the time of 30 TB on 400 workers of 16 cores, for each cluster and kill pattern. */
+/** Predicts the main job on workers of 16 cores, for each kind of hardware and kill pattern. */
 public final class PreemptionStudy {
+  /** The store's rate is that for 400 workers, and grows with the cluster. */
   private record Cluster(
       String name, double linkBytesPerSecond, double storeBytesPerSecond, Hardware.Disk disk) {
-    Hardware createHardware() {
-      return new Hardware(400, 16, linkBytesPerSecond, storeBytesPerSecond, 1e6, disk);
+    Hardware createHardware(int workerCount) {
+      return new Hardware(workerCount, 16, linkBytesPerSecond, storeBytesPerSecond * workerCount / 400, 1e6, disk)
+          .withOverheads(OVERHEADS);
     }
   }
 
-  private static final Workload WORKLOAD =
-      Workload.createForInput(JobShape.CACHED_LOOKUPS, 30e12, 60_000);
+  private static final Hardware.Overheads OVERHEADS =
+      new Hardware.Overheads(
+          Hardware.Overheads.ASSUMED.secondsPerPeerRequest(), LossStudy.HARDWARE.overheads().warmUpSeconds());
+
+  /** The planner's limit. */
+  private static final int TASK_COUNT = 60_000;
 
   /** A run that takes this multiple of the fastest failure-free time is stopped. */
   private static final int MAX_SLOWDOWN = 3;
@@ -33,20 +39,26 @@ public final class PreemptionStudy {
           new Cluster(
               "disks 500 MB/s, 16,000 IOPS", 1.25e9, 400e9, new Hardware.Disk(500e6, 16_000)));
 
-  private PreemptionStudy() {}
+  private final Workload workload;
+  private final int workerCount;
+
+  public PreemptionStudy(double inputBytes, int workerCount) {
+    this.workload = Workload.createForInput(JobShape.EXCEPTION_ROWS, inputBytes, TASK_COUNT);
+    this.workerCount = workerCount;
+  }
 
   /**
    * Prints the median and the worst slowdown over {@code seedCount} runs with the settings. The
    * base is the faster of two runs without faults: with the settings, and without checkpoints.
    */
-  public static void printStudy(int seedCount, Map<String, String> settings) {
+  public void printStudy(int seedCount, Map<String, String> settings) {
     System.out.printf(ROW_FORMAT, "Simulated", "base, s", "NONE", "BURSTS", "SPREAD");
     CLUSTERS.parallelStream()
         .map(cluster -> formatRow(cluster, seedCount, settings))
         .forEachOrdered(System.out::print);
   }
 
-  private static String formatRow(Cluster cluster, int seedCount, Map<String, String> settings) {
+  private String formatRow(Cluster cluster, int seedCount, Map<String, String> settings) {
     double failureFreeSeconds = runJob(cluster, settings, KillPattern.NONE, 0, Integer.MAX_VALUE);
     double baseSeconds =
         Math.min(
@@ -60,7 +72,7 @@ public final class PreemptionStudy {
         formatSlowdowns(cluster, settings, KillPattern.SPREAD, seedCount, baseSeconds));
   }
 
-  private static String formatSlowdowns(
+  private String formatSlowdowns(
       Cluster cluster,
       Map<String, String> settings,
       KillPattern kills,
@@ -80,14 +92,14 @@ public final class PreemptionStudy {
   }
 
   /** Returns the job's seconds, or infinity if it does not succeed. */
-  private static double runJob(
+  private double runJob(
       Cluster cluster,
       Map<String, String> settings,
       KillPattern kills,
       long seed,
       long timeoutMillis) {
     JobStatus status =
-        new TimedCluster(WORKLOAD, cluster.createHardware(), SchedulerConfig.DEFAULT, seed)
+        new TimedCluster(workload, cluster.createHardware(workerCount), SchedulerConfig.DEFAULT, seed)
             .runJob(settings, kills, timeoutMillis)
             .status();
     return status.state() == JobState.SUCCEEDED ? status.wallSeconds() : Double.POSITIVE_INFINITY;
