@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * copy or deletion: it collects the changes for {@link ReplicaReconciler}.
  */
 public final class ReplicaMap {
-  static final int MAX_DIRECT_READ_COUNT = 16;
+  public static final int MAX_DIRECT_READ_COUNT = 16;
 
   private final Timers timers;
   private final RunningJobs jobs;
@@ -100,17 +100,24 @@ public final class ReplicaMap {
   }
 
   /**
-   * Returns whether so many input segments are being restored that a new batch should wait for
-   * them, and not add its direct reads to the store's load.
+   * Returns whether a new batch would read so many segments from the store that it should not start
+   * before their restores.
    */
   public boolean isWaitingForRestores(StageRun run) {
     int count = 0;
     for (StageAttempt input : run.attempt.getInputs()) {
       count +=
           getStage(Objects.requireNonNull(run.job.findRun(input.stageId())))
-              .getAwaitedRestoreCount();
+              .countDirectReads();
     }
     return count > MAX_DIRECT_READ_COUNT;
+  }
+
+  /** Returns whether the readers of an input wait for its restores, by the leader's decision. */
+  boolean isAnyInputBeingRestored(StageRun run) {
+    return run.attempt.getInputs().stream()
+        .map(input -> getStage(Objects.requireNonNull(run.job.findRun(input.stageId()))))
+        .anyMatch(StageReplicas::isBeingRestored);
   }
 
   /** Derives the availability of a worker's segments after it has stopped or resumed serving. */

@@ -167,7 +167,7 @@ public final class SlowSources {
     for (JobRun job : jobs.getJobs()) {
       for (StageRun run : job.getRuns()) {
         sampleReadRate(run);
-        if (isBlocked(run) && !replicas.isWaitingForRestores(run)) {
+        if (isBlocked(run) && !replicas.isAnyInputBeingRestored(run)) {
           long sinceMillis = previous.getOrDefault(run, timers.getNowMillis());
           if (timers.getNowMillis() - sinceMillis < detector.getLeaseMillis()) {
             blockedSinceMillis.put(run, sinceMillis);

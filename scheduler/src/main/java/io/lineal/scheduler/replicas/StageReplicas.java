@@ -64,6 +64,7 @@ public final class StageReplicas {
   private final Set<BatchId> freedSegments = new HashSet<>();
 
   private int awaitedRestoreCount;
+  private int directReadCount;
 
   /**
    * The silent holders that stay listed while many segments are restored. Their readers then wait
@@ -277,15 +278,8 @@ public final class StageReplicas {
     return Collections.unmodifiableSet(storeOnlySegments);
   }
 
-  int getAwaitedRestoreCount() {
-    return awaitedRestoreCount;
-  }
-
   void setAwaitedRestoreCount(int count) {
-    if (awaitedRestoreCount != count) {
-      awaitedRestoreCount = count;
-      job.markChanged();
-    }
+    awaitedRestoreCount = count;
     if (isBeingRestored()) {
       for (BatchId id : storeOnlySegments) {
         holders.getOrDefault(id, List.of()).stream()
@@ -298,10 +292,21 @@ public final class StageReplicas {
           .forEach(id -> publisher.markChanged(id.tasks().start(), true));
       awaitedHolders.clear();
     }
+    awaitedHolders.keySet().retainAll(storeOnlySegments);
+    int previousCount = directReadCount;
+    directReadCount = Math.max(0, count - awaitedHolders.size());
+    if (directReadCount != previousCount) {
+      job.markChanged();
+    }
+  }
+
+  /** Returns the restores whose segments a new reader would fetch from the store. */
+  public int countDirectReads() {
+    return directReadCount;
   }
 
   /** Returns whether its readers should wait for the restores. */
-  public boolean isBeingRestored() {
+  boolean isBeingRestored() {
     return awaitedRestoreCount > ReplicaMap.MAX_DIRECT_READ_COUNT;
   }
 
