@@ -47,6 +47,20 @@ class LossIsolationTest {
   }
 
   @Test
+  void aSuccessorAcceptsNoRandomBatchWithoutItsCopy() {
+    cluster.submitJob(createPlan(RANDOM, "auto"));
+    cluster.replaceLeader();
+    LongStream.rangeClosed(1, 4).forEach(cluster::registerWorker);
+    cluster.advanceTime(500);
+
+    cluster.completeBatches(_ -> true);
+
+    assertThat(cluster.getStage(1).completedTaskCount()).isZero();
+    cluster.completeCheckpoints();
+    assertThat(cluster.getStage(1).completedTaskCount()).isEqualTo(TASK_COUNT);
+  }
+
+  @Test
   void aLoneWorkerCopiesNothing() {
     ManualCluster standalone = new ManualCluster(1);
     standalone.submitJob(createPlan(RANDOM, "auto"));
@@ -57,8 +71,8 @@ class LossIsolationTest {
     assertThat(standalone.getMessages(CoordinatorMessage.CheckpointSegments.class)).isEmpty();
   }
 
-  @Test
-  void readersWaitForASilentHoldersRestoresAndKeepTheirInput() {
+  /** Returns the readers on the other workers, which ran when worker 1 fell silent. */
+  private List<Assignment> silenceHolderOfManyCheckpoints() {
     PlanBuilder plan = createPlan(DETERMINISTIC, "always");
     plan.getStage(1).setEstimatedBytes(1L << 40);
     cluster.submitJob(plan);
@@ -69,15 +83,23 @@ class LossIsolationTest {
 
     cluster.pauseWorker(1);
     cluster.advanceTime(12_000);
+    return readers;
+  }
+
+  @Test
+  void readersWaitForASilentHoldersRestoresAndKeepTheirInput() {
+    List<Assignment> readers = silenceHolderOfManyCheckpoints();
 
     assertThat(cluster.getMessages(CoordinatorMessage.CopySegment.class)).hasSizeGreaterThan(16);
     assertThat(cluster.assignments).containsAll(readers);
+    cluster.reportSuccess(readers.getFirst());
+    assertThat(cluster.assignments).anyMatch(next -> next.workerId() != 1 && !readers.contains(next));
     assertThat(listSources()).allMatch(source -> source.worker() != null);
   }
 
   @Test
   void readersGetTheCheckpointsOnceTheRestoresHaveFailed() {
-    readersWaitForASilentHoldersRestoresAndKeepTheirInput();
+    silenceHolderOfManyCheckpoints();
 
     for (Command.SendMessage send : cluster.getCommands(Command.SendMessage.class)) {
       if (send.message() instanceof CoordinatorMessage.CopySegment copy) {

@@ -1,5 +1,6 @@
 package io.lineal.scheduler.replicas;
 
+import java.util.List;
 import io.lineal.client.TimelineEvent;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.settings.RecoverySettings;
@@ -36,6 +37,8 @@ public final class CheckpointScopes {
 
   /** A shorter job is recomputed in about the time that the detection of a loss takes. */
   private static final double MIN_NARROW_COPY_JOB_SECONDS = 2;
+
+  private static final String ROLLBACK_DESCRIPTION = "Copying the stage, because the loss of its output would be a rollback.";
 
   private final SchedulerConfig config;
   private final Timers timers;
@@ -109,8 +112,14 @@ public final class CheckpointScopes {
 
   /** Applies the rule of {@code checkpoint=auto} to the stages that have output. */
   void evaluatePolicy(JobRun job) {
-    if (job.checkpointMode != RecoverySettings.CheckpointMode.AUTO
-        || job.isAwaitingRegistrations()) {
+    if (job.checkpointMode != RecoverySettings.CheckpointMode.AUTO) {
+      return;
+    }
+    if (job.isAwaitingRegistrations()) {
+      // The workers and the holders are not known yet, but adopted batches already succeed.
+      if (DefaultCopies.isLargeJob(job.state)) {
+        listUnprotectedRuns(job).forEach(run -> startCopying(run, ROLLBACK_DESCRIPTION));
+      }
       return;
     }
     if (CheckpointTargets.hasRecomputedWholeStage(job)) {
@@ -126,16 +135,15 @@ public final class CheckpointScopes {
 
   /** Decides before a nondeterministic stage's first batch, whose loss would be a rollback. */
   void evaluateNewStages(JobRun job) {
-    if (jobs.isRunning(job)
-        && job.getRuns().stream()
-            .anyMatch(
-                run ->
-                    run.stage.isShuffle()
-                        && !run.stage.isDeterministic()
-                        && run.attempt.getAcceptedTaskCount() == 0
-                        && !isCheckpointed(run))) {
+    if (jobs.isRunning(job) && !listUnprotectedRuns(job).isEmpty()) {
       evaluatePolicy(job);
     }
+  }
+
+  private static List<StageRun> listUnprotectedRuns(JobRun job) {
+    return job.getRuns().stream()
+        .filter(run -> run.stage.isShuffle() && run.isNeeded() && !run.stage.isDeterministic() && !isCheckpointed(run))
+        .toList();
   }
 
   private ReplicationPolicy createPolicy(JobRun job) {
@@ -201,7 +209,7 @@ public final class CheckpointScopes {
         && (isProtectedByDefault(run.job)
             || workers.getConnectedWorkerCount() >= MIN_BOUNDED_WORKER_COUNT
             || policy.expectsRollback())) {
-      startCopying(run, "Copying the stage, because the loss of its output would be a rollback.");
+      startCopying(run, ROLLBACK_DESCRIPTION);
     }
   }
 

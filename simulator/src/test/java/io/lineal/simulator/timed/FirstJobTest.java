@@ -62,9 +62,9 @@ class FirstJobTest {
   @KnownIssue(
       category = KnownIssue.Category.SLOW_RECOVERY,
       trigger = "Checkpoints",
-      effect = "They cost 3.1% instead of 3% for a job of a minute")
+      effect = "They cost about 5% instead of 3% for a job of a minute")
   @ExpectedToFail(
-      value = "The copy of the random stage costs slightly over 3%",
+      value = "The copy of the random stage costs over 3%",
       withExceptions = AssertionError.class)
   void aShortJobPaysAlmostNothingForCopies() {
     assertThat(runJob(createCluster(), Map.of()).wallSeconds()).isLessThan(1.03 * getBaseSeconds());
