@@ -54,7 +54,7 @@ It is kept for clusters that lose workers faster than a restore ends, where some
 | Always copy the random stage and the narrow ones | 12% of the input's bytes. Without faults: 60.5 s against 59.2 on the 400 VMs, and 1.03 on 60 simulated VMs, where the former rule cost 1.01 | Chosen |
 | Copy the wide shuffle too | 40% of the input's bytes, to save a part of a scan that is a fifth of the job | Left to the comparison, which chooses it for 30 TB on slow links |
 | Narrow means a share of the scanned bytes, or of the estimated time | The first scan now skips the URLs, which would have made the exceptions wide. Early estimates of time are unreliable | Rejected on paper. The limit is a share of all bytes read |
-| Never give a nondeterministic stage to peers | A wide random stage on a slow store took [1.55 against 1.27](checkpoint-policy.md#options) | Peers stay where the upload would take over a quarter of the job |
+| Never give a nondeterministic stage to peers | A wide random stage on a slow store took [1.55 against 1.27](checkpoint-policy.md#options) | Peers stay where the upload would take over a quarter of the job, unless a recent burst took a tenth of the workers |
 | Hedge late uploads on a peer | Seven gray failures on 60 VMs, wide random stage: 1.04 to 1.14 with hedges and the former rule, 1.06 to 1.15 without | **Deleted.** A duplicate of the held batch does the same. The known rollback in 4 of 400 bursts is gone |
 
 The comparison's branch for nondeterministic stages, their probe and two special rules for first batches and short jobs are deleted too.
@@ -74,4 +74,4 @@ A scripted test shows the order. Its gain was not measured alone; with default c
 | SIGTERM, 2 s before SIGKILL; base 17.4 s, which was disturbed | 1.41 (58) | 1.14 (55) | 1.46 (69) | 1.12 (56) |
 
 No run rolled back, every output was verified, and no file of a failed attempt remained 1 s after a job. No loss after the exceptions recomputed an accepted task.
-A replacement registered 0.9 to 2.1 s after its start. Most of the added CPU time is its compilation: a first job costs the five workers 17 to 23 CPU s more.
+A replacement registered 0.9 to 2.1 s after its start. Most of the added CPU time is its compilation: the cluster's first job, with five new workers, took 63 CPU s.

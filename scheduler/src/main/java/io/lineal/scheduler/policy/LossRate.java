@@ -54,6 +54,15 @@ public final class LossRate {
     }
   }
 
+  /** Returns the most workers that one outage of the last hour took. */
+  public int getLargestLossCount(long nowMillis) {
+    return outages.stream()
+        .filter(outage -> nowMillis - outage.startMillis() <= 1000 * HORIZON_SECONDS)
+        .mapToInt(Outage::lossCount)
+        .max()
+        .orElse(0);
+  }
+
   public boolean isEmpty() {
     return outages.isEmpty();
   }

@@ -1,5 +1,6 @@
 package io.lineal.scheduler.replicas;
 
+import io.lineal.scheduler.workers.PeerPlacement;
 import java.util.List;
 import io.lineal.client.TimelineEvent;
 import io.lineal.core.message.BatchMetrics;
@@ -37,6 +38,9 @@ public final class CheckpointScopes {
 
   /** A shorter job is recomputed in about the time that the detection of a loss takes. */
   private static final double MIN_NARROW_COPY_JOB_SECONDS = 2;
+
+  /** A burst of this share takes one of the 133 copysets of 400 workers in an eighth of the cases. */
+  private static final double MASS_LOSS_SHARE = 0.1;
 
   private static final String ROLLBACK_DESCRIPTION = "Copying the stage, because the loss of its output would be a rollback.";
 
@@ -193,7 +197,9 @@ public final class CheckpointScopes {
   /** Peers die together, so they take a nondeterministic stage only if the store cannot. */
   private void updatePeerShare(ReplicationPolicy policy, StageRun run) {
     int stageId = run.stage.getId();
-    if (run.replication.peerShare > 0
+    if (!run.stage.isDeterministic() && hasSeenMassLoss()) {
+      run.replication.peerShare = 0;
+    } else if (run.replication.peerShare > 0
         || (policy.isStoreLagging(stageId, (double) copySpeeds.getPendingBytes())
             && (run.stage.isDeterministic() || policy.overloadsStore(stageId)))) {
       run.replication.peerShare = policy.computePeerShare(stageId);
@@ -201,6 +207,12 @@ public final class CheckpointScopes {
     if (run.stage.isDeterministic()) {
       comparePeersWithStore(run);
     }
+  }
+
+  /** Returns whether a recent outage was so large that its like would take a whole copyset. */
+  private boolean hasSeenMassLoss() {
+    return lossRate.getLargestLossCount(timers.getNowMillis())
+        >= Math.max(PeerPlacement.COPYSET_SIZE, MASS_LOSS_SHARE * workers.getConnectedWorkerCount());
   }
 
   private void protectFromRollback(ReplicationPolicy policy, StageRun run) {

@@ -1,5 +1,6 @@
 package io.lineal.simulator.timed;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import java.util.Map;
@@ -38,6 +39,18 @@ class MassLossTest {
         .doesNotContain(WIDE_STAGE_ID);
     assertThat(status.wallSeconds())
         .isLessThan(1.05 * LossStudy.runJob(createCluster(), Map.of("checkpoint", "never")).wallSeconds());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, true", "8, false"})
+  void peersTakeAWideRandomStageFromASlowStoreOnlyUntilAMassLoss(int lossCount, boolean expectedPeers) {
+    TimedCluster cluster =
+        new TimedCluster(new Workload(4, 2000), new Hardware(40, 1, 200e6, 200e6, 9000), SchedulerConfig.DEFAULT, 0);
+
+    JobStatus status = runJob(cluster.addLoss(1000, lossCount, 0, 2000));
+
+    assertThat(status.timeline().stream().anyMatch(event -> event.kind().equals("SLOW_STORE") && Objects.equals(event.stageId(), 2)))
+        .isEqualTo(expectedPeers);
   }
 
   @ParameterizedTest
