@@ -5,7 +5,7 @@ A scenario is MODE:PERCENT:STAGE, and its fault occurs when half of the tasks of
   kill      SIGKILL
   stop      SIGSTOP, so that connections stay open
   notice    SIGTERM, and SIGKILL after --notice-seconds
-Every job has a new leader, which has observed no loss. A run without faults precedes each scenario, and is the base of its ratios.
+Every job has a new leader, which has observed no loss. Two runs without faults precede each scenario, and the second is the base of its ratios.
 Exits with 1 if a job fails, rolls back, has a wrong result, leaves a file of a failed attempt, or exceeds --max-ratio.
 """
 import random
