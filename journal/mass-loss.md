@@ -43,8 +43,8 @@ Multiples of the failure-free time on the 400 simulated VMs, at four evenly spac
 **Most of the last step is probably the exchange's:** relays remove the fixed cost, and the middle stages take 10 s instead of 25. The step was not divided.
 
 **Readers wait for restores.** A silent holder stays in the segment list while more than 16 of its stage's segments are restored. Its readers keep waiting for it, as they do for any listed source, so neither the protocol nor the reader changed.
-On 40 workers with a store of 500 requests per second and `checkpoint=always`, two seeds took 1,836 and 1,809 s with restarts, and 1,753 and 1,735 s without. Letting new readers start as well changed nothing on 100 workers (735 s both).
-It is kept for clusters that lose workers faster than a restore ends, where some restore always runs.
+On 40 workers with a store of 500 requests per second and `checkpoint=always`, two seeds took 1,836 and 1,809 s with restarts, and 1,753 and 1,735 s without. **A wrong guess: new readers can start as well.** With prefetch that changed nothing (735 s both, on 100 workers),
+and without it the first seed took 1,887 s, probably because they share the links with the restores. Only a stage's last tenth now starts, since on a cluster that loses workers faster than a restore ends, some restore always runs.
 
 ## Which copies
 

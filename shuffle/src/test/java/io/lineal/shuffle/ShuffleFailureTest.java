@@ -1,7 +1,5 @@
 package io.lineal.shuffle;
 
-import io.lineal.core.message.BatchId;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +8,7 @@ import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchProgress;
 import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.message.WorkerMessage;
@@ -37,6 +36,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;

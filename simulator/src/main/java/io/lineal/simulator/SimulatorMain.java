@@ -44,7 +44,8 @@ public final class SimulatorMain {
           case "protections/2" ->
               removeProtections(Long.parseLong(arguments[1]), Integer.parseInt(arguments[2]));
           case "preemption/3", "preemption/5" -> {
-            new PreemptionStudy(1e12 * Double.parseDouble(arguments[1]), Integer.parseInt(arguments[2]))
+            new PreemptionStudy(
+                    1e12 * Double.parseDouble(arguments[1]), Integer.parseInt(arguments[2]))
                 .printStudy(
                     Integer.parseInt(arguments[3]),
                     arguments.length == 4 ? Map.of() : Map.of(arguments[4], arguments[5]));

@@ -1,19 +1,21 @@
 package io.lineal.simulator;
 
-import io.lineal.scheduler.api.Command;
-import io.lineal.core.message.CoordinatorMessage;
-import io.lineal.core.plan.Determinism;
-import java.util.List;
-import java.util.stream.LongStream;
-import io.lineal.simulator.plan.PlanBuilder;
-import io.lineal.core.message.SegmentSource;
-import org.junit.jupiter.api.Test;
-import io.lineal.core.message.WorkerMessage;
 import static io.lineal.core.plan.Determinism.DETERMINISTIC;
 import static io.lineal.core.plan.Determinism.RANDOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.SegmentSource;
+import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.plan.Determinism;
+import io.lineal.scheduler.api.Command;
 import io.lineal.simulator.ManualCluster.Assignment;
+import io.lineal.simulator.plan.PlanBuilder;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The copies of a new leader's first job, and the work that continues through a loss. */
 class LossIsolationTest {
@@ -71,15 +73,33 @@ class LossIsolationTest {
     assertThat(standalone.getMessages(CoordinatorMessage.CheckpointSegments.class)).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"320, false", "25, true"})
+  void onlyAStagesLastTasksStartDuringManyRestores(int pendingTaskCount, boolean expectedStart) {
+    List<Assignment> readers = silenceHolderOfManyCheckpoints(pendingTaskCount);
+
+    readers.forEach(cluster::reportSuccess);
+
+    assertThat(cluster.assignments.stream().anyMatch(next -> next.workerId() != 1))
+        .isEqualTo(expectedStart);
+  }
+
   /** Returns the readers on the other workers, which ran when worker 1 fell silent. */
-  private List<Assignment> silenceHolderOfManyCheckpoints() {
+  private List<Assignment> silenceHolderOfManyCheckpoints(int pendingTaskCount) {
     PlanBuilder plan = createPlan(DETERMINISTIC, "always");
     plan.getStage(1).setEstimatedBytes(1L << 40);
     cluster.submitJob(plan);
     cluster.completeStagesBelow(2);
     cluster.completeCheckpoints();
     cluster.advanceTime(1500);
-    List<Assignment> readers = cluster.assignments.stream().filter(next -> next.workerId() != 1).toList();
+    cluster.completeBatches(
+        _ ->
+            TASK_COUNT
+                    - cluster.getStage(2).completedTaskCount()
+                    - cluster.getStage(2).runningTaskCount()
+                > pendingTaskCount);
+    List<Assignment> readers =
+        cluster.assignments.stream().filter(next -> next.workerId() != 1).toList();
 
     cluster.pauseWorker(1);
     cluster.advanceTime(12_000);
@@ -88,27 +108,29 @@ class LossIsolationTest {
 
   @Test
   void readersWaitForASilentHoldersRestoresAndKeepTheirInput() {
-    List<Assignment> readers = silenceHolderOfManyCheckpoints();
+    List<Assignment> readers = silenceHolderOfManyCheckpoints(TASK_COUNT);
 
     assertThat(cluster.getMessages(CoordinatorMessage.CopySegment.class)).hasSizeGreaterThan(16);
     assertThat(cluster.assignments).containsAll(readers);
-    cluster.reportSuccess(readers.getFirst());
-    assertThat(cluster.assignments).anyMatch(next -> next.workerId() != 1 && !readers.contains(next));
     assertThat(listSources()).allMatch(source -> source.worker() != null);
   }
 
   @Test
   void readersGetTheCheckpointsOnceTheRestoresHaveFailed() {
-    silenceHolderOfManyCheckpoints();
+    silenceHolderOfManyCheckpoints(TASK_COUNT);
 
     for (Command.SendMessage send : cluster.getCommands(Command.SendMessage.class)) {
       if (send.message() instanceof CoordinatorMessage.CopySegment copy) {
-        cluster.sendMessage(send.connectionIds().getFirst(), new WorkerMessage.CopyFinished(copy.segment(), false));
+        cluster.sendMessage(
+            send.connectionIds().getFirst(), new WorkerMessage.CopyFinished(copy.segment(), false));
       }
     }
     cluster.advanceTime(250);
 
-    assertThat(listSources().stream().filter(source -> source.worker() == null).flatMap(source -> source.segments().stream()))
+    assertThat(
+            listSources().stream()
+                .filter(source -> source.worker() == null)
+                .flatMap(source -> source.segments().stream()))
         .hasSizeGreaterThan(16)
         .allMatch(SegmentSource.Segment::checkpointed);
   }
@@ -143,7 +165,8 @@ class LossIsolationTest {
   @Test
   void aDrainingWorkerLosesItsQueuedBatch() {
     cluster.submitJob(createPlan(DETERMINISTIC, "auto"));
-    List<Assignment> assignments = cluster.assignments.stream().filter(next -> next.workerId() == 1).toList();
+    List<Assignment> assignments =
+        cluster.assignments.stream().filter(next -> next.workerId() == 1).toList();
 
     cluster.sendMessage(1, new WorkerMessage.Draining());
 

@@ -93,7 +93,9 @@ final class Ownership {
               && prefetch.completeWorkers().contains(worker)
               && prefetch.partitions().getOrDefault(worker, NO_PARTITIONS).contains(tasks);
       if (!prefetched
-          && (!replicas.isReadable(producer) || replicas.getStage(producer).countDirectReads() > ReplicaMap.MAX_DIRECT_READ_COUNT)) {
+          && (!replicas.isReadable(producer)
+              || replicas.getStage(producer).countDirectReads()
+                  > ReplicaMap.MAX_DIRECT_READ_COUNT)) {
         return false;
       }
     }

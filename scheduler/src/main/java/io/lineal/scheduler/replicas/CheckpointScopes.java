@@ -1,7 +1,5 @@
 package io.lineal.scheduler.replicas;
 
-import io.lineal.scheduler.workers.PeerPlacement;
-import java.util.List;
 import io.lineal.client.TimelineEvent;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.settings.RecoverySettings;
@@ -21,10 +19,12 @@ import io.lineal.scheduler.policy.ReplicationPolicy;
 import io.lineal.scheduler.policy.StageEstimate;
 import io.lineal.scheduler.state.DurableJob;
 import io.lineal.scheduler.state.Segment;
+import io.lineal.scheduler.workers.PeerPlacement;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 
 /**
@@ -39,10 +39,13 @@ public final class CheckpointScopes {
   /** A shorter job is recomputed in about the time that the detection of a loss takes. */
   private static final double MIN_NARROW_COPY_JOB_SECONDS = 2;
 
-  /** A burst of this share takes one of the 133 copysets of 400 workers in an eighth of the cases. */
+  /**
+   * A burst of this share takes one of the 133 copysets of 400 workers in an eighth of the cases.
+   */
   private static final double MASS_LOSS_SHARE = 0.1;
 
-  private static final String ROLLBACK_DESCRIPTION = "Copying the stage, because the loss of its output would be a rollback.";
+  private static final String ROLLBACK_DESCRIPTION =
+      "Copying the stage, because the loss of its output would be a rollback.";
 
   private final SchedulerConfig config;
   private final Timers timers;
@@ -146,7 +149,12 @@ public final class CheckpointScopes {
 
   private static List<StageRun> listUnprotectedRuns(JobRun job) {
     return job.getRuns().stream()
-        .filter(run -> run.stage.isShuffle() && run.isNeeded() && !run.stage.isDeterministic() && !isCheckpointed(run))
+        .filter(
+            run ->
+                run.stage.isShuffle()
+                    && run.isNeeded()
+                    && !run.stage.isDeterministic()
+                    && !isCheckpointed(run))
         .toList();
   }
 
@@ -212,7 +220,8 @@ public final class CheckpointScopes {
   /** Returns whether a recent outage was so large that its like would take a whole copyset. */
   private boolean hasSeenMassLoss() {
     return lossRate.getLargestLossCount(timers.getNowMillis())
-        >= Math.max(PeerPlacement.COPYSET_SIZE, MASS_LOSS_SHARE * workers.getConnectedWorkerCount());
+        >= Math.max(
+            PeerPlacement.COPYSET_SIZE, MASS_LOSS_SHARE * workers.getConnectedWorkerCount());
   }
 
   private void protectFromRollback(ReplicationPolicy policy, StageRun run) {

@@ -30,6 +30,12 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaMap {
   public static final int MAX_DIRECT_READ_COUNT = 16;
 
+  /**
+   * A stage's last tasks start during restores. On a cluster that loses workers faster than a
+   * restore ends, they would otherwise never start.
+   */
+  private static final double MAX_EARLY_READER_SHARE = 0.1;
+
   private final Timers timers;
   private final RunningJobs jobs;
   private final Map<StageRun, StageReplicas> stages = new LinkedHashMap<>();
@@ -101,16 +107,17 @@ public final class ReplicaMap {
 
   /**
    * Returns whether a new batch would read so many segments from the store that it should not start
-   * before their restores.
+   * before their restores, or would slow the restores that its stage waits for.
    */
   public boolean isWaitingForRestores(StageRun run) {
     int count = 0;
     for (StageAttempt input : run.attempt.getInputs()) {
       count +=
-          getStage(Objects.requireNonNull(run.job.findRun(input.stageId())))
-              .countDirectReads();
+          getStage(Objects.requireNonNull(run.job.findRun(input.stageId()))).countDirectReads();
     }
-    return count > MAX_DIRECT_READ_COUNT;
+    return count > MAX_DIRECT_READ_COUNT
+        || (isAnyInputBeingRestored(run)
+            && run.claims.pending.getCount() > MAX_EARLY_READER_SHARE * run.attempt.getTaskCount());
   }
 
   /** Returns whether the readers of an input wait for its restores, by the leader's decision. */

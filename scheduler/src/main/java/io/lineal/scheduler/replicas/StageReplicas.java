@@ -279,7 +279,10 @@ public final class StageReplicas {
   }
 
   void setAwaitedRestoreCount(int count) {
-    awaitedRestoreCount = count;
+    if (awaitedRestoreCount != count) {
+      awaitedRestoreCount = count;
+      job.markChanged();
+    }
     if (isBeingRestored()) {
       for (BatchId id : storeOnlySegments) {
         holders.getOrDefault(id, List.of()).stream()

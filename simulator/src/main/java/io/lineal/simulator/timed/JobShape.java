@@ -46,7 +46,8 @@ public enum JobShape {
       new StageCost(170, 0, 13_700e6, 430e6, 11_470e6, 7)),
   /**
    * The default plan, from journal/exception-rows.md: one wide shuffle of keys, whose exceptions
-   * pass through the random stage and the joins. Only the last stage reads the URLs. Stage 4 stands for the four small broadcasts.
+   * pass through the random stage and the joins. Only the last stage reads the URLs. Stage 4 stands
+   * for the four small broadcasts.
    */
   EXCEPTION_ROWS(
       7,
@@ -158,7 +159,11 @@ public enum JobShape {
 
   /** Returns the bytes of the clicks, which some stage reads whole, and of the orders. */
   double getInputBytes() {
-    double clickBytes = costs.stream().mapToDouble(cost -> cost.scanBytes() + cost.lookupBytes()).max().orElseThrow();
+    double clickBytes =
+        costs.stream()
+            .mapToDouble(cost -> cost.scanBytes() + cost.lookupBytes())
+            .max()
+            .orElseThrow();
     double orderBytes =
         costs.stream()
             .filter(cost -> cost.kind() == StageKind.PARTITIONED && cost.shuffleReadBytes() == 0)

@@ -14,14 +14,21 @@ public final class PreemptionStudy {
   private record Cluster(
       String name, double linkBytesPerSecond, double storeBytesPerSecond, Hardware.Disk disk) {
     Hardware createHardware(int workerCount) {
-      return new Hardware(workerCount, 16, linkBytesPerSecond, storeBytesPerSecond * workerCount / 400, 1e6, disk)
+      return new Hardware(
+              workerCount,
+              16,
+              linkBytesPerSecond,
+              storeBytesPerSecond * workerCount / 400,
+              1e6,
+              disk)
           .withOverheads(OVERHEADS);
     }
   }
 
   private static final Hardware.Overheads OVERHEADS =
       new Hardware.Overheads(
-          Hardware.Overheads.ASSUMED.secondsPerPeerRequest(), LossStudy.HARDWARE.overheads().warmUpSeconds());
+          Hardware.Overheads.ASSUMED.secondsPerPeerRequest(),
+          LossStudy.HARDWARE.overheads().warmUpSeconds());
 
   /** The planner's limit. */
   private static final int TASK_COUNT = 60_000;
@@ -99,7 +106,8 @@ public final class PreemptionStudy {
       long seed,
       long timeoutMillis) {
     JobStatus status =
-        new TimedCluster(workload, cluster.createHardware(workerCount), SchedulerConfig.DEFAULT, seed)
+        new TimedCluster(
+                workload, cluster.createHardware(workerCount), SchedulerConfig.DEFAULT, seed)
             .runJob(settings, kills, timeoutMillis)
             .status();
     return status.state() == JobState.SUCCEEDED ? status.wallSeconds() : Double.POSITIVE_INFINITY;
