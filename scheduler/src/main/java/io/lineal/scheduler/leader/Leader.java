@@ -125,7 +125,6 @@ public final class Leader {
     membership =
         new Membership(
             outbox,
-            timers,
             workers,
             detector,
             jobs,

@@ -5,7 +5,6 @@ import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.effects.Outbox;
-import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRun;
@@ -38,7 +37,6 @@ final class Membership {
   private static final int MAX_CRASH_COUNT = 10;
 
   private final Outbox outbox;
-  private final Timers timers;
   private final WorkerPool workers;
   private final FailureDetector detector;
   private final RunningJobs jobs;
@@ -53,7 +51,6 @@ final class Membership {
 
   Membership(
       Outbox outbox,
-      Timers timers,
       WorkerPool workers,
       FailureDetector detector,
       RunningJobs jobs,
@@ -63,7 +60,6 @@ final class Membership {
       SlowSources slowSources,
       JobLifecycle lifecycle) {
     this.outbox = outbox;
-    this.timers = timers;
     this.workers = workers;
     this.detector = detector;
     this.jobs = jobs;
