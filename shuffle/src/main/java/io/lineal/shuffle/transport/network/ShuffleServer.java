@@ -45,6 +45,7 @@ public final class ShuffleServer implements Closeable {
   private final LocalSegments segments;
   private final RelayTree relayTree = new RelayTree();
   private final Map<StageAttempt, SliceRelay> sliceRelays = new ConcurrentHashMap<>();
+  private final ServedTraffic traffic = new ServedTraffic();
   private final Listener listener;
 
   public ShuffleServer(
@@ -71,6 +72,7 @@ public final class ShuffleServer implements Closeable {
 
   public void removeStages(Predicate<StageAttempt> filter) {
     relayTree.removeStages(filter);
+    traffic.removeStages(filter);
   }
 
   @Override
@@ -123,6 +125,7 @@ public final class ShuffleServer implements Closeable {
                 : relay != null && relay.tryReadSlices(id, selection, sender));
       }
       sender.flushBuffer();
+      traffic.recordRequest(ids.getFirst().stage(), sender.getSentBytes());
     }
   }
 
@@ -146,19 +149,25 @@ public final class ShuffleServer implements Closeable {
   private void sendFiles(ShuffleRequest.CopySegments request, Connection connection)
       throws IOException, InterruptedException {
     WorkerAddress parent = findParent(request);
+    StageAttempt stage = request.segments().getFirst().stage();
     if (parent != null) {
+      traffic.recordRequest(stage, 0);
       connection.getOutput().writeByte(ResponseTag.REDIRECT);
       connection.sendFrame(Serialization.BINARY.writeValueAsBytes(parent));
       return;
     }
+    long byteCount = 0;
     for (BatchId id : request.segments()) {
       for (int count = 0; count < MAX_PENDING_COUNT && segments.isCopyPending(id); count++) {
         connection.getOutput().writeByte(ResponseTag.PENDING);
         connection.getOutput().flush();
         Thread.sleep(PENDING_INTERVAL);
       }
-      sendFile(segments.findSegment(id), connection);
+      LocalSegment segment = segments.findSegment(id);
+      sendFile(segment, connection);
+      byteCount += segment == null ? 0 : segment.getByteCount();
     }
+    traffic.recordRequest(stage, byteCount);
   }
 
   private @Nullable WorkerAddress findParent(ShuffleRequest.CopySegments request) {

@@ -36,6 +36,7 @@ final class SliceSender implements SliceSink, AutoCloseable {
   private final ByteBuffer buffer =
       Objects.requireNonNullElseGet(POOL.pollFirst(), () -> ByteBuffer.allocate(HEAP_BUFFER_BYTES));
   private boolean isInsideElement;
+  private long sentBytes;
 
   SliceSender(Connection connection) {
     this.connection = connection;
@@ -71,7 +72,12 @@ final class SliceSender implements SliceSink, AutoCloseable {
     isInsideElement = false;
   }
 
+  long getSentBytes() {
+    return sentBytes;
+  }
+
   void flushBuffer() throws IOException {
+    sentBytes += buffer.position();
     connection.sendBuffer(buffer.flip());
     buffer.clear();
   }
