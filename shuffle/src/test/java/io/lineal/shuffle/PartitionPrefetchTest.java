@@ -9,22 +9,24 @@ import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.message.BatchId;
-import io.lineal.core.message.RelayGroup;
+import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.WorkerMessage.FetchError;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
 import io.lineal.shuffle.format.Selection;
-import io.lineal.shuffle.routing.PrefetchRoute;
 import io.lineal.shuffle.transport.fetch.PartitionPrefetch;
+import io.lineal.shuffle.transport.fetch.PrefetchEnvironment;
 import io.lineal.shuffle.transport.fetch.PrefetchThrottle;
 import io.lineal.shuffle.transport.fetch.ShuffleInput;
+import io.lineal.shuffle.transport.fetch.StagePrefetches;
 import io.lineal.shuffle.transport.store.LocalSegment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -49,7 +51,7 @@ class PartitionPrefetchTest {
   private ShuffleNode writer;
   private ShuffleNode owner;
   private MemoryBudget budget;
-  private PartitionPrefetch prefetch;
+  private StagePrefetches prefetches;
 
   @BeforeEach
   void writeFirstSegment() {
@@ -62,7 +64,7 @@ class PartitionPrefetchTest {
 
   @AfterEach
   void stopNodes() {
-    prefetch.close();
+    prefetches.stopPrefetching();
     fixture.close();
     assertThat(budget.getReservedBytes()).isZero();
   }
@@ -108,7 +110,7 @@ class PartitionPrefetchTest {
     prefetchAllSegments();
     loseWriter();
 
-    prefetch.close();
+    prefetches.stopPrefetching();
 
     assertThatThrownBy(() -> checkRows(ALL_TASKS, OWNED_PARTITIONS, PREFETCHED_COLUMNS))
         .isInstanceOfSatisfying(
@@ -144,39 +146,57 @@ class PartitionPrefetchTest {
     assertThat(completion.getCount()).isOne();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void fetchesThroughARelayOrElseDirectly(boolean relayAlive) throws InterruptedException {
+  @Test
+  void aShuffleBeyondTheMemoryIsPrefetchedCompletely() throws InterruptedException {
+    startPrefetch(100_000);
     writeOtherSegments();
-    budget = new MemoryBudget(1 << 30);
-    ShuffleNode relay = fixture.startNode();
-    RelayGroup group = new RelayGroup(List.of(relay.address), new TaskRange(3, 35), 1);
-    try (PartitionPrefetch groupPrefetch =
-        createPrefetch(
-            relay,
-            new Selection(group.partitions(), PREFETCHED_COLUMNS),
-            new PrefetchRoute.ForGroup(group, relay.address),
-            () -> {})) {
-      relay.server.addRelay(ShuffleFixture.STAGE, groupPrefetch);
-      if (!relayAlive) {
-        relay.server.close();
-      }
-      prefetch =
-          createPrefetch(
-              owner,
-              new Selection(OWNED_PARTITIONS, PREFETCHED_COLUMNS),
-              new PrefetchRoute.FromGroup(group),
-              completion::countDown);
-      if (relayAlive) {
-        assertThat(completion.await(1, TimeUnit.MINUTES)).isTrue();
-        loseWriter();
-      }
+    assertThat(completion.await(1, TimeUnit.MINUTES)).isTrue();
+    assertThat(segments.getFirst().getByteCount()).isGreaterThan(4 * budget.getLimitBytes());
+    loseWriter();
 
-      checkRows(ALL_TASKS, OWNED_PARTITIONS, PREFETCHED_COLUMNS);
+    checkRows(ALL_TASKS, OWNED_PARTITIONS, PREFETCHED_COLUMNS);
+  }
 
-      assertThat(completion.getCount()).isEqualTo(relayAlive ? 0 : 1);
-      assertThat(owner.failures).isEmpty();
-    }
+  @Test
+  void aFullDiskDropsOnlyThePrefetchesThatHaveAFile() throws InterruptedException {
+    prefetchAllSegments();
+    prefetches.freeDiskSpace();
+
+    assertThat(budget.getReservedBytes() > 0).isEqualTo(mayRetainPages());
+    checkRows(ALL_TASKS, OWNED_PARTITIONS, PREFETCHED_COLUMNS);
+  }
+
+  @Test
+  void aPrefetchThatTheDiskCannotHoldIsAbandoned() throws Exception {
+    writeOtherSegments();
+    budget = new MemoryBudget(1 << 20);
+    prefetches = createPrefetches(owner);
+    CompletableFuture<PartitionPrefetch.Outcome> outcome = new CompletableFuture<>();
+    prefetches.startPrefetching(
+        new CoordinatorMessage.PrefetchPartitions(ShuffleFixture.STAGE, OWNED_PARTITIONS, 1L << 55),
+        PREFETCHED_COLUMNS,
+        outcome::complete);
+
+    assertThat(outcome.get(1, TimeUnit.MINUTES)).isEqualTo(PartitionPrefetch.Outcome.ABANDONED);
+    checkRows(ALL_TASKS, OWNED_PARTITIONS, PREFETCHED_COLUMNS);
+  }
+
+  @Test
+  void picksUpASegmentThatIsRecomputedAfterItsLoss() throws InterruptedException {
+    writeOtherSegments();
+    loseWriter();
+    startPrefetch(1 << 30);
+    ShuffleNode replacement = fixture.startNode();
+    writeSegment(replacement, new TaskRange(0, 2));
+    writeSegment(replacement, new TaskRange(2, 4));
+    assertThat(completion.await(1, TimeUnit.MINUTES)).isTrue();
+    replacement.server.close();
+
+    checkRows(ALL_TASKS, OWNED_PARTITIONS, PREFETCHED_COLUMNS);
+  }
+
+  boolean mayRetainPages() {
+    return true;
   }
 
   private void prefetchAllSegments() throws InterruptedException {
@@ -191,14 +211,18 @@ class PartitionPrefetchTest {
 
   private void startPrefetch(long budgetBytes, Selection selection) {
     budget = new MemoryBudget(budgetBytes);
-    prefetch = createPrefetch(owner, selection, new PrefetchRoute.Direct(), completion::countDown);
+    prefetches = createPrefetches(owner);
+    prefetches.startPrefetching(
+        new CoordinatorMessage.PrefetchPartitions(ShuffleFixture.STAGE, selection.partitions(), 1),
+        selection.columns(),
+        _ -> completion.countDown());
   }
 
-  private PartitionPrefetch createPrefetch(
-      ShuffleNode node, Selection selection, PrefetchRoute route, Runnable listener) {
+  private StagePrefetches createPrefetches(ShuffleNode node) {
     PrefetchThrottle throttle = new PrefetchThrottle(budget, fixture.transferCost);
-    return new PartitionPrefetch(
-        node.environment, throttle, fixture.segmentList, selection, route, 1, listener);
+    return new StagePrefetches(
+        new PrefetchEnvironment(node.environment, throttle, fixture.segmentList, mayRetainPages()),
+        node.server);
   }
 
   private void writeOtherSegments() {
@@ -234,7 +258,7 @@ class PartitionPrefetchTest {
 
   private void checkRows(TaskRange producerTasks, TaskRange partitions, List<Integer> columns) {
     try (ShuffleInput input =
-        fixture.openInput(owner, producerTasks, partitions, columns, prefetch)) {
+        fixture.openInput(owner, producerTasks, partitions, columns, prefetches)) {
       for (int partition = partitions.start(); partition < partitions.end(); partition++) {
         int expectedPartition = partition;
         assertThat(fixture.readRows(input, partition, columns))

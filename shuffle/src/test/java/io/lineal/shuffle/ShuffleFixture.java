@@ -15,9 +15,9 @@ import io.lineal.shuffle.format.write.SegmentWriter;
 import io.lineal.shuffle.format.write.ShuffleOutput;
 import io.lineal.shuffle.routing.SegmentList;
 import io.lineal.shuffle.routing.TransferCost;
-import io.lineal.shuffle.transport.fetch.PartitionPrefetch;
 import io.lineal.shuffle.transport.fetch.ReadRequest;
 import io.lineal.shuffle.transport.fetch.ShuffleInput;
+import io.lineal.shuffle.transport.fetch.StagePrefetches;
 import io.lineal.shuffle.transport.store.Checkpoints;
 import io.lineal.shuffle.transport.store.LocalSegment;
 import io.lineal.storage.Stores;
@@ -139,9 +139,8 @@ final class ShuffleFixture implements AutoCloseable {
       TaskRange producerTasks,
       TaskRange partitions,
       List<Integer> columns,
-      PartitionPrefetch prefetch) {
-    return new ShuffleInput(
-        node.environment,
+      StagePrefetches prefetches) {
+    ReadRequest request =
         new ReadRequest(
             READER,
             segmentList,
@@ -150,9 +149,10 @@ final class ShuffleFixture implements AutoCloseable {
             producerTasks,
             partitions,
             columns,
-            selectValues(types, columns)),
-        prefetch,
-        () -> {});
+            selectValues(types, columns));
+    return prefetches == null
+        ? new ShuffleInput(node.environment, request, () -> {})
+        : prefetches.openInput(request, () -> {});
   }
 
   /** Returns how often each row occurs in the rest of a task. */

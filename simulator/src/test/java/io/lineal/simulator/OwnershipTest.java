@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.PartitionSizes;
+import io.lineal.core.message.RelayGrid;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
 import io.lineal.scheduler.api.Command;
+import io.lineal.shuffle.routing.SegmentList;
 import io.lineal.simulator.ManualCluster.Assignment;
 import io.lineal.simulator.plan.PlanBuilder;
 import java.util.Arrays;
@@ -20,7 +22,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OwnershipTest {
   private static final int TASK_COUNT = 600;
@@ -45,11 +50,70 @@ class OwnershipTest {
   }
 
   @Test
-  void inputBeyondTheWorkersMemoryIsReadInRisingOrder() {
+  void inputBeyondTheWorkersMemoryHasOwners() {
     submitJob(DETERMINISTIC);
     completeBatches(assignment -> assignment.getStageId() == 1, 100 * TASK_BYTES);
 
-    assertThat(getPrefetchedRanges(1)).isEmpty();
+    assertThat(cluster.assignments).hasSizeGreaterThanOrEqualTo(6).allMatch(this::isOwned);
+  }
+
+  @Test
+  void theReplacementOfALostOwnerPrefetchesAndRunsItsRange() {
+    submitJob(DETERMINISTIC);
+    completeBatches(_ -> cluster.getStage(1).completedTaskCount() < TASK_COUNT / 2, TASK_BYTES);
+    cluster.advanceTime(250);
+    cluster.killWorker(3);
+    long replacementId = cluster.addWorker();
+    cluster.advanceTime(250);
+
+    assertThat(getPrefetchedRanges(1).get(replacementId)).isEqualTo(getPrefetchedRanges(1).get(3L));
+    completeBatches(assignment -> assignment.getStageId() == 1, TASK_BYTES);
+    assertThat(cluster.assignments)
+        .allMatch(this::isOwned)
+        .anyMatch(assignment -> assignment.workerId() == replacementId);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 1000, 0", "64, 1000, 8", "64, 100000, 8", "64, 1000000, 0"})
+  void smallShufflesOfManyWorkersPassThroughRelays(int workerCount, long taskBytes, int rowCount) {
+    IntStream.range(3, workerCount).forEach(_ -> cluster.addWorker());
+    submitJob(DETERMINISTIC);
+    completeBatches(assignment -> assignment.getStageId() == 1, taskBytes);
+
+    List<RelayGrid.Row> rows =
+        cluster.getMessages(CoordinatorMessage.RelayPartitions.class).stream()
+            .flatMap(message -> message.grid().rows().stream())
+            .distinct()
+            .toList();
+    assertThat(rows).hasSize(rowCount);
+    if (rowCount > 0) {
+      SegmentList.checkCoverage(
+          rows.stream().map(RelayGrid.Row::partitions).toList(), new TaskRange(0, TASK_COUNT));
+      assertThat(getPrefetchedRanges(1).values())
+          .allMatch(range -> rows.stream().anyMatch(row -> row.partitions().contains(range)));
+    }
+  }
+
+  @Test
+  void inputThatMostDisksRefuseIsReadInRisingOrder() {
+    submitJob(DETERMINISTIC);
+    completeBatches(
+        _ -> cluster.getStage(1).completedTaskCount() < TASK_COUNT / 2, 100 * TASK_BYTES);
+    cluster.advanceTime(250);
+    for (long workerId : List.of(1L, 3L)) {
+      cluster.sendMessage(
+          workerId,
+          new WorkerMessage.PrefetchAbandoned(new StageAttempt(ManualCluster.JOB_ID, 1, 1)));
+    }
+    completeBatches(assignment -> assignment.getStageId() == 1, 100 * TASK_BYTES);
+
+    assertThat(
+            cluster
+                .getMessages(CoordinatorMessage.PrefetchPartitions.class)
+                .getLast()
+                .partitions()
+                .getTaskCount())
+        .isZero();
     List<Assignment> assignments = cluster.assignments;
     for (int index = 1; index < assignments.size(); index++) {
       assertThat(assignments.get(index).getBatch().tasks().start())

@@ -4,6 +4,7 @@ import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.JobLayout;
 import io.lineal.execution.StageExecutor;
 import io.lineal.functions.FunctionRegistry;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,12 +75,18 @@ final class JobState {
     return exchange;
   }
 
-  /** Prefetches the columns of all consumers at once. */
-  void startPrefetching(CoordinatorMessage.PrefetchPartitions command, Runnable listener) {
+  /** Returns the columns of a stage that any consumer may read, in rising order. */
+  List<Integer> listConsumedColumns(StageAttempt producer) {
     Set<Integer> columns = new TreeSet<>();
-    plan.stages()
-        .forEach(stage -> collectColumns(stage.root(), command.stage().stageId(), columns));
-    exchange.getStage(command.stage()).startPrefetching(command, List.copyOf(columns), listener);
+    for (StagePlan stage : plan.stages()) {
+      collectColumns(stage.root(), producer.stageId(), columns);
+      if (stage.inputs().stream()
+          .anyMatch(input -> input.broadcast() && input.stageId() == producer.stageId())) {
+        int columnCount = plan.getStage(producer.stageId()).root().outputTypes().size();
+        IntStream.range(0, columnCount).forEach(columns::add);
+      }
+    }
+    return List.copyOf(columns);
   }
 
   private static void collectColumns(PlanNode node, int producerId, Set<Integer> columns) {

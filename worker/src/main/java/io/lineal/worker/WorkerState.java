@@ -12,6 +12,7 @@ import io.lineal.core.message.CoordinatorMessage.EndJob;
 import io.lineal.core.message.CoordinatorMessage.FreeSegments;
 import io.lineal.core.message.CoordinatorMessage.PrefetchPartitions;
 import io.lineal.core.message.CoordinatorMessage.Registered;
+import io.lineal.core.message.CoordinatorMessage.RelayPartitions;
 import io.lineal.core.message.CoordinatorMessage.ReleaseStageAttempt;
 import io.lineal.core.message.CoordinatorMessage.RunBatch;
 import io.lineal.core.message.CoordinatorMessage.Shutdown;
@@ -123,10 +124,12 @@ final class WorkerState {
       case StartJob start -> startJob(start);
       case UpdateSegments update -> getStageExchange(update.stage()).updateSegments(update);
       case PrefetchPartitions prefetch ->
-          getJob(prefetch.stage())
+          getStageExchange(prefetch.stage())
               .startPrefetching(
-                  prefetch,
-                  () -> sendMessage(new WorkerMessage.PartitionsPrefetched(prefetch.stage())));
+                  prefetch, getJob(prefetch.stage()).listConsumedColumns(prefetch.stage()));
+      case RelayPartitions relay ->
+          getStageExchange(relay.stage())
+              .startRelaying(relay, getJob(relay.stage()).listConsumedColumns(relay.stage()));
       case RunBatch run -> addBatch(run);
       case CancelBatch cancel -> {
         slots.cancelBatches(cancel.batch()::equals);
@@ -208,6 +211,10 @@ final class WorkerState {
           new WorkerMessage.BatchFailed(
               batch.getId(), ErrorCode.CANCELLED, "The batch was cancelled", success.metrics()));
       return;
+    }
+    if (outcome.report() instanceof WorkerMessage.BatchFailed failure
+        && failure.code() == ErrorCode.DISK_FULL) {
+      jobs.values().forEach(job -> job.getExchange().freeDiskSpace());
     }
     sendMessage(outcome.report());
   }

@@ -51,13 +51,17 @@ public sealed interface CoordinatorMessage {
    * does the end of the connection.
    *
    * @param estimatedBytes the size of those partitions when the attempt is sealed
-   * @param relayGroup null to fetch from the sources directly
    */
-  record PrefetchPartitions(
-      StageAttempt stage,
-      TaskRange partitions,
-      long estimatedBytes,
-      @Nullable RelayGroup relayGroup)
+  record PrefetchPartitions(StageAttempt stage, TaskRange partitions, long estimatedBytes)
+      implements CoordinatorMessage {}
+
+  /**
+   * Makes the worker read an attempt through relays, and be one if the grid says so. It follows the
+   * attempt's first {@link UpdateSegments}, and precedes {@link PrefetchPartitions}.
+   *
+   * @param grid null to drop the relay's cache, as the end of the connection does
+   */
+  record RelayPartitions(StageAttempt stage, @Nullable RelayGrid grid)
       implements CoordinatorMessage {}
 
   /**

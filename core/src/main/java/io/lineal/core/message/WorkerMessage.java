@@ -109,6 +109,9 @@ public sealed interface WorkerMessage {
    */
   record PartitionsPrefetched(StageAttempt stage) implements WorkerMessage {}
 
+  /** The worker's disk is too small or too slow for the rest of its prefetch. */
+  record PrefetchAbandoned(StageAttempt stage) implements WorkerMessage {}
+
   /** The segment's copy in the store is complete and durable. */
   record CheckpointSucceeded(BatchId segment) implements WorkerMessage {}
 

@@ -7,6 +7,7 @@ public final class ShuffleSettings {
   public enum PrefetchMode {
     AUTO,
     ALWAYS,
+    DISK,
     NEVER;
 
     /** The share of a worker's heap that prefetched slices may take while nothing else needs it. */
@@ -26,22 +27,25 @@ public final class ShuffleSettings {
           SettingParsers::parseTaskCount,
           "Exact partition count of hash and range shuffles; auto derives it from the input size.");
 
-  // NEVER spares the workers' heaps, and ALWAYS is for tests. See journal/owner-prefetch.md.
+  // NEVER spares the workers' heaps and disks. ALWAYS and DISK take small shuffles along the paths
+  // of
+  // large ones, for tests and measurements. See journal/one-exchange.md.
   public static final SettingKey<PrefetchMode> SHUFFLE_PREFETCH =
       new SettingKey<>(
           "shuffle.prefetch",
           "auto",
           SettingParsers.createEnumParser(PrefetchMode.class),
-          "Whether each worker owns a range of partitions and fetches it while the producer stage runs: always, never, or auto, for shuffles above 8 MiB that fit in a quarter of the heaps.");
+          "Whether each worker owns a range of partitions and fetches it while the producer stage runs: always; disk, which also keeps nothing in memory; never; or auto, for shuffles above 8 MiB.");
 
-  // Relays trade a second transfer of each byte for fewer requests. That should pay below about 64k
-  // on several hundred workers, but is off until measured there. See journal/owner-prefetch.md.
+  /** The value of {@link #RELAY_THRESHOLD} for {@code auto}. */
+  public static final long AUTO_THRESHOLD = -1;
+
   public static final SettingKey<Long> RELAY_THRESHOLD =
       new SettingKey<>(
           "shuffle.relay_threshold",
-          "0",
-          SettingParsers::parseSize,
-          "Size of the prefetched data between two workers below which it passes through a relay, so that N workers each ask about 2 x sqrt(N) peers; 0 disables relays.");
+          "auto",
+          text -> text.equalsIgnoreCase("auto") ? AUTO_THRESHOLD : SettingParsers.parseSize(text),
+          "Size of the data between two workers below which it passes through a relay, so that N workers each ask about 2 x sqrt(N) peers; auto is 48k where that saves two thirds of the requests, and 0 disables relays.");
 
   // AUTO needs workers on other hosts. See journal/copartitioning.md.
   public static final SettingKey<CopartitionMode> COPARTITION =

@@ -193,11 +193,17 @@ public final class Dispatcher {
     return false;
   }
 
-  public void recordPrefetch(Worker worker, StageAttempt attempt) {
+  /** {@code complete} is false if the worker has abandoned its prefetch. */
+  public void recordPrefetch(Worker worker, StageAttempt attempt, boolean complete) {
     StageRun producer = jobs.findCurrentRun(attempt);
     Ownership ownership = producer == null ? null : ownerships.get(producer.job);
-    if (producer != null && ownership != null) {
+    if (producer == null || ownership == null) {
+      return;
+    }
+    if (complete) {
       ownership.recordPrefetch(producer, worker);
+    } else {
+      ownership.recordAbandonedPrefetch(producer, worker);
     }
   }
 

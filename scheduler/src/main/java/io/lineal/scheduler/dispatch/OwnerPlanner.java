@@ -19,9 +19,13 @@ import io.lineal.scheduler.workers.WorkerPool;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +44,7 @@ final class OwnerPlanner {
   private final ShuffleSettings.PrefetchMode mode;
 
   /** By stage id. A stage with an empty list runs in rising order on any worker. */
-  private final Map<Integer, List<OwnedRange>> plans = new HashMap<>();
+  private final Map<Integer, List<OwnedRange>> plans = new TreeMap<>();
 
   OwnerPlanner(WorkerPool workers, JobRun job) {
     this.workers = workers;
@@ -65,14 +69,67 @@ final class OwnerPlanner {
     plans.remove(stageId);
   }
 
-  /** Returns whether the workers may prefetch this much input, which must fit in memory. */
-  boolean mayPrefetch(long inputBytes) {
-    double memoryBytes = (double) workers.getSlotMemoryBytes() * workers.getSlotCount();
-    return switch (mode) {
-      case ALWAYS -> true;
-      case NEVER -> false;
-      case AUTO -> (double) inputBytes <= memoryBytes * ShuffleSettings.PrefetchMode.MEMORY_SHARE;
-    };
+  boolean mayPrefetch() {
+    return mode != ShuffleSettings.PrefetchMode.NEVER;
+  }
+
+  /** Leaves a producer's consumers without owners, unless one has started. */
+  boolean tryRemoveOwners(StageState producer) {
+    int[] consumerIds = job.state.getGraph().getConsumers(producer.getId()).stream().toArray();
+    if (Arrays.stream(consumerIds).anyMatch(stageId -> job.findRun(stageId) != null)) {
+      return false;
+    }
+    Arrays.stream(consumerIds).forEach(stageId -> plans.put(stageId, List.of()));
+    return true;
+  }
+
+  /**
+   * In the stages that have not started, gives the ranges of each lost owner to a worker that has
+   * none, such as its replacement. Returns the successor of each such owner.
+   */
+  Map<Worker, Worker> replaceLostOwners() {
+    Map<Worker, Worker> successors = new LinkedHashMap<>();
+    for (Map.Entry<Integer, List<OwnedRange>> entry : plans.entrySet()) {
+      List<OwnedRange> plan = entry.getValue();
+      if (job.findRun(entry.getKey()) == null && plan.stream().anyMatch(this::hasLostOwner)) {
+        Set<Worker> owners = plan.stream().map(OwnedRange::owner).collect(Collectors.toSet());
+        owners.addAll(successors.values());
+        Iterator<Worker> spareWorkers =
+            listCandidates().stream()
+                .filter(worker -> !owners.contains(worker) && job.fitsWorker(worker))
+                .iterator();
+        if (successors.isEmpty() && !spareWorkers.hasNext()) {
+          continue;
+        }
+        List<OwnedRange> ranges = new ArrayList<>();
+        for (OwnedRange range : plan) {
+          if (hasLostOwner(range) && spareWorkers.hasNext()) {
+            successors.computeIfAbsent(range.owner(), _ -> spareWorkers.next());
+          }
+          ranges.add(
+              new OwnedRange(range.tasks(), successors.getOrDefault(range.owner(), range.owner())));
+        }
+        entry.setValue(ranges);
+      }
+    }
+    return successors;
+  }
+
+  private boolean hasLostOwner(OwnedRange range) {
+    return !range.owner().isServing() || range.owner().hasCondition(Worker.Condition.DRAINING);
+  }
+
+  /**
+   * Returns the batches of a producer's other consumers that look up rows, whose owners follow a
+   * scan and so have not prefetched their partitions.
+   */
+  int countLookupBatches(StageState producer, StageState firstConsumer) {
+    return job.state.getGraph().getConsumers(producer.getId()).stream()
+        .filter(stageId -> stageId != firstConsumer.getId())
+        .mapToObj(stageId -> findPairedScan(job.state.getStage(stageId).getPlan()))
+        .mapToInt(
+            scan -> scan != null && scan.isSealed() ? scan.getAttempt().getSegments().size() : 0)
+        .sum();
   }
 
   private @Nullable List<OwnedRange> createPlan(StagePlan stage) {
@@ -114,7 +171,7 @@ final class OwnerPlanner {
     long totalBytes = Arrays.stream(bytes).sum();
     boolean small =
         mode == ShuffleSettings.PrefetchMode.AUTO && totalBytes <= StageRun.SMALL_STAGE_BYTES;
-    return !small && mayPrefetch(totalBytes) ? dividePartitions(bytes) : List.of();
+    return !small && mayPrefetch() ? dividePartitions(bytes) : List.of();
   }
 
   Stream<StageState> listProducers(StagePlan stage) {
@@ -225,10 +282,7 @@ final class OwnerPlanner {
   /** Gives each worker one range, whose bytes are in proportion to the worker's throughput. */
   private List<OwnedRange> dividePartitions(long[] bytes) {
     job.getRuns().forEach(run -> run.speedSamples.updateSpeeds());
-    List<Worker> owners =
-        workers.getWorkers().stream()
-            .filter(worker -> worker.isEligible() && !job.exclusions.isExcluded(worker))
-            .toList();
+    List<Worker> owners = listCandidates();
     double remainingSpeed = owners.stream().mapToDouble(this::getThroughput).sum();
     long remainingBytes = Arrays.stream(bytes).sum() + bytes.length;
     List<OwnedRange> ranges = new ArrayList<>();
@@ -246,6 +300,12 @@ final class OwnerPlanner {
       }
     }
     return ranges;
+  }
+
+  private List<Worker> listCandidates() {
+    return workers.getWorkers().stream()
+        .filter(worker -> worker.isEligible() && !job.exclusions.isExcluded(worker))
+        .toList();
   }
 
   private double getThroughput(Worker worker) {

@@ -1,9 +1,8 @@
 package io.lineal.scheduler.dispatch;
 
 import io.lineal.core.message.CoordinatorMessage;
-import io.lineal.core.message.RelayGroup;
+import io.lineal.core.message.RelayGrid;
 import io.lineal.core.plan.StageInput;
-import io.lineal.core.settings.ShuffleSettings;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.scheduler.jobs.JobRun;
@@ -15,7 +14,6 @@ import io.lineal.scheduler.state.StageState;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -29,13 +27,30 @@ import org.jspecify.annotations.Nullable;
 final class Ownership {
   private static final TaskRange NO_PARTITIONS = new TaskRange(0, 0);
 
-  /** The partitions of one producer attempt that each worker prefetches, and who has them all. */
-  private record Prefetch(Map<Worker, TaskRange> partitions, Set<Worker> completeWorkers) {}
+  /** What the workers prefetch of one producer attempt. */
+  private static final class Prefetch {
+    final Map<Worker, CoordinatorMessage.PrefetchPartitions> commands = new LinkedHashMap<>();
+    final Set<Worker> completeWorkers = new HashSet<>();
+    final Set<Worker> abandoningWorkers = new HashSet<>();
+
+    /** The workers that have {@link #relayCommand}. */
+    final Set<Worker> relayedWorkers = new LinkedHashSet<>();
+
+    CoordinatorMessage.@Nullable RelayPartitions relayCommand;
+
+    boolean hasPartitions(Worker worker, TaskRange partitions) {
+      CoordinatorMessage.PrefetchPartitions command = commands.get(worker);
+      return command != null
+          && completeWorkers.contains(worker)
+          && command.partitions().contains(partitions);
+    }
+  }
 
   private final WorkerPool workers;
   private final ReplicaMap replicas;
   private final JobRun job;
   private final OwnerPlanner planner;
+  private final RelayPlanner relayPlanner;
 
   /** The attempts that have started, by stage id. */
   private final Map<Integer, StageRun> startedRuns = new HashMap<>();
@@ -48,6 +63,7 @@ final class Ownership {
     this.replicas = replicas;
     this.job = job;
     planner = new OwnerPlanner(workers, job);
+    relayPlanner = new RelayPlanner(workers, job);
   }
 
   /** Follows the attempts that have started, advanced or been rolled back since the last call. */
@@ -69,14 +85,31 @@ final class Ownership {
     }
     if ((changed || nowMillis >= nextReviewMillis) && !job.isAwaitingAdoption()) {
       nextReviewMillis = nowMillis + SchedulerConfig.TICK_INTERVAL_MILLIS;
+      planner.replaceLostOwners().forEach(this::movePrefetches);
       job.getRuns().forEach(this::updatePrefetch);
     }
   }
 
   void recordPrefetch(StageRun producer, Worker worker) {
     Prefetch prefetch = prefetches.get(producer);
-    if (prefetch != null && prefetch.partitions().containsKey(worker)) {
-      prefetch.completeWorkers().add(worker);
+    if (prefetch != null && prefetch.commands.containsKey(worker)) {
+      prefetch.completeWorkers.add(worker);
+    }
+  }
+
+  /**
+   * Without their prefetches, owners would read all parts of each source's files at once. Tasks in
+   * rising order read them sequentially, which slow disks need.
+   */
+  void recordAbandonedPrefetch(StageRun producer, Worker worker) {
+    Prefetch prefetch = prefetches.get(producer);
+    if (prefetch != null
+        && prefetch.commands.containsKey(worker)
+        && prefetch.abandoningWorkers.add(worker)
+        && 2 * prefetch.abandoningWorkers.size() >= prefetch.commands.size()
+        && planner.tryRemoveOwners(producer.stage)) {
+      stopPrefetch(producer, prefetch);
+      prefetches.put(producer, new Prefetch());
     }
   }
 
@@ -88,10 +121,7 @@ final class Ownership {
         return false;
       }
       Prefetch prefetch = input.broadcast() ? null : prefetches.get(producer);
-      boolean prefetched =
-          prefetch != null
-              && prefetch.completeWorkers().contains(worker)
-              && prefetch.partitions().getOrDefault(worker, NO_PARTITIONS).contains(tasks);
+      boolean prefetched = prefetch != null && prefetch.hasPartitions(worker, tasks);
       if (!prefetched
           && (!replicas.isReadable(producer)
               || replicas.getStage(producer).countDirectReads()
@@ -123,102 +153,136 @@ final class Ownership {
     // damage.
     boolean isUseful = producer.isNeeded() && !replicas.getStage(producer).hasUnconfirmedDamage();
     if (prefetch != null && !isUseful) {
-      job.channel.multicastMessage(
-          new LinkedHashSet<>(prefetch.partitions().keySet()),
-          new CoordinatorMessage.PrefetchPartitions(producer.getId(), NO_PARTITIONS, 0, null));
+      stopPrefetch(producer, prefetch);
       prefetches.remove(producer);
     } else if (prefetch == null && isUseful && OwnerPlanner.isSampled(producer.stage)) {
-      List<OwnedRange> plan = findConsumerPlan(producer);
-      if (plan != null) {
-        prefetches.put(producer, startPrefetch(producer, plan));
+      StageState consumer = findConsumer(producer);
+      List<OwnedRange> plan = consumer == null ? null : findReaders(producer, consumer);
+      if (consumer != null && plan != null) {
+        prefetches.put(producer, startPrefetch(producer, consumer, plan));
       }
     }
   }
 
-  /** Returns the owners of the first consumer that has yet to assign its tasks, or null. */
-  private @Nullable List<OwnedRange> findConsumerPlan(StageRun producer) {
+  /** Returns the first consumer that has yet to assign its tasks, or null. */
+  private @Nullable StageState findConsumer(StageRun producer) {
     for (int stageId :
         job.state.getGraph().getConsumers(producer.stage.getId()).stream().toArray()) {
-      StageState consumer = job.state.getStage(stageId);
       StageRun run = job.findRun(stageId);
-      if ((run == null || !run.claims.pending.owners.getOwners().isEmpty())
-          && planner.listProducers(consumer.getPlan()).anyMatch(producer.stage::equals)) {
-        return planner.findPlan(consumer.getPlan());
+      if (run == null
+          || !run.claims.pending.owners.getOwners().isEmpty()
+          || run.claims.pending.getCount() == run.attempt.getTaskCount()) {
+        return job.state.getStage(stageId);
       }
     }
     return null;
   }
 
-  /** Each worker prefetches one range: its largest, without the partitions that may be split. */
-  private Prefetch startPrefetch(StageRun producer, List<OwnedRange> plan) {
-    Prefetch prefetch = new Prefetch(new LinkedHashMap<>(), new HashSet<>());
-    long[] bytes = OwnerPlanner.estimatePartitionBytes(producer.stage);
-    long totalBytes = Arrays.stream(bytes).sum();
-    if (!planner.mayPrefetch(totalBytes)) {
-      return prefetch;
+  /** Returns the owners that read their partitions of the producer, or null if not yet known. */
+  private @Nullable List<OwnedRange> findReaders(StageRun producer, StageState consumer) {
+    if (isBroadcast(producer, consumer)) {
+      return List.of();
     }
+    StageRun run = job.findRun(consumer.getId());
+    return run != null && run.claims.pending.owners.getOwners().isEmpty()
+        ? List.of()
+        : planner.findPlan(consumer.getPlan());
+  }
+
+  private boolean isBroadcast(StageRun producer, StageState consumer) {
+    return planner.listProducers(consumer.getPlan()).noneMatch(producer.stage::equals);
+  }
+
+  private Prefetch startPrefetch(StageRun producer, StageState consumer, List<OwnedRange> plan) {
+    Prefetch prefetch = new Prefetch();
+    long[] bytes = OwnerPlanner.estimatePartitionBytes(producer.stage);
+    RelayGrid grid =
+        isBroadcast(producer, consumer)
+            ? relayPlanner.planBroadcast(producer.stage, bytes, consumer.getPlan())
+            : relayPlanner.planShuffle(
+                producer.stage, bytes, plan, planner.countLookupBatches(producer.stage, consumer));
+    if (grid != null) {
+      prefetch.relayCommand = new CoordinatorMessage.RelayPartitions(producer.getId(), grid);
+      prefetch.relayedWorkers.addAll(relayPlanner.listMembers());
+      prefetch.relayedWorkers.forEach(worker -> subscribeWorker(producer, worker));
+      job.channel.multicastMessage(prefetch.relayedWorkers, prefetch.relayCommand);
+    }
+    if (planner.mayPrefetch()) {
+      selectRanges(producer, bytes, plan)
+          .forEach((owner, command) -> sendCommand(producer, prefetch, owner, command));
+    }
+    return prefetch;
+  }
+
+  /** Each worker prefetches one range: its largest, without the partitions that may be split. */
+  private Map<Worker, CoordinatorMessage.PrefetchPartitions> selectRanges(
+      StageRun producer, long[] bytes, List<OwnedRange> plan) {
     long maxBytes =
-        SkewPlanner.getMaxTaskBytes(totalBytes, bytes.length, workers.getPlanningSlotCount());
-    Map<Worker, Long> rangeBytes = new HashMap<>();
+        SkewPlanner.getMaxTaskBytes(
+            Arrays.stream(bytes).sum(), bytes.length, workers.getPlanningSlotCount());
+    Map<Worker, CoordinatorMessage.PrefetchPartitions> commands = new LinkedHashMap<>();
     for (OwnedRange range : plan) {
       int start = range.tasks().start();
       long byteCount = 0;
       for (int partition = start; partition < range.tasks().end(); partition++) {
+        CoordinatorMessage.PrefetchPartitions largest = commands.get(range.owner());
         byteCount += bytes[partition];
         if (bytes[partition] > maxBytes) {
           start = partition + 1;
           byteCount = 0;
         } else if (range.owner().isEligible()
             && job.fitsWorker(range.owner())
-            && byteCount >= rangeBytes.getOrDefault(range.owner(), 0L)) {
-          rangeBytes.put(range.owner(), byteCount);
-          prefetch.partitions().put(range.owner(), new TaskRange(start, partition + 1));
+            && (largest == null || byteCount >= largest.estimatedBytes())) {
+          commands.put(
+              range.owner(),
+              new CoordinatorMessage.PrefetchPartitions(
+                  producer.getId(), new TaskRange(start, partition + 1), byteCount));
         }
       }
     }
-    long pairCount = Math.max(1, (long) rangeBytes.size() * rangeBytes.size());
-    Map<Worker, RelayGroup> groups =
-        totalBytes / pairCount < job.state.getSetting(ShuffleSettings.RELAY_THRESHOLD)
-            ? createRelayGroups(prefetch.partitions(), bytes)
-            : Map.of();
-    prefetch
-        .partitions()
-        .forEach(
-            (owner, partitions) -> {
-              job.addWorker(owner);
-              replicas.getStage(producer).getPublisher().subscribeWorker(owner);
-              job.channel.sendMessage(
-                  owner,
-                  new CoordinatorMessage.PrefetchPartitions(
-                      producer.getId(),
-                      partitions,
-                      rangeBytes.getOrDefault(owner, 0L),
-                      groups.get(owner)));
-            });
-    return prefetch;
+    return commands;
   }
 
-  private static Map<Worker, RelayGroup> createRelayGroups(
-      Map<Worker, TaskRange> partitions, long[] bytes) {
-    List<Map.Entry<Worker, TaskRange>> owners =
-        partitions.entrySet().stream()
-            .sorted(Comparator.comparingInt(entry -> entry.getValue().start()))
-            .toList();
-    int groupCount = (int) Math.sqrt(owners.size());
-    Map<Worker, RelayGroup> groups = new HashMap<>();
-    for (int index = 0; index < groupCount; index++) {
-      List<Map.Entry<Worker, TaskRange>> members =
-          owners.subList(
-              index * owners.size() / groupCount, (index + 1) * owners.size() / groupCount);
-      TaskRange range =
-          new TaskRange(members.getFirst().getValue().start(), members.getLast().getValue().end());
-      RelayGroup group =
-          new RelayGroup(
-              members.stream().map(member -> member.getKey().getAddress()).toList(),
-              range,
-              Arrays.stream(bytes, range.start(), range.end()).sum());
-      members.forEach(member -> groups.put(member.getKey(), group));
+  private void movePrefetches(Worker lostOwner, Worker successor) {
+    prefetches.forEach(
+        (producer, prefetch) -> {
+          CoordinatorMessage.PrefetchPartitions command = prefetch.commands.get(lostOwner);
+          if (command != null && !prefetch.commands.containsKey(successor) && producer.isNeeded()) {
+            prefetch.commands.remove(lostOwner);
+            stopOwners(producer, Set.of(lostOwner));
+            sendCommand(producer, prefetch, successor, command);
+          }
+        });
+  }
+
+  private void sendCommand(
+      StageRun producer,
+      Prefetch prefetch,
+      Worker owner,
+      CoordinatorMessage.PrefetchPartitions command) {
+    subscribeWorker(producer, owner);
+    if (prefetch.relayCommand != null && prefetch.relayedWorkers.add(owner)) {
+      job.channel.sendMessage(owner, prefetch.relayCommand);
     }
-    return groups;
+    prefetch.commands.put(owner, command);
+    prefetch.completeWorkers.remove(owner);
+    job.channel.sendMessage(owner, command);
+  }
+
+  private void subscribeWorker(StageRun producer, Worker worker) {
+    job.addWorker(worker);
+    replicas.getStage(producer).getPublisher().subscribeWorker(worker);
+  }
+
+  private void stopPrefetch(StageRun producer, Prefetch prefetch) {
+    stopOwners(producer, prefetch.commands.keySet());
+    job.channel.multicastMessage(
+        prefetch.relayedWorkers, new CoordinatorMessage.RelayPartitions(producer.getId(), null));
+  }
+
+  private void stopOwners(StageRun producer, Set<Worker> owners) {
+    job.channel.multicastMessage(
+        new LinkedHashSet<>(owners),
+        new CoordinatorMessage.PrefetchPartitions(producer.getId(), NO_PARTITIONS, 0));
   }
 }

@@ -292,7 +292,9 @@ public final class Leader {
                       ? acceptance::handlePeerCopy
                       : reports::recordPeerCopyFailure);
       case WorkerMessage.PartitionsPrefetched prefetched ->
-          dispatcher.recordPrefetch(worker, prefetched.stage());
+          dispatcher.recordPrefetch(worker, prefetched.stage(), true);
+      case WorkerMessage.PrefetchAbandoned abandoned ->
+          dispatcher.recordPrefetch(worker, abandoned.stage(), false);
       case WorkerMessage.Draining _ -> drains.startDrain(worker);
     }
   }

@@ -85,13 +85,14 @@ public final class Exchange implements AutoCloseable {
 
   /**
    * @param self the address under which the leader lists this worker
-   * @param reporter receives failed fetches and the outcomes of checkpoints, from any thread
+   * @param reporter receives failed fetches and the outcomes of prefetches and checkpoints, from
+   *     any thread
    */
   public JobExchange openJob(
       CoordinatorMessage.StartJob job, WorkerAddress self, Consumer<WorkerMessage> reporter) {
     return new JobExchange(
         this,
-        job.jobId(),
+        job,
         new ReadEnvironment(
             self, segments, client, pool, config.fetchBudget(), transferCost, reporter::accept),
         new Checkpoints(store, job.checkpointDirectories()),

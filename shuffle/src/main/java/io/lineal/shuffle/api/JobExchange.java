@@ -1,9 +1,11 @@
 package io.lineal.shuffle.api;
 
 import io.lineal.core.message.BatchId;
+import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.plan.StagePlan;
+import io.lineal.core.settings.ShuffleSettings;
 import io.lineal.shuffle.format.write.SegmentWriter;
 import io.lineal.shuffle.format.write.ShuffleOutput;
 import io.lineal.shuffle.transport.fetch.ReadEnvironment;
@@ -19,18 +21,22 @@ public final class JobExchange implements AutoCloseable {
   final Exchange exchange;
   final ReadEnvironment environment;
   final Checkpoints checkpoints;
+  final Consumer<WorkerMessage> reporter;
+  final boolean mayRetainPrefetches;
   private final String jobId;
-  private final Consumer<WorkerMessage> reporter;
   private final Map<StageAttempt, StageExchange> stages = new ConcurrentHashMap<>();
 
   JobExchange(
       Exchange exchange,
-      String jobId,
+      CoordinatorMessage.StartJob job,
       ReadEnvironment environment,
       Checkpoints checkpoints,
       Consumer<WorkerMessage> reporter) {
     this.exchange = exchange;
-    this.jobId = jobId;
+    jobId = job.jobId();
+    mayRetainPrefetches =
+        job.plan().settings().getValue(ShuffleSettings.SHUFFLE_PREFETCH)
+            != ShuffleSettings.PrefetchMode.DISK;
     this.environment = environment;
     this.checkpoints = checkpoints;
     this.reporter = reporter;
@@ -87,7 +93,12 @@ public final class JobExchange implements AutoCloseable {
 
   /** Drops the prefetched slices of all stages. */
   public void stopPrefetching() {
-    stages.values().forEach(StageExchange::stopPrefetching);
+    stages.values().forEach(stage -> stage.prefetches.stopPrefetching());
+  }
+
+  /** Drops the prefetched slices that are on disk, because a batch needs the space. */
+  public void freeDiskSpace() {
+    stages.values().forEach(stage -> stage.prefetches.freeDiskSpace());
   }
 
   /** Drops all stages of the job. */

@@ -2,16 +2,15 @@ package io.lineal.shuffle.api;
 
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
-import io.lineal.core.message.RelayGroup;
+import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
 import io.lineal.shuffle.format.SegmentIndex;
-import io.lineal.shuffle.format.Selection;
-import io.lineal.shuffle.routing.PrefetchRoute;
 import io.lineal.shuffle.routing.SegmentList;
 import io.lineal.shuffle.transport.fetch.PartitionPrefetch;
+import io.lineal.shuffle.transport.fetch.PrefetchEnvironment;
 import io.lineal.shuffle.transport.fetch.ReadRequest;
-import io.lineal.shuffle.transport.fetch.ShuffleInput;
+import io.lineal.shuffle.transport.fetch.StagePrefetches;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,11 +21,18 @@ public final class StageExchange {
   private final JobExchange job;
   private final SegmentList segmentList = new SegmentList();
   private final Map<BatchId, SegmentIndex> checkpointIndexes = new ConcurrentHashMap<>();
-  private volatile @Nullable PartitionPrefetch prefetch;
-  private @Nullable PartitionPrefetch groupPrefetch;
+  final StagePrefetches prefetches;
 
   StageExchange(JobExchange job) {
     this.job = job;
+    prefetches =
+        new StagePrefetches(
+            new PrefetchEnvironment(
+                job.environment,
+                job.exchange.prefetchThrottle,
+                segmentList,
+                job.mayRetainPrefetches),
+            job.exchange.server);
   }
 
   /** Records where the accepted segments are. Open sources follow the change. */
@@ -38,49 +44,26 @@ public final class StageExchange {
    * Starts to fetch the commanded partitions of each listed segment, for later sources.
    *
    * @param columns all that any consumer reads, in rising order
-   * @param completionListener runs once the worker has the partitions from every producer task
    */
-  public synchronized void startPrefetching(
-      CoordinatorMessage.PrefetchPartitions command,
-      List<Integer> columns,
-      Runnable completionListener) {
-    stopPrefetching();
-    RelayGroup group = command.relayGroup();
-    if (group != null) {
-      groupPrefetch =
-          new PartitionPrefetch(
-              job.environment,
-              job.exchange.prefetchThrottle,
-              segmentList,
-              new Selection(group.partitions(), columns),
-              new PrefetchRoute.ForGroup(group, job.environment.self()),
-              group.estimatedBytes(),
-              () -> {});
-      job.exchange.server.addRelay(command.stage(), groupPrefetch);
-    }
-    if (command.partitions().getTaskCount() > 0) {
-      prefetch =
-          new PartitionPrefetch(
-              job.environment,
-              job.exchange.prefetchThrottle,
-              segmentList,
-              new Selection(command.partitions(), columns),
-              group == null ? new PrefetchRoute.Direct() : new PrefetchRoute.FromGroup(group),
-              command.estimatedBytes(),
-              completionListener);
-    }
+  public void startPrefetching(
+      CoordinatorMessage.PrefetchPartitions command, List<Integer> columns) {
+    prefetches.startPrefetching(
+        command,
+        columns,
+        outcome ->
+            job.reporter.accept(
+                outcome == PartitionPrefetch.Outcome.COMPLETE
+                    ? new WorkerMessage.PartitionsPrefetched(command.stage())
+                    : new WorkerMessage.PrefetchAbandoned(command.stage())));
   }
 
-  synchronized void stopPrefetching() {
-    if (prefetch != null) {
-      prefetch.close();
-      prefetch = null;
-    }
-    if (groupPrefetch != null) {
-      job.exchange.server.removeRelay(groupPrefetch);
-      groupPrefetch.close();
-      groupPrefetch = null;
-    }
+  /**
+   * Sends later reads through the commanded relays, which may include this worker.
+   *
+   * @param columns all that any consumer reads, in rising order
+   */
+  public void startRelaying(CoordinatorMessage.RelayPartitions command, List<Integer> columns) {
+    prefetches.startRelaying(command, columns);
   }
 
   /** Returns the producer's tasks, which are none until the first update. */
@@ -112,8 +95,7 @@ public final class StageExchange {
             partitions,
             columns,
             types);
-    return new ExchangeSource(
-        new ShuffleInput(job.environment, request, prefetch, cancellationCheck));
+    return new ExchangeSource(prefetches.openInput(request, cancellationCheck));
   }
 
   /**
@@ -137,6 +119,6 @@ public final class StageExchange {
 
   void markDropped() {
     segmentList.markDropped();
-    stopPrefetching();
+    prefetches.stopPrefetching();
   }
 }

@@ -80,7 +80,8 @@ public final class PageFrames {
   /**
    * Verifies adjacent frames, and returns them with only {@code columns}, stored in {@code output}.
    */
-  static ByteRange projectFrames(ByteRange frames, List<Integer> columns, ByteWriter output) {
+  public static ByteRange projectFrames(
+      ByteRange frames, List<Integer> columns, ByteWriter output) {
     output.setSize(0);
     List<ByteRange> selected = new ArrayList<>();
     int end = frames.offset() + frames.length();

@@ -6,6 +6,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
@@ -26,6 +27,18 @@ public record SegmentFile(Path path, FileChannel channel) implements SegmentByte
             StandardOpenOption.CREATE_NEW,
             StandardOpenOption.READ,
             StandardOpenOption.WRITE));
+  }
+
+  /** The open channel keeps the data, so no failure can leave the file behind. */
+  public static SegmentFile createUnlinkedFile(Path file) throws IOException {
+    SegmentFile created = createFile(file);
+    try {
+      Files.delete(file);
+    } catch (IOException e) {
+      created.close();
+      throw e;
+    }
+    return created;
   }
 
   @Override

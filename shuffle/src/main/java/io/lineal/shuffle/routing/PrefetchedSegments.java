@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The segments of one stage attempt whose slices an owner has. A segment stays valid when it is
@@ -28,6 +29,12 @@ public final class PrefetchedSegments<T> {
     if (!overlaps(id.tasks())) {
       byFirstTask.put(id.tasks().start(), new Entry<>(id, slices));
     }
+  }
+
+  /** Returns the segment of exactly this execution, or null. */
+  public synchronized @Nullable Entry<T> findSegment(BatchId id) {
+    Entry<T> entry = byFirstTask.get(id.tasks().start());
+    return entry != null && entry.id().equals(id) ? entry : null;
   }
 
   public synchronized boolean overlaps(TaskRange tasks) {

@@ -5,10 +5,15 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.SegmentSource;
+import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.task.TaskRange;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,29 +21,45 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentList {
   private final NavigableMap<Integer, SegmentLocation> byFirstTask = new TreeMap<>();
 
+  /** Every entry that was ever listed, so that a prefetch need not search the list for news. */
+  private final List<SegmentLocation> changes = new ArrayList<>();
+
+  private final Set<WorkerAddress> replacedWorkers = new HashSet<>();
+  private final BitSet listedTasks = new BitSet();
   private int taskCount;
-  private long version;
   private volatile boolean dropped;
 
   public synchronized void applyUpdate(CoordinatorMessage.UpdateSegments update) {
     taskCount = update.taskCount();
-    version++;
     if (update.complete()) {
       byFirstTask.clear();
+      listedTasks.clear();
     }
     for (SegmentSource source : update.sources()) {
       for (SegmentSource.Segment segment : source.segments()) {
         TaskRange tasks = segment.tasks();
-        Map.Entry<Integer, SegmentLocation> previous = byFirstTask.lowerEntry(tasks.start());
-        if (previous != null && previous.getValue().id().tasks().overlaps(tasks)) {
-          byFirstTask.remove(previous.getKey());
-        }
-        byFirstTask.subMap(tasks.start(), tasks.end()).clear();
         BatchId id = new BatchId(update.stage(), segment.executionId(), tasks);
-        byFirstTask.put(
-            tasks.start(), new SegmentLocation(id, source.worker(), segment.checkpointed()));
+        replaceEntries(new SegmentLocation(id, source.worker(), segment.checkpointed()));
       }
     }
+  }
+
+  private void replaceEntries(SegmentLocation location) {
+    TaskRange tasks = location.id().tasks();
+    Map.Entry<Integer, SegmentLocation> previous = byFirstTask.lowerEntry(tasks.start());
+    boolean overlapsPrevious = previous != null && previous.getValue().id().tasks().overlaps(tasks);
+    Map<Integer, SegmentLocation> replaced =
+        byFirstTask.subMap(
+            previous != null && overlapsPrevious ? previous.getKey() : tasks.start(), tasks.end());
+    for (SegmentLocation entry : replaced.values()) {
+      if (entry.worker() != null && !entry.worker().equals(location.worker())) {
+        replacedWorkers.add(entry.worker());
+      }
+    }
+    replaced.clear();
+    byFirstTask.put(tasks.start(), location);
+    listedTasks.set(tasks.start(), tasks.end());
+    changes.add(location);
   }
 
   /**
@@ -68,9 +89,14 @@ public final class SegmentList {
     return locations;
   }
 
-  /** Returns a number that changes with every update. */
-  public synchronized long getVersion() {
-    return version;
+  /** Returns the entries that were listed after the first {@code count}, even if replaced since. */
+  public synchronized List<SegmentLocation> listChanges(int count) {
+    return List.copyOf(changes.subList(count, changes.size()));
+  }
+
+  /** Returns whether a segment has left the worker, which is then probably lost or slow. */
+  public synchronized boolean wasReplaced(WorkerAddress worker) {
+    return replacedWorkers.contains(worker);
   }
 
   /** Returns the segments so far of an attempt that may still be running. */
@@ -83,9 +109,7 @@ public final class SegmentList {
   }
 
   public synchronized boolean isSealed() {
-    return version > 0
-        && byFirstTask.values().stream().mapToInt(entry -> entry.id().tasks().getTaskCount()).sum()
-            == taskCount;
+    return taskCount > 0 && listedTasks.nextClearBit(0) >= taskCount;
   }
 
   public static void checkCoverage(List<TaskRange> sortedRanges, TaskRange expected) {

@@ -6,6 +6,8 @@ import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.message.WorkerMessage;
+import io.lineal.shuffle.routing.PrefetchPart;
+import io.lineal.shuffle.routing.RelayRoutes;
 import io.lineal.shuffle.routing.SegmentList;
 import io.lineal.simulator.check.BatchOutput;
 import io.lineal.simulator.check.Violation;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,8 @@ public final class SimulatedWorker {
   final Map<StageAttempt, SegmentList> segmentLists = new HashMap<>();
 
   final Map<StageAttempt, SimulatedPrefetch> prefetches = new HashMap<>();
+  final Map<StageAttempt, SimulatedPrefetch> relayCaches = new HashMap<>();
+  final Map<StageAttempt, RelayRoutes> relayRoutes = new HashMap<>();
 
   private final World world;
   private final WorkerAddress address;
@@ -84,7 +89,7 @@ public final class SimulatedWorker {
       return;
     }
     resetConnection();
-    prefetches.clear();
+    dropPrefetches(_ -> true);
     connection = leader.acceptConnection(this);
     highestEpoch = leader.getEpoch();
     sendMessage(
@@ -137,7 +142,22 @@ public final class SimulatedWorker {
             segmentLists.containsKey(prefetch.stage()), "%s precedes its segment list", prefetch);
         prefetches.remove(prefetch.stage());
         if (prefetch.partitions().getTaskCount() > 0) {
-          prefetches.put(prefetch.stage(), new SimulatedPrefetch(world, this, prefetch));
+          prefetches.put(prefetch.stage(), SimulatedPrefetch.createOwned(world, this, prefetch));
+        }
+      }
+      case CoordinatorMessage.RelayPartitions relay -> {
+        checkJobStarted(relay.stage());
+        Violation.checkThat(
+            segmentLists.containsKey(relay.stage()), "%s precedes its segment list", relay);
+        relayCaches.remove(relay.stage());
+        relayRoutes.remove(relay.stage());
+        if (relay.grid() != null) {
+          RelayRoutes routes = new RelayRoutes(relay.grid(), address);
+          relayRoutes.put(relay.stage(), routes);
+          PrefetchPart part = routes.findRelayedPart();
+          if (part != null) {
+            relayCaches.put(relay.stage(), new SimulatedPrefetch(world, this, relay.stage(), part));
+          }
         }
       }
       case CoordinatorMessage.RunBatch run -> {
@@ -162,7 +182,7 @@ public final class SimulatedWorker {
       case CoordinatorMessage.DropStageAttempt drop -> {
         dropBatches(id -> id.stage().equals(drop.stage()));
         segmentLists.remove(drop.stage());
-        prefetches.remove(drop.stage());
+        dropPrefetches(drop.stage()::equals);
       }
       case CoordinatorMessage.EndJob end -> {
         if (jobIds.remove(end.jobId())) {
@@ -170,7 +190,7 @@ public final class SimulatedWorker {
         }
         dropBatches(id -> id.stage().jobId().equals(end.jobId()));
         segmentLists.keySet().removeIf(attempt -> attempt.jobId().equals(end.jobId()));
-        prefetches.keySet().removeIf(attempt -> attempt.jobId().equals(end.jobId()));
+        dropPrefetches(attempt -> attempt.jobId().equals(end.jobId()));
       }
       case CoordinatorMessage.Shutdown _ -> {
         world.countEvent(Counter.DRAINED_WORKER);
@@ -324,7 +344,11 @@ public final class SimulatedWorker {
 
   /** Returns whether it holds nothing of any job. */
   boolean isEmpty() {
-    return jobIds.isEmpty() && segments.isEmpty() && batches.isEmpty() && prefetches.isEmpty();
+    return jobIds.isEmpty()
+        && segments.isEmpty()
+        && batches.isEmpty()
+        && prefetches.isEmpty()
+        && relayRoutes.isEmpty();
   }
 
   /** Like SIGKILL: its connections are reset and its disk is lost. */
@@ -395,5 +419,10 @@ public final class SimulatedWorker {
   public void damageSegments(double probability) {
     segments.values().removeIf(_ -> world.drawChance(probability));
     prefetches.clear();
+    relayCaches.clear();
+  }
+
+  private void dropPrefetches(Predicate<StageAttempt> filter) {
+    Stream.of(prefetches, relayCaches, relayRoutes).forEach(map -> map.keySet().removeIf(filter));
   }
 }

@@ -25,6 +25,8 @@ public final class RandomPlans {
     builder.setSetting(
         "checkpoint.target", List.of("peer", "store", "auto").get(random.nextInt(3)));
     int shuffleCount = random.nextInt(1, 6);
+    // These clusters are too small for the default to use relays.
+    builder.setSetting("shuffle.relay_threshold", shuffleCount % 3 == 2 ? "1g" : "auto");
     if (shuffleCount % 2 == 0) {
       builder.addJar();
     }

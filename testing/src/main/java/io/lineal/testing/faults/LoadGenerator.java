@@ -155,7 +155,7 @@ final class LoadGenerator {
     settings.putAll(PLAN_SETTINGS.get(random.nextInt(PLAN_SETTINGS.size())));
     if (marker % 2 == 0) {
       // These shuffles are too small for the default to prefetch them.
-      settings.put("shuffle.prefetch", "always");
+      settings.put("shuffle.prefetch", marker % 8 == 4 ? "disk" : "always");
       settings.put("shuffle.relay_threshold", marker % 8 == 0 ? "1g" : "0");
     }
     if (marker % 5 < 2) {

@@ -10,8 +10,6 @@ import io.lineal.shuffle.format.read.Extent;
 import io.lineal.shuffle.transport.store.LocalSegments;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,10 +75,7 @@ final class FetchBuffer implements AutoCloseable {
   private synchronized Extent spillPages(ByteRange pages) {
     try {
       if (spillFile == null) {
-        Path path = segments.allocatePath(".fetched");
-        spillFile = SegmentFile.createFile(path);
-        // The open channel keeps the data, and no failure can leave the file behind.
-        Files.delete(path);
+        spillFile = SegmentFile.createUnlinkedFile(segments.allocatePath(".fetched"));
       }
       spillFile.writeBytes(spilledBytes, pages.bytes(), pages.offset(), pages.length());
     } catch (IOException e) {

@@ -21,6 +21,7 @@ final class FetchGroup {
   private static final long POLL_MILLIS = 50;
 
   private final Deque<Runnable> steps = new ArrayDeque<>();
+  private final Deque<Runnable> finalSteps = new ArrayDeque<>();
   private int threadCount;
   private int addedStepCount;
   private volatile @Nullable Throwable failure;
@@ -34,6 +35,19 @@ final class FetchGroup {
       threadCount++;
       Thread.ofVirtual().name("fetch").start(this::runSteps);
     }
+  }
+
+  /** Adds a step that starts once all earlier ones have ended. It may add further steps. */
+  synchronized void addFinalStep(Runnable step) {
+    if (threadCount == 0) {
+      addStep(step);
+    } else {
+      finalSteps.add(step);
+    }
+  }
+
+  boolean hasFailed() {
+    return failure != null;
   }
 
   /** Throws the group's failure, if any. Steps call this to stop early. */
@@ -82,6 +96,9 @@ final class FetchGroup {
 
   private synchronized @Nullable Runnable pollStep() {
     Runnable step = failure == null ? steps.poll() : null;
+    if (step == null && failure == null && threadCount == 1) {
+      step = finalSteps.poll();
+    }
     if (step == null && --threadCount == 0) {
       notifyAll();
       if (cleanup != null) {

@@ -35,6 +35,20 @@ public record ReadRequest(
     return partitions == null;
   }
 
+  ReadRequest withPartitions(TaskRange part) {
+    return isBroadcast()
+        ? this
+        : new ReadRequest(
+            reader,
+            segmentList,
+            checkpoints,
+            checkpointIndexes,
+            producerTasks,
+            part,
+            columns,
+            types);
+  }
+
   Selection createSelection() {
     return new Selection(
         Objects.requireNonNullElse(partitions, Selection.ALL_PARTITIONS),

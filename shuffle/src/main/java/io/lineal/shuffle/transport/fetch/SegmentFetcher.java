@@ -68,11 +68,16 @@ final class SegmentFetcher {
   private final FetchPlanner planner;
   private final Queue<FetchedSegment> fetched = new ConcurrentLinkedQueue<>();
   private final Set<Transfer> transfers = ConcurrentHashMap.newKeySet();
+
+  /** The segments that wait for {@link #loadCachedSegments}, which reads them in one pass. */
+  private final List<PrefetchedSegments.Entry<List<SliceCache.CachedSlice>>> cachedSegments =
+      Collections.synchronizedList(new ArrayList<>());
+
   private final AtomicLong checkpointReadCount = new AtomicLong();
   private final long startNanos = System.nanoTime();
   private volatile long lastArrivalNanos = startNanos;
 
-  /** Null if this worker does not own the partitions, or its cache has failed. */
+  /** Null if no prefetch has the partitions, or its cache has failed. */
   private volatile @Nullable PartitionPrefetch prefetch;
 
   SegmentFetcher(
@@ -86,14 +91,25 @@ final class SegmentFetcher {
     this.buffer = buffer;
     this.group = group;
     selection = request.createSelection();
-    this.prefetch = prefetch != null && prefetch.covers(selection) ? prefetch : null;
+    this.prefetch = prefetch;
     planner =
         new FetchPlanner(environment.self(), id -> environment.segments().findSegment(id) != null);
   }
 
   void startFetching() {
     group.addStep(
-        () -> scheduleFetches(request.segmentList().listSegments(request.producerTasks())));
+        () -> {
+          PartitionPrefetch current = prefetch;
+          if (current != null && current.isRelayed()) {
+            current.awaitSegments(listLocations(), _ -> !group.hasFailed());
+          }
+          scheduleFetches(listLocations());
+        });
+    group.addFinalStep(this::loadCachedSegments);
+  }
+
+  private List<SegmentLocation> listLocations() {
+    return request.segmentList().listSegments(request.producerTasks());
   }
 
   /** Returns the slices in the order of their producer tasks, once the group has succeeded. */
@@ -159,27 +175,36 @@ final class SegmentFetcher {
     steps.forEach(group::addStep);
   }
 
-  /** Starts to read the segments that are in the cache, and returns the others. */
+  /** Notes the segments that are in the cache, and returns the others. */
   private List<SegmentLocation> takePrefetchedSegments(List<SegmentLocation> locations) {
     PartitionPrefetch current = prefetch;
     if (current == null) {
       return locations;
     }
-    PrefetchedSegments.Division<CachedSegment> division = current.divideSegments(locations);
-    if (!division.prefetched().isEmpty()) {
-      group.addStep(() -> division.prefetched().forEach(this::readPrefetchedSegment));
-    }
+    var division = current.cache.segments.divideSegments(locations);
+    cachedSegments.addAll(division.prefetched());
     return division.remaining();
   }
 
-  private void readPrefetchedSegment(PrefetchedSegments.Entry<CachedSegment> entry) {
+  private void loadCachedSegments() {
+    PartitionPrefetch current = prefetch;
+    if (current == null || cachedSegments.isEmpty()) {
+      return;
+    }
     try {
-      SliceCollector collector = createCollector();
-      entry.slices().readSlices(selection, collector);
-      addSegment(entry.id(), collector);
+      current
+          .cache
+          .loadSegments(cachedSegments, selection, buffer)
+          .forEach(
+              (id, slices) ->
+                  fetched.add(
+                      new FetchedSegment(
+                          id.tasks(),
+                          slices.stream().map(SliceCache.LoadedSlice::createSlice).toList())));
     } catch (IOException | CorruptFrameException e) {
       prefetch = null;
-      scheduleFetches(findCurrentLocations(List.of(entry.id())));
+      scheduleFetches(
+          findCurrentLocations(cachedSegments.stream().map(PrefetchedSegments.Entry::id).toList()));
     }
   }
 
@@ -189,20 +214,23 @@ final class SegmentFetcher {
    */
   private boolean tryAwaitPrefetch(WorkerAddress worker, List<BatchId> ids) {
     PartitionPrefetch current = prefetch;
-    if (current == null) {
+    if (current == null || current.isRelayed()) {
       return false;
     }
-    PartitionPrefetch.Request pending = current.demandSegments(worker, ids);
+    PrefetchRequest pending = current.demandSegments(worker, ids);
     if (pending == null) {
-      return !current.divideSegments(findCurrentLocations(ids)).prefetched().isEmpty();
+      return !current
+          .cache
+          .segments
+          .divideSegments(findCurrentLocations(ids))
+          .prefetched()
+          .isEmpty();
     }
-    if (!current.isRelayed()) {
-      transfers.add(pending.transfer());
-    }
+    transfers.add(pending.transfer);
     try {
       pending.awaitEnd(() -> isListed(worker, ids));
     } finally {
-      transfers.remove(pending.transfer());
+      transfers.remove(pending.transfer);
     }
     return true;
   }

@@ -3,11 +3,15 @@ package io.lineal.shuffle.transport.fetch;
 import io.lineal.core.column.Page;
 import io.lineal.core.message.BatchProgress;
 import io.lineal.core.task.TaskInput;
+import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
 import io.lineal.shuffle.format.Selection;
 import io.lineal.shuffle.format.read.SliceMerger;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,42 +20,74 @@ import org.jspecify.annotations.Nullable;
  * input.
  */
 public final class ShuffleInput implements TaskInput {
+  /**
+   * Adjacent partitions that are fetched together.
+   *
+   * @param prefetch null to fetch them from the sources
+   * @param ownsPrefetch whether the prefetch serves only this input, which closes it
+   */
+  record Part(TaskRange partitions, @Nullable PartitionPrefetch prefetch, boolean ownsPrefetch) {}
+
   private final ReadRequest request;
+  private final List<Part> parts;
   private final Runnable cancellationCheck;
   private final FetchBuffer buffer;
   private final FetchGroup group = new FetchGroup();
-  private final SegmentFetcher fetcher;
+
+  /** One for each part. */
+  private final List<SegmentFetcher> fetchers = new ArrayList<>();
+
   private final List<Integer> fetchedColumns;
 
   /** The index in {@code fetchedColumns} of each output column. */
   private final List<Integer> outputColumns;
 
   private @Nullable SliceMerger merger;
+  private int partIndex;
   private long memoryLimitBytes = 16 << 20;
   private boolean closed;
 
+  /** Fetches from the sources. */
   public ShuffleInput(
       ReadEnvironment environment, ReadRequest request, Runnable cancellationCheck) {
-    this(environment, request, null, cancellationCheck);
+    this(
+        environment,
+        request,
+        List.of(new Part(request.createSelection().partitions(), null, false)),
+        cancellationCheck);
   }
 
-  /** {@code prefetch} is used if it has the requested partitions and columns. */
-  public ShuffleInput(
+  /** {@code parts} are the request's partitions in rising order. */
+  ShuffleInput(
       ReadEnvironment environment,
       ReadRequest request,
-      @Nullable PartitionPrefetch prefetch,
+      List<Part> parts,
       Runnable cancellationCheck) {
     this.request = request;
+    this.parts = parts;
     this.cancellationCheck = cancellationCheck;
     fetchedColumns = request.createSelection().columns();
     outputColumns = request.columns().stream().map(fetchedColumns::indexOf).toList();
     buffer = new FetchBuffer(environment.pool(), environment.budget(), environment.segments());
-    fetcher = new SegmentFetcher(environment, request, prefetch, buffer, group);
-    fetcher.startFetching();
+    for (Part part : parts) {
+      fetchers.add(
+          new SegmentFetcher(
+              environment,
+              request.withPartitions(part.partitions()),
+              part.prefetch(),
+              buffer,
+              group));
+    }
+    fetchers.forEach(SegmentFetcher::startFetching);
+    group.addFinalStep(this::closePrefetches);
   }
 
   @Override
   public @Nullable Page readPage(int taskIndex) {
+    while (partIndex + 1 < parts.size() && taskIndex >= parts.get(partIndex).partitions().end()) {
+      partIndex++;
+      merger = null;
+    }
     if (merger == null) {
       merger = awaitSlices();
     }
@@ -74,7 +110,10 @@ public final class ShuffleInput implements TaskInput {
 
   /** Any thread may call this. */
   public List<BatchProgress.SourceWait> listWaits(int stageId, Duration interval) {
-    return fetcher.listWaits(stageId, interval);
+    return fetchers.stream()
+        .map(fetcher -> fetcher.listWaits(stageId, interval))
+        .max(Comparator.comparingInt(List::size))
+        .orElseThrow();
   }
 
   public long getFetchedBytes() {
@@ -86,7 +125,7 @@ public final class ShuffleInput implements TaskInput {
   }
 
   public long getCheckpointReadCount() {
-    return fetcher.getCheckpointReadCount();
+    return fetchers.stream().mapToLong(SegmentFetcher::getCheckpointReadCount).sum();
   }
 
   @Override
@@ -95,6 +134,15 @@ public final class ShuffleInput implements TaskInput {
       closed = true;
       merger = null;
       group.cancelSteps(buffer::close);
+      closePrefetches();
+    }
+  }
+
+  private void closePrefetches() {
+    for (Part part : parts) {
+      if (part.ownsPrefetch()) {
+        Objects.requireNonNull(part.prefetch()).close();
+      }
     }
   }
 
@@ -107,6 +155,6 @@ public final class ShuffleInput implements TaskInput {
         fetchedColumns.stream()
             .map(column -> request.types().get(request.columns().indexOf(column)))
             .toList();
-    return new SliceMerger(fetcher.collectSlices(), types, memoryLimitBytes);
+    return new SliceMerger(fetchers.get(partIndex).collectSlices(), types, memoryLimitBytes);
   }
 }

@@ -1,88 +1,158 @@
 package io.lineal.shuffle.transport.fetch;
 
-import io.lineal.core.Heap;
+import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.message.BatchId;
-import io.lineal.core.task.MemoryBudget;
-import io.lineal.core.task.TaskRange;
-import io.lineal.shuffle.format.memory.BlockArena;
-import io.lineal.shuffle.format.memory.BlockPool;
+import io.lineal.shuffle.format.PageFrames;
+import io.lineal.shuffle.format.Selection;
+import io.lineal.shuffle.format.SliceSink;
 import io.lineal.shuffle.format.memory.ByteRange;
+import io.lineal.shuffle.format.memory.ScratchBuffer;
+import io.lineal.shuffle.format.read.Extent;
+import io.lineal.shuffle.format.read.Slice;
 import io.lineal.shuffle.routing.PrefetchedSegments;
-import io.lineal.shuffle.routing.SegmentLocation;
 import java.io.IOException;
-import java.lang.ref.SoftReference;
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 
 /**
- * The memory of one worker's prefetched slices of one stage attempt. It is softly referenced, so it
- * yields to batches that need the heap. Thread-safe.
+ * The slices that one prefetch has received. They are verified on arrival, and count only once
+ * their whole segment has arrived (invariant 3). Thread-safe.
  */
 final class SliceCache implements AutoCloseable {
-  private record Content(BlockArena arena, PrefetchedSegments<CachedSegment> segments) {}
+  /** The pages of the slice are those with this index in the {@link PageStore}. */
+  record CachedSlice(int index, byte[] header) {}
 
-  private final MemoryBudget budget;
-  private final SoftReference<Content> content;
-  private long reservedBytes;
-  private boolean closed;
-
-  SliceCache(BlockPool pool, MemoryBudget budget) {
-    this.budget = budget;
-    content =
-        Heap.createSoftReference(new Content(new BlockArena(pool), new PrefetchedSegments<>()));
-  }
-
-  boolean isOpen() {
-    return content.get() != null;
-  }
-
-  boolean hasRoom(long byteCount) {
-    return isOpen() && budget.getReservedBytes() + byteCount <= budget.getLimitBytes();
-  }
-
-  synchronized ByteRange storePages(ByteRange pages) throws IOException {
-    Content current = content.get();
-    if (current == null || !budget.tryReserve(pages.length())) {
-      throw new IOException("The prefetch cache has no room for " + pages.length() + " bytes");
+  /** The part of a cached slice that a read has selected. */
+  record LoadedSlice(byte[] header, List<Extent> pages) {
+    Slice createSlice() {
+      return SliceCollector.createSlice(header, pages);
     }
-    reservedBytes += pages.length();
-    return current.arena().copyRange(pages.bytes(), pages.offset(), pages.length());
   }
 
-  /** The lock keeps {@link #close} from giving the block to another user during the copy. */
-  synchronized void loadPages(ByteRange pages, ByteBuffer target) throws IOException {
-    if (closed) {
-      throw new IOException("The prefetch cache was dropped");
+  private record LoadedPage(int index, Extent extent) {}
+
+  /** Receives the slices of one segment, on one thread. */
+  final class Receiver implements SliceSink {
+    private final List<CachedSlice> slices = new ArrayList<>();
+    private long missingRowCount;
+    private int pageCount;
+    private long byteCount;
+
+    @Override
+    public void beginSlice(ByteRange header, long rowCount) {
+      SliceCollector.checkRowCount(missingRowCount);
+      pages.reserveBytes(header.length() + SLICE_OVERHEAD_BYTES);
+      slices.add(new CachedSlice(sliceCount.getAndIncrement(), SliceCollector.copyFrame(header)));
+      missingRowCount = rowCount;
     }
-    target.put(pages.bytes(), pages.offset(), pages.length());
+
+    @Override
+    public void addPages(ByteRange frames) throws IOException {
+      for (int position = 0; position < frames.length(); ) {
+        PageFrames.Directory directory = PageFrames.readDirectory(frames, position);
+        pages.addPage(
+            slices.getLast().index(),
+            pageCount++,
+            directory,
+            new ByteRange(frames.bytes(), frames.offset() + position, directory.frameLength()));
+        missingRowCount -= directory.rowCount();
+        position += directory.frameLength();
+      }
+      byteCount += frames.length();
+    }
+
+    /** Makes the segment readable, and returns the size of its pages. */
+    long finishSegment(BatchId id) {
+      SliceCollector.checkRowCount(missingRowCount);
+      segments.addSegment(id, List.copyOf(slices));
+      return byteCount;
+    }
   }
 
-  void addSegment(BatchId id, CachedSegment segment) {
-    getSegments().addSegment(id, segment);
+  /** The objects that list a slice and its segment. */
+  private static final int SLICE_OVERHEAD_BYTES = 200;
+
+  final PrefetchedSegments<List<CachedSlice>> segments = new PrefetchedSegments<>();
+  final PageStore pages;
+
+  private final List<Integer> columns;
+  private final AtomicInteger sliceCount = new AtomicInteger();
+
+  /** {@code columns} are the producer's columns that the arriving pages have. */
+  SliceCache(PageStore pages, List<Integer> columns) {
+    this.pages = pages;
+    this.columns = columns;
   }
 
-  boolean overlaps(TaskRange producerTasks) {
-    return getSegments().overlaps(producerTasks);
+  Receiver createReceiver() {
+    return new Receiver();
   }
 
-  PrefetchedSegments.Division<CachedSegment> divideSegments(List<SegmentLocation> locations) {
-    return getSegments().divideSegments(locations);
+  /**
+   * Copies a part of some segments into {@code buffer}, in one pass over the store.
+   *
+   * @return for each entry, its slices that have a page in {@code selection}
+   */
+  Map<BatchId, List<LoadedSlice>> loadSegments(
+      List<PrefetchedSegments.Entry<List<CachedSlice>>> entries,
+      Selection selection,
+      FetchBuffer buffer)
+      throws IOException {
+    List<Integer> indexes = selection.columns().stream().map(columns::indexOf).toList();
+    Map<Integer, List<LoadedPage>> pagesBySlice = new HashMap<>();
+    entries.forEach(
+        entry ->
+            entry.slices().forEach(slice -> pagesBySlice.put(slice.index(), new ArrayList<>())));
+    try (ScratchBuffer scratch = new ScratchBuffer()) {
+      UnaryOperator<ByteRange> projection =
+          frame ->
+              indexes.size() == columns.size()
+                  ? frame
+                  : PageFrames.projectFrames(frame, indexes, scratch.getWriter());
+      pages.readPages(
+          selection.partitions(),
+          (sliceIndex, pageIndex, frame) -> {
+            List<LoadedPage> loaded = pagesBySlice.get(sliceIndex);
+            if (loaded != null) {
+              loaded.add(new LoadedPage(pageIndex, buffer.storePages(projection.apply(frame))));
+            }
+          });
+    }
+    Map<BatchId, List<LoadedSlice>> result = new HashMap<>();
+    for (PrefetchedSegments.Entry<List<CachedSlice>> entry : entries) {
+      List<LoadedSlice> slices = new ArrayList<>();
+      result.put(entry.id(), slices);
+      for (CachedSlice slice : entry.slices()) {
+        List<LoadedPage> loaded = Objects.requireNonNull(pagesBySlice.get(slice.index()));
+        if (!loaded.isEmpty()) {
+          loaded.sort(Comparator.comparingInt(LoadedPage::index));
+          slices.add(
+              new LoadedSlice(
+                  projectHeader(slice.header(), indexes),
+                  loaded.stream().map(LoadedPage::extent).toList()));
+        }
+      }
+    }
+    return result;
   }
 
   @Override
-  public synchronized void close() {
-    Content current = content.get();
-    content.clear();
-    closed = true;
-    if (current != null) {
-      current.arena().releaseBlocks();
-    }
-    budget.release(reservedBytes);
-    reservedBytes = 0;
+  public void close() {
+    pages.close();
   }
 
-  private PrefetchedSegments<CachedSegment> getSegments() {
-    Content current = content.get();
-    return current == null ? new PrefetchedSegments<>() : current.segments();
+  private byte[] projectHeader(byte[] header, List<Integer> indexes) {
+    if (indexes.size() == columns.size()) {
+      return header;
+    }
+    ByteWriter output = new ByteWriter();
+    var _ = PageFrames.projectFrames(new ByteRange(header, 0, header.length), indexes, output);
+    return output.toByteArray();
   }
 }

@@ -6,6 +6,7 @@ import io.lineal.core.codec.Frames;
 import io.lineal.shuffle.format.PageFrames;
 import io.lineal.shuffle.format.SliceSink;
 import io.lineal.shuffle.format.memory.ByteRange;
+import io.lineal.shuffle.format.read.Extent;
 import io.lineal.shuffle.format.read.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,12 +31,7 @@ final class SliceCollector implements SliceSink {
   @Override
   public void beginSlice(ByteRange header, long rowCount) {
     checkRowCount(missingRowCount);
-    byte[] frame =
-        Arrays.copyOfRange(header.bytes(), header.offset(), header.offset() + header.length());
-    Frames.verifyFrame(frame, 0, frame.length);
-    ByteRange[] chunks = PageFrames.readChunks(frame, 0);
-    Heap.checkColumns(chunks.length);
-    slices.add(new Slice(chunks, new ArrayList<>()));
+    slices.add(createSlice(copyFrame(header), new ArrayList<>()));
     missingRowCount = rowCount;
   }
 
@@ -49,6 +45,20 @@ final class SliceCollector implements SliceSink {
   List<Slice> finishSlices() {
     checkRowCount(missingRowCount);
     return slices;
+  }
+
+  static Slice createSlice(byte[] header, List<Extent> extents) {
+    ByteRange[] chunks = PageFrames.readChunks(header, 0);
+    Heap.checkColumns(chunks.length);
+    return new Slice(chunks, extents);
+  }
+
+  /** Returns a verified copy. */
+  static byte[] copyFrame(ByteRange range) {
+    byte[] frame =
+        Arrays.copyOfRange(range.bytes(), range.offset(), range.offset() + range.length());
+    Frames.verifyFrame(frame, 0, frame.length);
+    return frame;
   }
 
   static void checkRowCount(long missingRowCount) {

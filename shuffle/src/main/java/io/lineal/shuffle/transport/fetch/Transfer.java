@@ -14,7 +14,6 @@ final class Transfer implements StallPolicy {
   final WorkerAddress source;
   final long startNanos = System.nanoTime();
   private final BooleanSupplier isListed;
-  private final Duration timeout;
   private long checkNanos = startNanos;
   private volatile long arrivalNanos = startNanos;
 
@@ -26,11 +25,6 @@ final class Transfer implements StallPolicy {
 
   /** {@code isListed} says whether the source is still listed for all segments yet to arrive. */
   Transfer(WorkerAddress source, BooleanSupplier isListed) {
-    this(source, ShuffleClient.CONNECTION_TIMEOUT, isListed);
-  }
-
-  Transfer(WorkerAddress source, Duration timeout, BooleanSupplier isListed) {
-    this.timeout = timeout;
     this.source = source;
     this.isListed = isListed;
   }
@@ -45,7 +39,7 @@ final class Transfer implements StallPolicy {
 
   @Override
   public Duration getTimeout() {
-    return isListed() ? timeout : Duration.ZERO;
+    return isListed() ? ShuffleClient.CONNECTION_TIMEOUT : Duration.ZERO;
   }
 
   /**

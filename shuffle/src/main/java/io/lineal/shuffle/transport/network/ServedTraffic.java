@@ -1,10 +1,11 @@
 package io.lineal.shuffle.transport.network;
 
+import io.lineal.core.message.StageAttempt;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
-import io.lineal.core.message.StageAttempt;
+
 /** Counts what a worker serves of each stage attempt, for the debug log. Thread-safe. */
 final class ServedTraffic {
   private static final System.Logger LOG = System.getLogger(ServedTraffic.class.getName());

@@ -17,7 +17,7 @@ public sealed interface ShuffleRequest {
   record ReadSlices(String workerId, List<BatchId> segments, Selection selection)
       implements ShuffleRequest {}
 
-  /** Asks a member of a relay group for slices of other workers' segments. */
+  /** Asks a relay for slices of other workers' segments. */
   record RelaySlices(String workerId, List<BatchId> segments, Selection selection)
       implements ShuffleRequest {}
 

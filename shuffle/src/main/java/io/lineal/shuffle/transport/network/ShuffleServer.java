@@ -90,30 +90,37 @@ public final class ShuffleServer implements Closeable {
       }
       switch (request) {
         case ShuffleRequest.ReadSlices read ->
-            sendSlices(read.segments(), read.selection(), null, connection);
-        case ShuffleRequest.RelaySlices read ->
-            sendSlices(read.segments(), read.selection(), awaitRelay(read.segments()), connection);
+            sendSlices(read.segments(), read.selection(), SliceRelay.NO_SEGMENTS, connection);
+        case ShuffleRequest.RelaySlices read -> {
+          try (SliceRelay.LoadedSegments relayed = loadRelayedSegments(read)) {
+            sendSlices(read.segments(), read.selection(), relayed, connection);
+          }
+        }
         case ShuffleRequest.CopySegments copy -> sendFiles(copy, connection);
       }
       connection.getOutput().flush();
     }
   }
 
-  /** The requester may have had the leader's command and segment list before this worker. */
-  private @Nullable SliceRelay awaitRelay(List<BatchId> ids) throws InterruptedException {
-    SliceRelay relay = null;
-    for (long count = SliceRelay.TIMEOUT.dividedBy(PENDING_INTERVAL); count > 0; count--) {
-      relay = sliceRelays.get(ids.getFirst().stage());
-      if (relay != null && !relay.requestSegments(ids)) {
-        break;
+  private SliceRelay.LoadedSegments loadRelayedSegments(ShuffleRequest.RelaySlices request)
+      throws InterruptedException {
+    for (long count = SliceRelay.COMMAND_TIMEOUT.dividedBy(SliceRelay.POLL_INTERVAL);
+        count > 0;
+        count--) {
+      SliceRelay relay = sliceRelays.get(request.segments().getFirst().stage());
+      if (relay != null) {
+        return relay.loadSegments(request.segments(), request.selection());
       }
-      Thread.sleep(PENDING_INTERVAL);
+      Thread.sleep(SliceRelay.POLL_INTERVAL);
     }
-    return relay;
+    return SliceRelay.NO_SEGMENTS;
   }
 
   private void sendSlices(
-      List<BatchId> ids, Selection selection, @Nullable SliceRelay relay, Connection connection)
+      List<BatchId> ids,
+      Selection selection,
+      SliceRelay.LoadedSegments relayed,
+      Connection connection)
       throws IOException {
     try (SliceSender sender = new SliceSender(connection);
         SliceReader reader = new SliceReader(selection)) {
@@ -122,7 +129,7 @@ public final class ShuffleServer implements Closeable {
         sender.endSegment(
             segment != null
                 ? sendSegment(segment, reader, sender)
-                : relay != null && relay.tryReadSlices(id, selection, sender));
+                : relayed.tryReadSlices(id, sender));
       }
       sender.flushBuffer();
       traffic.recordRequest(ids.getFirst().stage(), sender.getSentBytes());

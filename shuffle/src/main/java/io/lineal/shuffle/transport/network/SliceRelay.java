@@ -7,14 +7,24 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 
-/** The slices of one stage attempt that this worker fetches for its relay group. Thread-safe. */
+/** The slices of one stage attempt that this worker fetches as a relay. Thread-safe. */
 public interface SliceRelay {
-  /** After this time a relay sends what it has, and the requester's batches fetch the rest. */
-  Duration TIMEOUT = Duration.ofSeconds(3);
+  /** The slices of one response. */
+  interface LoadedSegments extends AutoCloseable {
+    /** Returns false, and passes nothing to {@code sink}, if the slices are not here. */
+    boolean tryReadSlices(BatchId id, SliceSink sink) throws IOException;
 
-  /** Starts to fetch the segments, and returns whether more of them may yet arrive. */
-  boolean requestSegments(List<BatchId> ids);
+    @Override
+    default void close() {}
+  }
 
-  /** Returns false, and passes nothing to {@code sink}, if the slices are not here. */
-  boolean tryReadSlices(BatchId id, Selection selection, SliceSink sink) throws IOException;
+  LoadedSegments NO_SEGMENTS = (_, _) -> false;
+
+  /** The requester may have had the leader's command and segment list before this worker. */
+  Duration COMMAND_TIMEOUT = Duration.ofSeconds(2);
+
+  Duration POLL_INTERVAL = Duration.ofMillis(5);
+
+  /** Fetches those of the segments that are missing, and waits for them for a limited time. */
+  LoadedSegments loadSegments(List<BatchId> ids, Selection selection) throws InterruptedException;
 }

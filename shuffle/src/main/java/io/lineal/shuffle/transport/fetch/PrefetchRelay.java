@@ -1,0 +1,88 @@
+package io.lineal.shuffle.transport.fetch;
+
+import io.lineal.core.error.LinealException;
+import io.lineal.core.message.BatchId;
+import io.lineal.shuffle.format.PageFrames;
+import io.lineal.shuffle.format.Selection;
+import io.lineal.shuffle.format.SliceSink;
+import io.lineal.shuffle.format.memory.ByteRange;
+import io.lineal.shuffle.routing.PrefetchedSegments;
+import io.lineal.shuffle.routing.SegmentLocation;
+import io.lineal.shuffle.transport.network.SliceRelay;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Serves a prefetch to other workers. It sends only whole slices of exactly the requested
+ * executions, so a reader gets what their sources would have sent. Thread-safe.
+ */
+public final class PrefetchRelay implements SliceRelay {
+  private record Response(Map<BatchId, List<SliceCache.LoadedSlice>> slicesById, FetchBuffer buffer)
+      implements LoadedSegments {
+    @Override
+    public boolean tryReadSlices(BatchId id, SliceSink sink) throws IOException {
+      for (SliceCache.LoadedSlice slice : slicesById.getOrDefault(id, List.of())) {
+        List<ByteRange> pages = slice.pages().stream().map(page -> page.loadFrame(0)).toList();
+        sink.beginSlice(
+            new ByteRange(slice.header(), 0, slice.header().length),
+            pages.stream().mapToLong(PageFrames::verifyFrames).sum());
+        for (ByteRange page : pages) {
+          sink.addPages(page);
+        }
+      }
+      return slicesById.containsKey(id);
+    }
+
+    @Override
+    public void close() {
+      buffer.close();
+    }
+  }
+
+  private final PrefetchEnvironment environment;
+  private final PartitionPrefetch prefetch;
+
+  public PrefetchRelay(PrefetchEnvironment environment, PartitionPrefetch prefetch) {
+    this.environment = environment;
+    this.prefetch = prefetch;
+  }
+
+  @Override
+  public LoadedSegments loadSegments(List<BatchId> ids, Selection selection)
+      throws InterruptedException {
+    if (!prefetch.covers(selection)) {
+      return NO_SEGMENTS;
+    }
+    prefetch.awaitSegments(awaitLocations(ids), request -> !request.isOverdue());
+    List<PrefetchedSegments.Entry<List<SliceCache.CachedSlice>>> entries =
+        ids.stream().map(prefetch.cache.segments::findSegment).filter(Objects::nonNull).toList();
+    ReadEnvironment reads = environment.reads();
+    FetchBuffer buffer = new FetchBuffer(reads.pool(), reads.budget(), reads.segments());
+    try {
+      return new Response(prefetch.cache.loadSegments(entries, selection, buffer), buffer);
+    } catch (IOException | LinealException e) {
+      buffer.close();
+      return NO_SEGMENTS;
+    }
+  }
+
+  /** Returns the current entries that start with the same tasks, once the list has them. */
+  private List<SegmentLocation> awaitLocations(List<BatchId> ids) throws InterruptedException {
+    List<SegmentLocation> locations = new ArrayList<>();
+    long pollCount = COMMAND_TIMEOUT.dividedBy(POLL_INTERVAL);
+    for (BatchId id : ids) {
+      SegmentLocation location = environment.segmentList().findSegment(id.tasks().start());
+      for (; location == null && pollCount > 0; pollCount--) {
+        Thread.sleep(POLL_INTERVAL);
+        location = environment.segmentList().findSegment(id.tasks().start());
+      }
+      if (location != null) {
+        locations.add(location);
+      }
+    }
+    return locations;
+  }
+}

@@ -1,0 +1,119 @@
+package io.lineal.shuffle.transport.fetch;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.message.BatchId;
+import io.lineal.core.message.WorkerAddress;
+import io.lineal.shuffle.format.Selection;
+import io.lineal.shuffle.transport.network.ShuffleClient;
+import io.lineal.shuffle.transport.network.ShuffleRequest;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** One request of a prefetch, to a source or to a relay. It runs on a thread of its own. */
+final class PrefetchRequest {
+  /**
+   * How long a relay waits for a source, beside the time of the bytes at {@link
+   * #MIN_BYTES_PER_MILLI}. Its reader waits twice as long, and then fetches by itself, which names
+   * the slow worker to the leader.
+   */
+  private static final long RELAY_TIMEOUT_MILLIS = 2000;
+
+  /** Up to 128 requests share a link. */
+  private static final long MIN_BYTES_PER_MILLI = 500;
+
+  final Transfer transfer;
+
+  /** The segments that have yet to arrive. Only the request's thread uses it. */
+  final Deque<BatchId> remaining;
+
+  private final boolean isRelayed;
+  private final long relayTimeoutNanos;
+  private final CountDownLatch end = new CountDownLatch(1);
+  private long receivedBytes;
+
+  /** {@code isListed} says whether a segment should still be fetched from {@code peer}. */
+  PrefetchRequest(
+      WorkerAddress peer,
+      boolean isRelayed,
+      List<BatchId> ids,
+      long estimatedBytes,
+      Predicate<BatchId> isListed) {
+    this.isRelayed = isRelayed;
+    remaining = new ArrayDeque<>(ids);
+    relayTimeoutNanos =
+        TimeUnit.MILLISECONDS.toNanos(RELAY_TIMEOUT_MILLIS + estimatedBytes / MIN_BYTES_PER_MILLI);
+    // A relay leaves out a segment that has moved, and still sends the others.
+    transfer =
+        new Transfer(
+            peer,
+            () ->
+                isRelayed
+                    ? !isOlderThan(2 * relayTimeoutNanos) && remaining.stream().anyMatch(isListed)
+                    : remaining.stream().allMatch(isListed));
+  }
+
+  /** Returns whether a relay should no longer wait for this request. */
+  boolean isOverdue() {
+    return isOlderThan(relayTimeoutNanos);
+  }
+
+  /** {@code refusalListener} gets each segment that the peer does not have. */
+  void receiveSegments(
+      ShuffleClient client,
+      Selection selection,
+      SliceCache cache,
+      Consumer<BatchId> refusalListener)
+      throws IOException {
+    String workerId = transfer.source.workerId();
+    client.sendRequest(
+        transfer.source,
+        () ->
+            isRelayed
+                ? new ShuffleRequest.RelaySlices(workerId, List.copyOf(remaining), selection)
+                : new ShuffleRequest.ReadSlices(workerId, List.copyOf(remaining), selection),
+        transfer,
+        response -> {
+          while (!remaining.isEmpty()) {
+            SliceCache.Receiver receiver = cache.createReceiver();
+            if (response.readSlices(receiver)) {
+              receivedBytes += receiver.finishSegment(remaining.element());
+            } else {
+              refusalListener.accept(remaining.element());
+            }
+            remaining.remove();
+          }
+        });
+  }
+
+  long getReceivedBytes() {
+    return receivedBytes;
+  }
+
+  void markEnded() {
+    end.countDown();
+  }
+
+  void awaitEnd(BooleanSupplier isNeeded) {
+    try {
+      boolean ended = false;
+      while (!ended && isNeeded.getAsBoolean()) {
+        ended = end.await(Transfer.CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new LinealException(ErrorCode.CANCELLED, "Interrupted while awaiting a prefetch", e);
+    }
+  }
+
+  private boolean isOlderThan(long nanos) {
+    return System.nanoTime() - transfer.startNanos > nanos;
+  }
+}
