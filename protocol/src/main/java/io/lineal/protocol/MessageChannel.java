@@ -1,8 +1,12 @@
 package io.lineal.protocol;
 
 import io.lineal.core.Serialization;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.net.InetAddress;
@@ -11,6 +15,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 
 /**
  * Messages over a connection. Sending never blocks: a writer thread encodes and writes in order. An
@@ -23,6 +29,12 @@ public final class MessageChannel implements Closeable {
   private static final System.Logger LOG = System.getLogger(MessageChannel.class.getName());
   private static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+  private static final int MIN_COMPRESSED_BYTES = 2 << 10;
+  private static final int MAX_COMPRESSED_BYTES = 4 << 20;
+
+  /** The first byte of a zlib stream. A message in Smile starts with a colon. */
+  private static final int ZLIB_MARKER = 0x78;
 
   private final Connection connection;
   private final BlockingQueue<Supplier<byte[]>> queue = new LinkedBlockingQueue<>();
@@ -46,6 +58,24 @@ public final class MessageChannel implements Closeable {
     }
   }
 
+  /**
+   * Encodes a message that many channels may send. Segment lists, which every worker gets and which
+   * name every worker, shrink to about a third.
+   */
+  public static byte[] compressMessage(Object message) {
+    byte[] encoded = encodeMessage(message);
+    if (encoded.length < MIN_COMPRESSED_BYTES || encoded.length > MAX_COMPRESSED_BYTES) {
+      return encoded;
+    }
+    ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+    try (OutputStream output = new DeflaterOutputStream(compressed)) {
+      output.write(encoded);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return compressed.toByteArray();
+  }
+
   /** Queues an immutable message; it is dropped if the channel closes first. */
   public void sendMessage(Object message) {
     sendEncoded(() -> encodeMessage(message));
@@ -64,6 +94,11 @@ public final class MessageChannel implements Closeable {
     do {
       frame = connection.receiveFrame(MAX_MESSAGE_SIZE);
     } while (frame.length == 0);
+    if (frame[0] == ZLIB_MARKER) {
+      try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(frame))) {
+        frame = input.readNBytes(MAX_COMPRESSED_BYTES);
+      }
+    }
     return Serialization.BINARY.readValue(frame, type);
   }
 

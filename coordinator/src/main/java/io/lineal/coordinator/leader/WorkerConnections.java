@@ -30,7 +30,7 @@ final class WorkerConnections implements ControlServer.Handler {
     @Override
     public synchronized byte[] get() {
       if (encoded == null) {
-        encoded = MessageChannel.encodeMessage(message);
+        encoded = MessageChannel.compressMessage(message);
       }
       return encoded;
     }
