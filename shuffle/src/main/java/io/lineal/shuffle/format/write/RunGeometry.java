@@ -11,7 +11,15 @@ record RunGeometry(int readerCount, int partitionCount) {
   static final int MIN_READER_COUNT = 64;
 
   private static final int PAGES_PER_READER = 16;
-  private static final int MIN_PAGE_BYTES = 3 << 10;
+  private static final int MIN_PAGE_BYTES = 512;
+
+  /** Below this size a page's fixed costs matter, so it is smaller only for smaller slices. */
+  private static final int SMALL_PAGE_BYTES = 3 << 10;
+
+  /** The frame and the directory, and then each column, add about this much to a page. */
+  private static final int PAGE_OVERHEAD_BYTES = 48;
+
+  private static final int COLUMN_OVERHEAD_BYTES = 16;
   private static final int MAX_PAGE_BYTES = 96 << 10;
   private static final int MIN_HEADER_BYTES = 256;
   private static final int RUN_ROWS_PER_READER = 2048;
@@ -39,8 +47,17 @@ record RunGeometry(int readerCount, int partitionCount) {
    * size.
    */
   int getTargetPageRows(int runRowCount, long runByteCount, int columnCount) {
+    long sliceBytes = runByteCount / readerCount;
+    // A slice wastes one page and the overhead of all its pages. This size minimizes their sum.
+    long balancedBytes =
+        (long)
+            Math.sqrt(
+                (double) sliceBytes * (PAGE_OVERHEAD_BYTES + COLUMN_OVERHEAD_BYTES * columnCount));
     long pageBytes =
-        Math.clamp(runByteCount / readerCount / PAGES_PER_READER, MIN_PAGE_BYTES, MAX_PAGE_BYTES);
+        Math.clamp(
+            sliceBytes / PAGES_PER_READER,
+            Math.clamp(balancedBytes, MIN_PAGE_BYTES, SMALL_PAGE_BYTES),
+            MAX_PAGE_BYTES);
     if (columnCount >= MIN_WIDE_COLUMN_COUNT) {
       pageBytes = Math.max(pageBytes, (long) MIN_CHUNK_BYTES * columnCount);
     }
