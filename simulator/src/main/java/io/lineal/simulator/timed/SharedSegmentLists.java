@@ -1,5 +1,6 @@
 package io.lineal.simulator.timed;
 
+import java.util.stream.IntStream;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.SegmentSource;
 import io.lineal.core.message.StageAttempt;
@@ -48,7 +49,23 @@ final class SharedSegmentLists {
    * @param impaired the part on each other worker, by its id
    */
   record Sources(
-      int segmentCount, Part healthy, Part store, Map<String, Part> impaired, boolean hasLoss) {}
+      int segmentCount, Part healthy, Part store, Map<String, Part> impaired, boolean hasLoss) {
+    Sources add(Sources other) {
+      Map<String, Part> allImpaired = impaired;
+      if (!other.impaired.isEmpty()) {
+        allImpaired = new LinkedHashMap<>(impaired);
+        for (Map.Entry<String, Part> entry : other.impaired.entrySet()) {
+          allImpaired.merge(entry.getKey(), entry.getValue(), Part::add);
+        }
+      }
+      return new Sources(
+          segmentCount + other.segmentCount,
+          healthy.add(other.healthy),
+          store.add(other.store),
+          allImpaired,
+          hasLoss || other.hasLoss);
+    }
+  }
 
   /** The list of one stage attempt, with the summaries that were computed since its last change. */
   private static final class StageList {
@@ -59,7 +76,13 @@ final class SharedSegmentLists {
     final List<List<TaskRange>> increments = new ArrayList<>();
 
     final Map<Integer, Sources> sourcesByIncrement = new HashMap<>();
+    final Map<List<Integer>, Sources> sourcesByIncrementRange = new HashMap<>();
     boolean sealed;
+
+    void clearSummaries() {
+ sourcesByIncrement.clear();
+ sourcesByIncrementRange.clear();
+ }
   }
 
   private static final int ALL_INCREMENTS = -1;
@@ -74,8 +97,11 @@ final class SharedSegmentLists {
       return;
     }
     StageList stage = lists.computeIfAbsent(update.stage(), _ -> new StageList());
+    if (movesSegments(update, stage)) {
+      stage.clearSummaries();
+    }
+    stage.sourcesByIncrement.remove(ALL_INCREMENTS);
     stage.list.applyUpdate(update);
-    stage.sourcesByIncrement.clear();
     List<TaskRange> increment =
         update.sources().stream()
             .flatMap(source -> source.segments().stream())
@@ -89,9 +115,26 @@ final class SharedSegmentLists {
     }
   }
 
+  /** New segments, and checkpoints of segments that stay on their worker, change no summary. */
+  private static boolean movesSegments(CoordinatorMessage.UpdateSegments update, StageList stage) {
+    for (SegmentSource source : update.sources()) {
+      for (SegmentSource.Segment segment : source.segments()) {
+        SegmentLocation listed = stage.list.findSegment(segment.tasks().start());
+        if (stage.listedTasks.get(segment.tasks().start())
+            && (listed == null
+                || source.worker() == null
+                || !source.worker().equals(listed.worker())
+                || !segment.tasks().equals(listed.id().tasks()))) {
+          return true;
+        }
+      }
+    }
+    return update.complete();
+  }
+
   void markImpaired(String workerId) {
     impairedWorkerIds.add(workerId);
-    lists.values().forEach(stage -> stage.sourcesByIncrement.clear());
+    lists.values().forEach(StageList::clearSummaries);
   }
 
   boolean isSealed(StageAttempt attempt) {
@@ -116,6 +159,18 @@ final class SharedSegmentLists {
                 index == ALL_INCREMENTS
                     ? List.of(stage.list.getAllTasks())
                     : stage.increments.get(index)));
+  }
+
+  Sources getSources(StageAttempt attempt, int startIncrement, int endIncrement) {
+    return getList(attempt)
+        .sourcesByIncrementRange
+        .computeIfAbsent(
+            List.of(startIncrement, endIncrement),
+            _ ->
+                IntStream.range(startIncrement, endIncrement)
+                    .mapToObj(index -> getSources(attempt, index))
+                    .reduce(Sources::add)
+                    .orElseThrow());
   }
 
   private StageList getList(StageAttempt attempt) {

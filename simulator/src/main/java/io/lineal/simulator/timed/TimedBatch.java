@@ -1,5 +1,6 @@
 package io.lineal.simulator.timed;
 
+import io.lineal.core.task.TaskRange;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.BatchProgress;
 import io.lineal.core.message.CoordinatorMessage;
@@ -35,6 +36,7 @@ final class TimedBatch {
   private final double cpuSeconds;
   private final double warmUpSeconds;
   private final ProcessCaches caches;
+  private final TimedRoutes routes;
 
   private @Nullable Operation computation;
 
@@ -42,6 +44,7 @@ final class TimedBatch {
       TimedCluster cluster,
       Machine machine,
       ProcessCaches caches,
+      TimedRoutes routes,
       CoordinatorMessage.RunBatch run,
       Map<StageAttempt, TimedPrefetch> workerPrefetches,
       Runnable listener) {
@@ -52,6 +55,7 @@ final class TimedBatch {
     this.listener = listener;
     this.startMillis = cluster.loop.getNowMillis();
     this.caches = caches;
+    this.routes = routes;
     int segmentCount = 0;
     for (StageAttempt input : run.inputs()) {
       if (isBroadcast(input) && caches.broadcasts.contains(input)) {
@@ -85,7 +89,7 @@ final class TimedBatch {
             input,
             sources,
             cluster.workload.getInputBytes(run, input),
-            sources.get().segmentCount(),
+            routes.planFetch(input, isBroadcast(input) ? new TaskRange(0, 1) : run.getPartitions(), sources.get().segmentCount()),
             this::startComputation));
   }
 
@@ -100,7 +104,7 @@ final class TimedBatch {
   void startComputation() {
     if (computation == null
         && inputs.stream().allMatch(TimedInput::isComplete)
-        && prefetches.values().stream().allMatch(TimedPrefetch::isComplete)) {
+        && prefetches.values().stream().allMatch(TimedPrefetch::isIdle)) {
       run.inputs().stream().filter(this::isBroadcast).forEach(caches.broadcasts::add);
       double tableBytes = run.outputDirectory() == null ? 0 : cost.outputBytes();
       double hitShare = run.immediate() ? 0 : cluster.getCacheHitShare();
@@ -113,6 +117,9 @@ final class TimedBatch {
               .addRequest(machine.egress, tableBytes)
               .addRequest(cluster.store.bytes, readBytes + tableBytes);
       machine.addDiskAccess(computation, cost.outputBytes() - tableBytes + cacheBytes, 0);
+      Operation operation = computation;
+      prefetches.forEach(
+          (input, prefetch) -> prefetch.addDiskAccess(operation, cluster.workload.getInputBytes(run, input)));
     }
   }
 

@@ -48,6 +48,7 @@ public final class TimedCluster {
   final SplittableRandom random;
   final TimedStore store;
   double newReaderRequestCount;
+  long peerRequestCount;
 
   private final SchedulerConfig config;
   private final TimedLeader leader;

@@ -38,38 +38,43 @@ final class TimedInput {
   private final StageAttempt attempt;
   private final Supplier<Sources> sourceList;
   private final double byteCount;
+  private final int hopCount;
   private final Runnable listener;
   private final List<Transfer> transfers = new ArrayList<>();
   private final Transfer firstTransfer;
   private Sources sources;
 
-  /** The reader sends one request for each of {@code requestedSegmentCount}, or for each worker. */
   TimedInput(
       TimedCluster cluster,
       Machine reader,
       StageAttempt attempt,
       Supplier<Sources> sourceList,
       double byteCount,
-      int requestedSegmentCount,
+      TimedRoutes.Cost cost,
       Runnable listener) {
     this.cluster = cluster;
     this.reader = reader;
     this.attempt = attempt;
     this.sourceList = sourceList;
     this.byteCount = byteCount;
+    this.hopCount = cost.hopCount();
     this.listener = listener;
     this.sources = sourceList.get();
     cluster.newReaderRequestCount += TimedStore.REQUESTS_PER_SLICE * sources.store().segmentCount();
     this.firstTransfer = startTransfer(sources.healthy(), sources.store());
+    cluster.peerRequestCount += cost.requestCount();
     firstTransfer.operation.addRequest(
         reader.processor,
-        Math.min(requestedSegmentCount, cluster.hardware.workerCount())
-            * cluster.hardware.overheads().secondsPerPeerRequest());
+        cost.requestCount() * cluster.hardware.overheads().secondsPerPeerRequest());
     sources.impaired().forEach(this::startTransfer);
   }
 
   boolean isComplete() {
     return transfers.isEmpty();
+  }
+
+  boolean isReadingHealthyWorkers() {
+    return transfers.contains(firstTransfer);
   }
 
   /** Follows the leader's list, and returns false if an unread segment is lost. */
@@ -124,7 +129,7 @@ final class TimedInput {
   private Transfer startTransfer(Part fromPeers, Part fromStore) {
     Transfer transfer = new Transfer(null, fromPeers.add(fromStore));
     Operation operation = transfer.operation;
-    reader.addTransferFromPeers(operation, byteCount * fromPeers.share(), fromPeers.segmentCount());
+    reader.addTransferFromPeers(operation, hopCount * byteCount * fromPeers.share(), fromPeers.segmentCount());
     operation.addRequest(reader.ingress, byteCount * fromStore.share());
     cluster.store.addSliceReads(operation, byteCount * fromStore.share(), fromStore.segmentCount());
     return transfer;

@@ -34,12 +34,14 @@ final class TimedWorker {
   private final Map<StageAttempt, TimedPrefetch> prefetches = new LinkedHashMap<>();
 
   private final ProcessCaches caches;
+  private final TimedRoutes routes;
   private final Set<BatchId> segments = new LinkedHashSet<>();
   private final Set<String> jobIds = new LinkedHashSet<>();
   private boolean draining;
 
   TimedWorker(TimedCluster cluster, long connectionId, double warmUpSeconds) {
     this.caches = new ProcessCaches(cluster.workload, warmUpSeconds);
+    this.routes = new TimedRoutes(cluster);
     this.cluster = cluster;
     this.connectionId = connectionId;
     this.machine = new Machine(cluster.loop, cluster.hardware);
@@ -58,6 +60,7 @@ final class TimedWorker {
 
   void registerWithLeader() {
     List.copyOf(prefetches.keySet()).forEach(this::dropPrefetch);
+    routes.removeGrids();
     sendMessage(
         new WorkerMessage.Register(
             new WorkerAddress(getId(), "simulated", 0),
@@ -110,6 +113,7 @@ final class TimedWorker {
       case CoordinatorMessage.CheckpointSegments request -> copies.uploadSegments(request);
       case CoordinatorMessage.CopySegment request -> copies.downloadSegment(request);
       case CoordinatorMessage.PrefetchPartitions command -> replacePrefetch(command);
+      case CoordinatorMessage.RelayPartitions command -> routes.applyCommand(command);
       case CoordinatorMessage.StartJob start -> jobIds.add(start.jobId());
       case CoordinatorMessage.FreeSegments free -> free.segments().forEach(segments::remove);
       default -> {}
@@ -128,6 +132,7 @@ final class TimedWorker {
                 cluster,
                 machine,
                 caches,
+ routes,
                 run,
                 prefetches,
                 () -> machine.process.runAction(() -> finishBatch(id))));
@@ -149,13 +154,16 @@ final class TimedWorker {
     dropPrefetch(stage);
     if (command.partitions().getTaskCount() > 0) {
       prefetches.put(
-          stage, new TimedPrefetch(cluster, machine, command, () -> finishPrefetch(stage)));
+          stage, new TimedPrefetch(cluster, machine, routes, command, SLOT_MEMORY_BYTES * cluster.hardware.slotCount(), () -> finishPrefetch(stage)));
     }
   }
 
   private void finishPrefetch(StageAttempt stage) {
     runningBatches.values().forEach(TimedBatch::startComputation);
-    sendMessage(new WorkerMessage.PartitionsPrefetched(stage));
+    TimedPrefetch prefetch = prefetches.get(stage);
+    if (prefetch != null && prefetch.isComplete()) {
+      sendMessage(new WorkerMessage.PartitionsPrefetched(stage));
+    }
   }
 
   private void updateSources(BatchId id) {

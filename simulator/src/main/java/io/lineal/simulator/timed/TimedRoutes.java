@@ -1,0 +1,53 @@
+package io.lineal.simulator.timed;
+
+import io.lineal.core.message.CoordinatorMessage;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import io.lineal.core.message.RelayGrid;
+import java.util.Set;
+import io.lineal.core.message.StageAttempt;
+import io.lineal.core.task.TaskRange;
+/**
+ * The requests and bytes of one worker's fetches. A worker's own reads stand for its work as a
+ * relay: it moves their bytes twice, and asks its column's sources once. No relay fails.
+ */
+final class TimedRoutes {
+  /** {@code hopCount} is how often each byte crosses the network. */
+  record Cost(int requestCount, int hopCount) {
+    static final Cost NO_REQUESTS = new Cost(0, 1);
+  }
+
+  private final TimedCluster cluster;
+  private final Map<StageAttempt, RelayGrid> grids = new HashMap<>();
+  private final Set<StageAttempt> relayedStages = new HashSet<>();
+
+  TimedRoutes(TimedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  void applyCommand(CoordinatorMessage.RelayPartitions command) {
+    grids.compute(command.stage(), (_, _) -> command.grid());
+  }
+
+  void removeGrids() {
+    grids.clear();
+  }
+
+  int getHopCount(StageAttempt stage) {
+    return grids.containsKey(stage) ? 2 : 1;
+  }
+
+  /** Returns the cost of fetching some partitions from all of {@code segmentCount} segments. */
+  Cost planFetch(StageAttempt stage, TaskRange partitions, int segmentCount) {
+    int sourceCount = Math.min(segmentCount, cluster.hardware.workerCount());
+    RelayGrid grid = grids.get(stage);
+    if (grid == null || segmentCount == 0) {
+      return new Cost(sourceCount, 1);
+    }
+    int rowCount =
+        (int) grid.rows().stream().map(RelayGrid.Row::partitions).filter(partitions::overlaps).distinct().count();
+    int firstHopCount = relayedStages.add(stage) ? Math.ceilDiv(sourceCount, grid.columnCount()) : 0;
+    return new Cost(firstHopCount + rowCount * grid.columnCount(), 2);
+  }
+}
