@@ -1,5 +1,6 @@
 package io.lineal.simulator;
 
+import io.lineal.simulator.timed.ExchangeStudy;
 import io.lineal.simulator.engine.EventLoop;
 import io.lineal.simulator.model.Counter;
 import io.lineal.simulator.model.RemovedProtection;
@@ -22,6 +23,7 @@ public final class SimulatorMain {
              preemption TERABYTES WORKER_COUNT SEED_COUNT [SETTING VALUE]
              losses PHASE_COUNT
              calibration
+             exchange
              messages
              leader""";
 
@@ -57,6 +59,10 @@ public final class SimulatorMain {
           }
           case "calibration/0" -> {
             Calibration.printComparison();
+            yield true;
+          }
+          case "exchange/0" -> {
+            ExchangeStudy.printStudy();
             yield true;
           }
           case "messages/0" -> {
