@@ -45,7 +45,7 @@ public final class ShuffleSettings {
           "shuffle.relay_threshold",
           "auto",
           text -> text.equalsIgnoreCase("auto") ? AUTO_THRESHOLD : SettingParsers.parseSize(text),
-          "Size of the data between two workers below which it passes through a relay, so that N workers each ask about 2 x sqrt(N) peers; auto is 48k where that saves two thirds of the requests, and 0 disables relays.");
+          "Size of the data between two workers below which it passes through a relay, so that N workers each ask about 2 x sqrt(N) peers; auto is 64k on 36 or more workers, where that saves two thirds of the requests, and 0 disables relays.");
 
   // AUTO needs workers on other hosts. See journal/copartitioning.md.
   public static final SettingKey<CopartitionMode> COPARTITION =

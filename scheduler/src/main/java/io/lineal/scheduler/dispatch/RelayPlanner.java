@@ -24,10 +24,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class RelayPlanner {
   /** Sending this much once more costs about as much as the requests that it saves. */
-  private static final long AUTO_THRESHOLD_BYTES = 48 << 10;
+  private static final long AUTO_THRESHOLD_BYTES = 64 << 10;
 
   /** The second level adds its latency, so a smaller saving of requests gains nothing. */
   private static final int MIN_REQUEST_RATIO = 3;
+
+  private static final int MIN_RELAY_COUNT = 36;
 
   private final WorkerPool workers;
   private final JobRun job;
@@ -81,14 +83,19 @@ final class RelayPlanner {
     long sourceCount = Math.min(members.size(), producer.getPlan().taskCount());
     int columnCount = (int) Math.sqrt((double) Math.min(sourceCount, relayCount));
     int rowCount = (int) Math.sqrt((double) Math.min(readerCount, relayCount));
-    long directRequestCount = sourceCount * readerCount;
-    long relayedRequestCount = sourceCount * rowCount + readerCount * columnCount;
+    if (rowCount * columnCount == 0 || (thresholdBytes == ShuffleSettings.AUTO_THRESHOLD && relayCount < MIN_RELAY_COUNT)) {
+      return null;
+    }
+    // The busiest worker's requests set the time, so a gather and a broadcast gain too.
+    long directRequestCount = Math.max(sourceCount, readerCount);
+    long relayedRequestCount = sourceCount / columnCount + readerCount / rowCount;
+    long pairBytes = readBytes / (sourceCount * readerCount);
     boolean isCheaper =
         thresholdBytes == ShuffleSettings.AUTO_THRESHOLD
-            ? readBytes < AUTO_THRESHOLD_BYTES * directRequestCount
-                && MIN_REQUEST_RATIO * relayedRequestCount <= directRequestCount
-            : directRequestCount > 0 && readBytes / directRequestCount < thresholdBytes;
-    if (!isCheaper || rowCount * columnCount == 0) {
+            ? pairBytes < AUTO_THRESHOLD_BYTES
+                && directRequestCount >= Math.max(MIN_RELAY_COUNT, MIN_REQUEST_RATIO * relayedRequestCount)
+            : pairBytes < thresholdBytes;
+    if (!isCheaper) {
       return null;
     }
     List<RelayGrid.Row> rows = rowFactory.apply(rowCount);
