@@ -1,5 +1,6 @@
 package io.lineal.shuffle;
 
+import io.lineal.shuffle.routing.SlotLoad;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -179,6 +180,25 @@ class PartitionPrefetchTest {
 
     assertThat(outcome.get(1, TimeUnit.MINUTES)).isEqualTo(PartitionPrefetch.Outcome.ABANDONED);
     checkRows(ALL_TASKS, OWNED_PARTITIONS, PREFETCHED_COLUMNS);
+  }
+
+  @Test
+  void aPrefetchThatIsFarBehindLeavesTheRestToTheBatches() {
+    writeOtherSegments();
+    budget = new MemoryBudget(1 << 30);
+    PrefetchThrottle throttle = new PrefetchThrottle(budget, fixture.transferCost);
+    throttle.setLoad(new SlotLoad(false, false, false, () -> false));
+    prefetches =
+        new StagePrefetches(
+            new PrefetchEnvironment(owner.environment, throttle, fixture.segmentList, mayRetainPages()),
+            owner.server);
+    prefetches.startPrefetching(
+        new CoordinatorMessage.PrefetchPartitions(ShuffleFixture.STAGE, OWNED_PARTITIONS, 4L << 30),
+        PREFETCHED_COLUMNS,
+        _ -> completion.countDown());
+
+    checkRows(ALL_TASKS, OWNED_PARTITIONS, PREFETCHED_COLUMNS);
+    assertThat(budget.getReservedBytes()).isZero();
   }
 
   @Test

@@ -132,7 +132,7 @@ class ShuffleRoundTripTest {
   @ValueSource(longs = {0, 30_000})
   void boundsTheOpenPagesOfManySpilledRuns(long memoryLimitBytes) {
     Random random = new Random(memoryLimitBytes);
-    TaskRange producerTasks = new TaskRange(0, 80);
+    TaskRange producerTasks = new TaskRange(0, 160);
     TaskRange partitions = new TaskRange(0, 11);
     List<Integer> columns = List.of(0, 1, 2, 3, 4, 5, 6);
     try (ShuffleFixture fixture =

@@ -73,6 +73,13 @@ final class TimedInput {
     return transfers.isEmpty();
   }
 
+  /** Returns the share of the stage's output that this fetch has yet to read. */
+  double getUnreadShare() {
+    return transfers.stream()
+        .mapToDouble(transfer -> transfer.part.share() * transfer.operation.getRemainingShare())
+        .sum();
+  }
+
   boolean isReadingHealthyWorkers() {
     return transfers.contains(firstTransfer);
   }

@@ -13,6 +13,7 @@ import io.lineal.core.message.StageAttempt;
 import java.util.function.Supplier;
 import io.lineal.core.task.TaskRange;
 import java.util.TreeMap;
+import io.lineal.shuffle.routing.PrefetchPart;
 import io.lineal.simulator.timed.SharedSegmentLists.Part;
 import io.lineal.simulator.timed.SharedSegmentLists.Sources;
 
@@ -40,6 +41,9 @@ final class TimedPrefetch {
   private int incrementCount;
   private boolean idle;
 
+  /** The share of the segments that batches fetch by themselves, once the prefetch has stopped. */
+  private double unfetchedShare;
+
   /** The listener runs whenever the attempt is sealed and the last running fetch has ended. */
   TimedPrefetch(
       TimedCluster cluster,
@@ -62,13 +66,30 @@ final class TimedPrefetch {
     return command.partitions().contains(partitions);
   }
 
+  /** Precedes each batch. Returns the share that the batch must fetch from the sources. */
+  double stopIfBehind() {
+    int listedCount = cluster.segmentLists.getIncrementCount(command.stage());
+    double missingShare = fetches.stream().mapToDouble(TimedInput::getUnreadShare).sum();
+    if (unfetchedShare == 0 && incrementCount < listedCount) {
+      Sources waiting = cluster.segmentLists.getSources(command.stage(), incrementCount, listedCount);
+      missingShare += waiting.healthy().share() + waiting.store().share();
+    }
+    if (unfetchedShare == 0 && PrefetchPart.isTooFarBehind(command.estimatedBytes(), missingShare)) {
+      unfetchedShare = missingShare;
+      cancelTransfers();
+      fetches.clear();
+      idle = true;
+    }
+    return unfetchedShare;
+  }
+
   /** Returns whether the cache has every segment that is not only in the store. */
   boolean isIdle() {
     return idle;
   }
 
   boolean isComplete() {
-    return idle && skippedParts.isEmpty();
+    return idle && skippedParts.isEmpty() && unfetchedShare == 0;
   }
 
   /** Adds the write or the read of prefetched bytes, unless they are in memory. */
@@ -80,6 +101,9 @@ final class TimedPrefetch {
 
   /** Follows the leader's list, and returns false if an unread segment is lost. */
   boolean updateSources() {
+    if (unfetchedShare > 0) {
+      return true;
+    }
     fetchRestoredSegments();
     boolean hasLoss = !fetchIncrements();
     return fetches.stream().filter(fetch -> !fetch.updateSources()).count() == 0 && !hasLoss;
@@ -158,7 +182,9 @@ final class TimedPrefetch {
 
   private void reviewCompletion() {
     fetches.removeIf(TimedInput::isComplete);
-    var _ = fetchIncrements();
+    if (unfetchedShare == 0) {
+      var _ = fetchIncrements();
+    }
     if (!idle
         && fetches.isEmpty()
         && incrementCount == cluster.segmentLists.getIncrementCount(command.stage())

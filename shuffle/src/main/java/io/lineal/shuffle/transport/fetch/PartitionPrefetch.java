@@ -77,6 +77,8 @@ public final class PartitionPrefetch implements AutoCloseable {
   /** Why the cache has refused a page, after which no request starts. */
   private volatile PageStore.@Nullable Refusal refusal;
 
+  private volatile boolean behind;
+
   /** The prefetch sends only demanded requests until {@link #followSegmentList}. */
   public PartitionPrefetch(
       PrefetchEnvironment environment, PrefetchPart part, List<Integer> columns) {
@@ -114,6 +116,13 @@ public final class PartitionPrefetch implements AutoCloseable {
 
   boolean isRelayed() {
     return route.getRelayCount() > 0;
+  }
+
+  /** Precedes each batch that reads an owner's prefetch. */
+  synchronized void stopIfBehind() {
+    applyChanges();
+    double missingShare = 1 - (double) presentTasks.cardinality() / segmentList.getAllTasks().end();
+    behind |= PrefetchPart.isTooFarBehind(estimatedBytes, missingShare);
   }
 
   /**
@@ -154,7 +163,7 @@ public final class PartitionPrefetch implements AutoCloseable {
 
   private void requestListedSegments(Consumer<Outcome> listener) {
     try {
-      while (cache.pages.isOpen() && refusal == null) {
+      while (cache.pages.isOpen() && refusal == null && !behind) {
         boolean sealed = segmentList.isSealed();
         applyChanges();
         if (sealed && isComplete()) {
@@ -227,7 +236,7 @@ public final class PartitionPrefetch implements AutoCloseable {
   private synchronized @Nullable PrefetchRequest startRequest(
       WorkerAddress address, List<BatchId> ids) {
     Peer peer = getPeer(address);
-    if (peer.request != null || refusal != null) {
+    if (peer.request != null || refusal != null || behind) {
       return peer.request;
     }
     ids.forEach(peer::removeSegment);

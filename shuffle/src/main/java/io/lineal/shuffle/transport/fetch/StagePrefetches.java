@@ -78,6 +78,7 @@ public final class StagePrefetches {
     Selection selection = request.createSelection();
     List<ShuffleInput.Part> parts = new ArrayList<>();
     if (ownedPrefetch != null && ownedPrefetch.covers(selection)) {
+      ownedPrefetch.stopIfBehind();
       parts.add(new ShuffleInput.Part(selection.partitions(), ownedPrefetch, false));
     } else {
       for (PrefetchPart part : dividePartitions(selection.partitions())) {
