@@ -130,12 +130,14 @@ public record ReplicationPolicy(
   }
 
   /**
-   * Returns the share of a stage's segments that the store cannot take while the stage runs. Copies
-   * on peers slow the stage, which lowers the share until both targets finish together.
+   * Returns the share of a stage's remaining segments that the store cannot take, after its {@code pendingBytes}, while the stage runs. Copies on peers slow the stage, which lowers the share until both targets finish together.
    */
-  public double computePeerShare(int stageId) {
-    return Math.max(
-        0, 1 - (getEstimate(stageId).seconds() + COPY_LATENCY_SECONDS) / getStoreSeconds(stageId));
+  public double computePeerShare(int stageId, double pendingBytes) {
+    StageEstimate stage = getEstimate(stageId);
+    double freeSeconds =
+        stage.remainingSeconds() + COPY_LATENCY_SECONDS - pendingBytes / storeBytesPerSecond;
+    double neededSeconds = getStoreSeconds(stageId) * stage.remainingSeconds() / stage.seconds();
+    return neededSeconds > 0 ? Math.clamp(1 - freeSeconds / neededSeconds, 0, 1) : 0;
   }
 
   /**

@@ -131,10 +131,10 @@ class ReplicationPolicyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1e9, 0", "5e8, 0", "1.25e8, 0.75"})
+  @CsvSource({"1e9, 0, 0", "5e8, 0, 0", "1.25e8, 0, 0.75", "1.25e8, 1e12, 1"})
   void givesPeersOnlyWhatTheStoreCannotTakeInTime(
-      double storeBytesPerSecond, double expectedShare) {
-    assertThat(createPolicy(1, storeBytesPerSecond, Set.of()).computePeerShare(RANDOM_ID))
+      double storeBytesPerSecond, double pendingBytes, double expectedShare) {
+    assertThat(createPolicy(1, storeBytesPerSecond, Set.of()).computePeerShare(RANDOM_ID, pendingBytes))
         .isCloseTo(expectedShare, within(0.001));
   }
 
