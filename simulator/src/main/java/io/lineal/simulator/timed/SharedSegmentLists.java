@@ -50,6 +50,14 @@ final class SharedSegmentLists {
    */
   record Sources(
       int segmentCount, Part healthy, Part store, Map<String, Part> impaired, boolean hasLoss) {
+    /** Returns the same share of the segments of every source. */
+    Sources multiply(double factor) {
+      Map<String, Part> scaled = new LinkedHashMap<>(impaired);
+      scaled.replaceAll((_, part) -> part.multiply(factor));
+      return new Sources(
+          (int) (segmentCount * factor), healthy.multiply(factor), store.multiply(factor), scaled, hasLoss);
+    }
+
     Sources add(Sources other) {
       Map<String, Part> allImpaired = impaired;
       if (!other.impaired.isEmpty()) {

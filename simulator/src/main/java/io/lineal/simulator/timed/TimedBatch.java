@@ -63,15 +63,12 @@ final class TimedBatch {
       }
       segmentCount += cluster.segmentLists.getSources(input).segmentCount();
       TimedPrefetch prefetch = workerPrefetches.get(input);
-      double unfetchedShare = 1;
       if (prefetch != null && prefetch.covers(run.getPartitions())) {
         prefetches.put(input, prefetch);
-        unfetchedShare = prefetch.stopIfBehind();
-      }
-      if (prefetch != null && unfetchedShare == 0) {
-        startInput(input, 1, prefetch::getSkippedSources);
+        prefetch.stopIfBehind();
+        startInput(input, prefetch::getSkippedSources);
       } else {
-        startInput(input, unfetchedShare, () -> cluster.segmentLists.getSources(input));
+        startInput(input, () -> cluster.segmentLists.getSources(input));
       }
     }
     this.cpuSeconds =
@@ -85,14 +82,14 @@ final class TimedBatch {
     return cluster.workload.shape().isBroadcast(input.stageId());
   }
 
-  private void startInput(StageAttempt input, double share, Supplier<SharedSegmentLists.Sources> sources) {
+  private void startInput(StageAttempt input, Supplier<SharedSegmentLists.Sources> sources) {
     inputs.add(
         new TimedInput(
             cluster,
             machine,
             input,
             sources,
-            share * cluster.workload.getInputBytes(run, input),
+            cluster.workload.getInputBytes(run, input),
             routes.planFetch(input, isBroadcast(input) ? new TaskRange(0, 1) : run.getPartitions(), sources.get().segmentCount()),
             this::startComputation));
   }
@@ -100,7 +97,7 @@ final class TimedBatch {
   /** Fetches the input itself if it was waiting for that prefetch. */
   void dropPrefetch(StageAttempt input) {
     if (prefetches.remove(input) != null && computation == null) {
-      startInput(input, 1, () -> cluster.segmentLists.getSources(input));
+      startInput(input, () -> cluster.segmentLists.getSources(input));
     }
   }
 

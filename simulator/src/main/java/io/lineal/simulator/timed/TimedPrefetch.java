@@ -66,8 +66,8 @@ final class TimedPrefetch {
     return command.partitions().contains(partitions);
   }
 
-  /** Precedes each batch. Returns the share that the batch must fetch from the sources. */
-  double stopIfBehind() {
+  /** Precedes each batch. */
+  void stopIfBehind() {
     int listedCount = cluster.segmentLists.getIncrementCount(command.stage());
     double missingShare = fetches.stream().mapToDouble(TimedInput::getUnreadShare).sum();
     if (unfetchedShare == 0 && incrementCount < listedCount) {
@@ -80,7 +80,6 @@ final class TimedPrefetch {
       fetches.clear();
       idle = true;
     }
-    return unfetchedShare;
   }
 
   /** Returns whether the cache has every segment that is not only in the store. */
@@ -174,8 +173,11 @@ final class TimedPrefetch {
         all.segmentCount(), all.healthy(), Part.EMPTY, all.impaired(), all.hasLoss());
   }
 
-  /** Returns the checkpoints that each batch reads itself, until they are restored. */
+  /** Returns what each batch reads itself: checkpoints until they are restored, or the rest of a stopped prefetch. */
   Sources getSkippedSources() {
+    if (unfetchedShare > 0) {
+      return cluster.segmentLists.getSources(command.stage()).multiply(unfetchedShare);
+    }
     Part store = skippedParts.values().stream().reduce(Part.EMPTY, Part::add);
     return new Sources(0, Part.EMPTY, store, Map.of(), false);
   }
