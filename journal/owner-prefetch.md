@@ -1,5 +1,7 @@
 # Owners and prefetch
 
+[One exchange for all sizes](one-exchange.md) later replaced the limit of a quarter of the heaps and the relay groups.
+
 ## Problem
 
 At 100 one-core workers, throughput per worker was 67% of that at 10 ([scale-out](shuffle-scale-out.md)). Nothing moved before a seal, and then every

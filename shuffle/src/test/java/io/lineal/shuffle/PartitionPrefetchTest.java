@@ -1,6 +1,5 @@
 package io.lineal.shuffle;
 
-import io.lineal.shuffle.routing.SlotLoad;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +15,7 @@ import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
 import io.lineal.shuffle.format.Selection;
+import io.lineal.shuffle.routing.SlotLoad;
 import io.lineal.shuffle.transport.fetch.PartitionPrefetch;
 import io.lineal.shuffle.transport.fetch.PrefetchEnvironment;
 import io.lineal.shuffle.transport.fetch.PrefetchThrottle;
@@ -190,7 +190,8 @@ class PartitionPrefetchTest {
     throttle.setLoad(new SlotLoad(false, false, false, () -> false));
     prefetches =
         new StagePrefetches(
-            new PrefetchEnvironment(owner.environment, throttle, fixture.segmentList, mayRetainPages()),
+            new PrefetchEnvironment(
+                owner.environment, throttle, fixture.segmentList, mayRetainPages()),
             owner.server);
     prefetches.startPrefetching(
         new CoordinatorMessage.PrefetchPartitions(ShuffleFixture.STAGE, OWNED_PARTITIONS, 4L << 30),

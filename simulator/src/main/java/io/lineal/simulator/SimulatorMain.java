@@ -1,10 +1,10 @@
 package io.lineal.simulator;
 
-import io.lineal.simulator.timed.ExchangeStudy;
 import io.lineal.simulator.engine.EventLoop;
 import io.lineal.simulator.model.Counter;
 import io.lineal.simulator.model.RemovedProtection;
 import io.lineal.simulator.timed.Calibration;
+import io.lineal.simulator.timed.ExchangeStudy;
 import io.lineal.simulator.timed.LeaderBenchmark;
 import io.lineal.simulator.timed.LossStudy;
 import io.lineal.simulator.timed.MessageStudy;

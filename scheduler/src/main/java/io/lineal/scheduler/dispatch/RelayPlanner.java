@@ -83,7 +83,8 @@ final class RelayPlanner {
     long sourceCount = Math.min(members.size(), producer.getPlan().taskCount());
     int columnCount = (int) Math.sqrt((double) Math.min(sourceCount, relayCount));
     int rowCount = (int) Math.sqrt((double) Math.min(readerCount, relayCount));
-    if (rowCount * columnCount == 0 || (thresholdBytes == ShuffleSettings.AUTO_THRESHOLD && relayCount < MIN_RELAY_COUNT)) {
+    if (rowCount * columnCount == 0
+        || (thresholdBytes == ShuffleSettings.AUTO_THRESHOLD && relayCount < MIN_RELAY_COUNT)) {
       return null;
     }
     // The busiest worker's requests set the time, so a gather and a broadcast gain too.
@@ -93,7 +94,8 @@ final class RelayPlanner {
     boolean isCheaper =
         thresholdBytes == ShuffleSettings.AUTO_THRESHOLD
             ? pairBytes < AUTO_THRESHOLD_BYTES
-                && directRequestCount >= Math.max(MIN_RELAY_COUNT, MIN_REQUEST_RATIO * relayedRequestCount)
+                && directRequestCount
+                    >= Math.max(MIN_RELAY_COUNT, MIN_REQUEST_RATIO * relayedRequestCount)
             : pairBytes < thresholdBytes;
     if (!isCheaper) {
       return null;

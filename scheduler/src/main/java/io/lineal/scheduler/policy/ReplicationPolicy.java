@@ -130,7 +130,9 @@ public record ReplicationPolicy(
   }
 
   /**
-   * Returns the share of a stage's remaining segments that the store cannot take, after its {@code pendingBytes}, while the stage runs. Copies on peers slow the stage, which lowers the share until both targets finish together.
+   * Returns the share of a stage's remaining segments that the store cannot take, after its {@code
+   * pendingBytes}, while the stage runs. Copies on peers slow the stage, which lowers the share
+   * until both targets finish together.
    */
   public double computePeerShare(int stageId, double pendingBytes) {
     StageEstimate stage = getEstimate(stageId);

@@ -210,7 +210,8 @@ public final class CheckpointScopes {
     } else if (run.replication.peerShare > 0
         || (policy.isStoreLagging(stageId, (double) copySpeeds.getPendingBytes())
             && (run.stage.isDeterministic() || policy.overloadsStore(stageId)))) {
-      run.replication.peerShare = policy.computePeerShare(stageId, (double) copySpeeds.getPendingBytes());
+      run.replication.peerShare =
+          policy.computePeerShare(stageId, (double) copySpeeds.getPendingBytes());
     }
     if (run.stage.isDeterministic()) {
       comparePeersWithStore(run);

@@ -134,7 +134,9 @@ class ReplicationPolicyTest {
   @CsvSource({"1e9, 0, 0", "5e8, 0, 0", "1.25e8, 0, 0.75", "1.25e8, 1e12, 1"})
   void givesPeersOnlyWhatTheStoreCannotTakeInTime(
       double storeBytesPerSecond, double pendingBytes, double expectedShare) {
-    assertThat(createPolicy(1, storeBytesPerSecond, Set.of()).computePeerShare(RANDOM_ID, pendingBytes))
+    assertThat(
+            createPolicy(1, storeBytesPerSecond, Set.of())
+                .computePeerShare(RANDOM_ID, pendingBytes))
         .isCloseTo(expectedShare, within(0.001));
   }
 

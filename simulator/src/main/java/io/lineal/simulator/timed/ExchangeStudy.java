@@ -1,17 +1,19 @@
 package io.lineal.simulator.timed;
 
-import java.util.ArrayList;
 import io.lineal.client.JobStatus;
+import io.lineal.scheduler.api.SchedulerConfig;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import io.lineal.scheduler.api.SchedulerConfig;
 import java.util.TreeMap;
+
 /** Predicts the main job with and without relays, and with and without prefetching. */
 public final class ExchangeStudy {
   private static final long TIMEOUT_MILLIS = 7_200_000;
 
-  private record Run(String name, Workload workload, Hardware hardware, Map<String, String> settings) {}
+  private record Run(
+      String name, Workload workload, Hardware hardware, Map<String, String> settings) {}
 
   private ExchangeStudy() {}
 
@@ -21,7 +23,13 @@ public final class ExchangeStudy {
     for (int workerCount : List.of(400, 2000)) {
       for (int requestMillis : List.of(1, 7)) {
         Hardware hardware =
-            new Hardware(workerCount, 1, 35e6, 11e6 * workerCount, 20_000, new Hardware.Disk(200e6, 400_000))
+            new Hardware(
+                    workerCount,
+                    1,
+                    35e6,
+                    11e6 * workerCount,
+                    20_000,
+                    new Hardware.Disk(200e6, 400_000))
                 .withOverheads(new Hardware.Overheads(requestMillis / 1e3, 0));
         for (String threshold : List.of("0", "auto", "1g")) {
           runs.add(
@@ -37,7 +45,8 @@ public final class ExchangeStudy {
       for (String mode : List.of("never", "auto")) {
         runs.add(
             new Run(
-                "40 x 16 cores, 3 TB, store of %.0f MB/s each".formatted(storeBytesPerSecond / 400e6),
+                "40 x 16 cores, 3 TB, store of %.0f MB/s each"
+                    .formatted(storeBytesPerSecond / 400e6),
                 Workload.createForInput(JobShape.EXCEPTION_ROWS, 3e12, 6000),
                 new Hardware(40, 16, 1.25e9, storeBytesPerSecond / 10, 20_000),
                 Map.of("checkpoint", "never", "shuffle.prefetch", mode)));
@@ -47,7 +56,8 @@ public final class ExchangeStudy {
   }
 
   private static String simulateRun(Run run) {
-    TimedCluster cluster = new TimedCluster(run.workload(), run.hardware(), SchedulerConfig.DEFAULT, 1);
+    TimedCluster cluster =
+        new TimedCluster(run.workload(), run.hardware(), SchedulerConfig.DEFAULT, 1);
     JobStatus status = cluster.runJob(run.settings(), KillPattern.NONE, TIMEOUT_MILLIS).status();
     return String.format(
         Locale.ROOT,

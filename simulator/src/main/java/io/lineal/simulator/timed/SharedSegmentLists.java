@@ -1,6 +1,5 @@
 package io.lineal.simulator.timed;
 
-import java.util.stream.IntStream;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.SegmentSource;
 import io.lineal.core.message.StageAttempt;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * The segment lists as the leader has published them. All workers share one copy, which keeps the
@@ -55,7 +55,11 @@ final class SharedSegmentLists {
       Map<String, Part> scaled = new LinkedHashMap<>(impaired);
       scaled.replaceAll((_, part) -> part.multiply(factor));
       return new Sources(
-          (int) (segmentCount * factor), healthy.multiply(factor), store.multiply(factor), scaled, hasLoss);
+          (int) (segmentCount * factor),
+          healthy.multiply(factor),
+          store.multiply(factor),
+          scaled,
+          hasLoss);
     }
 
     Sources add(Sources other) {
@@ -88,9 +92,9 @@ final class SharedSegmentLists {
     boolean sealed;
 
     void clearSummaries() {
- sourcesByIncrement.clear();
- sourcesByIncrementRange.clear();
- }
+      sourcesByIncrement.clear();
+      sourcesByIncrementRange.clear();
+    }
   }
 
   private static final int ALL_INCREMENTS = -1;

@@ -1,6 +1,5 @@
 package io.lineal.simulator.timed;
 
-import io.lineal.core.task.TaskRange;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.BatchProgress;
 import io.lineal.core.message.CoordinatorMessage;
@@ -8,6 +7,7 @@ import io.lineal.core.message.PartitionSizes;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.table.OutputFiles;
+import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -90,7 +90,10 @@ final class TimedBatch {
             input,
             sources,
             cluster.workload.getInputBytes(run, input),
-            routes.planFetch(input, isBroadcast(input) ? new TaskRange(0, 1) : run.getPartitions(), sources.get().segmentCount()),
+            routes.planFetch(
+                input,
+                isBroadcast(input) ? new TaskRange(0, 1) : run.getPartitions(),
+                sources.get().segmentCount()),
             this::startComputation));
   }
 
@@ -120,7 +123,8 @@ final class TimedBatch {
       machine.addDiskAccess(computation, cost.outputBytes() - tableBytes + cacheBytes, 0);
       Operation operation = computation;
       prefetches.forEach(
-          (input, prefetch) -> prefetch.addDiskAccess(operation, cluster.workload.getInputBytes(run, input)));
+          (input, prefetch) ->
+              prefetch.addDiskAccess(operation, cluster.workload.getInputBytes(run, input)));
     }
   }
 

@@ -136,7 +136,8 @@ final class TimedInput {
   private Transfer startTransfer(Part fromPeers, Part fromStore) {
     Transfer transfer = new Transfer(null, fromPeers.add(fromStore));
     Operation operation = transfer.operation;
-    reader.addTransferFromPeers(operation, hopCount * byteCount * fromPeers.share(), fromPeers.segmentCount());
+    reader.addTransferFromPeers(
+        operation, hopCount * byteCount * fromPeers.share(), fromPeers.segmentCount());
     operation.addRequest(reader.ingress, byteCount * fromStore.share());
     cluster.store.addSliceReads(operation, byteCount * fromStore.share(), fromStore.segmentCount());
     return transfer;

@@ -1,24 +1,25 @@
 package io.lineal.simulator.timed;
 
-import java.util.stream.IntStream;
-import java.util.ArrayList;
 import io.lineal.core.message.BatchProgress;
-import java.util.function.Consumer;
 import io.lineal.core.message.CoordinatorMessage;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import io.lineal.core.settings.ShuffleSettings;
 import io.lineal.core.message.StageAttempt;
-import java.util.function.Supplier;
+import io.lineal.core.settings.ShuffleSettings;
 import io.lineal.core.task.TaskRange;
-import java.util.TreeMap;
 import io.lineal.shuffle.routing.PrefetchPart;
 import io.lineal.simulator.timed.SharedSegmentLists.Part;
 import io.lineal.simulator.timed.SharedSegmentLists.Sources;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
- * An owner's prefetch of its partitions of one stage attempt, with a few fetches at a time, each for some increments of the list. It is never abandoned, and a batch waits for it instead of fetching the rest itself.
+ * An owner's prefetch of its partitions of one stage attempt, with a few fetches at a time, each
+ * for some increments of the list. It is never abandoned, and a batch waits for it instead of
+ * fetching the rest itself.
  */
 final class TimedPrefetch {
   /** The share of the prefetch budget that full chunks may take. */
@@ -71,10 +72,12 @@ final class TimedPrefetch {
     int listedCount = cluster.segmentLists.getIncrementCount(command.stage());
     double missingShare = fetches.stream().mapToDouble(TimedInput::getUnreadShare).sum();
     if (unfetchedShare == 0 && incrementCount < listedCount) {
-      Sources waiting = cluster.segmentLists.getSources(command.stage(), incrementCount, listedCount);
+      Sources waiting =
+          cluster.segmentLists.getSources(command.stage(), incrementCount, listedCount);
       missingShare += waiting.healthy().share() + waiting.store().share();
     }
-    if (unfetchedShare == 0 && PrefetchPart.isTooFarBehind(command.estimatedBytes(), missingShare)) {
+    if (unfetchedShare == 0
+        && PrefetchPart.isTooFarBehind(command.estimatedBytes(), missingShare)) {
       unfetchedShare = missingShare;
       cancelTransfers();
       fetches.clear();
@@ -108,13 +111,16 @@ final class TimedPrefetch {
     return fetches.stream().filter(fetch -> !fetch.updateSources()).count() == 0 && !hasLoss;
   }
 
-  /** Divides the waiting increments among the free fetches. Returns false at one that has a loss. */
+  /**
+   * Divides the waiting increments among the free fetches. Returns false at one that has a loss.
+   */
   private boolean fetchIncrements() {
     SharedSegmentLists lists = cluster.segmentLists;
     StageAttempt stage = command.stage();
     int listedCount = lists.getIncrementCount(stage);
     int freeCount =
-        MAX_FETCH_COUNT - (int) fetches.stream().filter(TimedInput::isReadingHealthyWorkers).count();
+        MAX_FETCH_COUNT
+            - (int) fetches.stream().filter(TimedInput::isReadingHealthyWorkers).count();
     for (; freeCount > 0 && incrementCount < listedCount; freeCount--) {
       int start = incrementCount;
       int limit = start + Math.ceilDiv(listedCount - start, freeCount);
@@ -133,7 +139,8 @@ final class TimedPrefetch {
       startFetch(
           () -> getWorkerSources(start, end),
           lists.isSealed(stage) && end == listedCount
-              ? routes.planFetch(stage, command.partitions(), lists.getSources(stage).segmentCount())
+              ? routes.planFetch(
+                  stage, command.partitions(), lists.getSources(stage).segmentCount())
               : new TimedRoutes.Cost(0, routes.getHopCount(stage)));
     }
     return true;
@@ -163,7 +170,8 @@ final class TimedPrefetch {
             byteCount,
             cost,
             () -> machine.process.runAction(this::reviewCompletion)));
-    addDiskAccess(new Operation(cluster.loop, () -> {}), byteCount * sources.get().healthy().share());
+    addDiskAccess(
+        new Operation(cluster.loop, () -> {}), byteCount * sources.get().healthy().share());
   }
 
   /** A prefetch reads only from workers. */
@@ -173,7 +181,10 @@ final class TimedPrefetch {
         all.segmentCount(), all.healthy(), Part.EMPTY, all.impaired(), all.hasLoss());
   }
 
-  /** Returns what each batch reads itself: checkpoints until they are restored, or the rest of a stopped prefetch. */
+  /**
+   * Returns what each batch reads itself: checkpoints until they are restored, or the rest of a
+   * stopped prefetch.
+   */
   Sources getSkippedSources() {
     if (unfetchedShare > 0) {
       return cluster.segmentLists.getSources(command.stage()).multiply(unfetchedShare);

@@ -1,13 +1,14 @@
 package io.lineal.simulator.timed;
 
 import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.RelayGrid;
+import io.lineal.core.message.StageAttempt;
+import io.lineal.core.task.TaskRange;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import io.lineal.core.message.RelayGrid;
 import java.util.Set;
-import io.lineal.core.message.StageAttempt;
-import io.lineal.core.task.TaskRange;
+
 /**
  * The requests and bytes of one worker's fetches. A worker's own reads stand for its work as a
  * relay: it moves their bytes twice, and asks its column's sources once. No relay fails.
@@ -46,8 +47,14 @@ final class TimedRoutes {
       return new Cost(sourceCount, 1);
     }
     int rowCount =
-        (int) grid.rows().stream().map(RelayGrid.Row::partitions).filter(partitions::overlaps).distinct().count();
-    int firstHopCount = relayedStages.add(stage) ? Math.ceilDiv(sourceCount, grid.columnCount()) : 0;
+        (int)
+            grid.rows().stream()
+                .map(RelayGrid.Row::partitions)
+                .filter(partitions::overlaps)
+                .distinct()
+                .count();
+    int firstHopCount =
+        relayedStages.add(stage) ? Math.ceilDiv(sourceCount, grid.columnCount()) : 0;
     return new Cost(firstHopCount + rowCount * grid.columnCount(), 2);
   }
 }

@@ -132,7 +132,7 @@ final class TimedWorker {
                 cluster,
                 machine,
                 caches,
- routes,
+                routes,
                 run,
                 prefetches,
                 () -> machine.process.runAction(() -> finishBatch(id))));
@@ -154,7 +154,14 @@ final class TimedWorker {
     dropPrefetch(stage);
     if (command.partitions().getTaskCount() > 0) {
       prefetches.put(
-          stage, new TimedPrefetch(cluster, machine, routes, command, SLOT_MEMORY_BYTES * cluster.hardware.slotCount(), () -> finishPrefetch(stage)));
+          stage,
+          new TimedPrefetch(
+              cluster,
+              machine,
+              routes,
+              command,
+              SLOT_MEMORY_BYTES * cluster.hardware.slotCount(),
+              () -> finishPrefetch(stage)));
     }
   }
 
