@@ -42,10 +42,14 @@ final class BatchRunner {
     isStoreLimiting = context.isStoreLimiting();
   }
 
-  /** Fingerprints the rows that reach the sink. */
-  TaskResults runTasks(PlanNode root, FingerprintHasher hasher) {
+  /**
+   * Fingerprints the rows that reach the sink.
+   *
+   * @param clustersRows whether the sink writes files, whose rows may have any order
+   */
+  TaskResults runTasks(PlanNode root, FingerprintHasher hasher, boolean clustersRows) {
     Operator operator = normalizeNans(factory.createOperator(root), root);
-    PrefixBuckets buckets = createBuckets(root);
+    PrefixBuckets buckets = clustersRows ? createBuckets(root) : null;
     TaskFingerprints fingerprints = new TaskFingerprints(hasher, tasks, 0);
     for (int taskIndex = tasks.start(); taskIndex < tasks.end(); taskIndex++) {
       PageSource pages = openTask(operator, taskIndex);
@@ -110,15 +114,13 @@ final class BatchRunner {
     return taskIndex -> operator.openTask(taskIndex).transformPages(normalizer::normalizePage);
   }
 
-  /** A stage without a partitioner writes files. Without memory, it clusters each page alone. */
-  private @Nullable PrefixBuckets createBuckets(PlanNode root) {
-    return partitioner == null && !sink.retainsPages() && PrefixClustering.appliesTo(root)
-        ? new PrefixBuckets(
-            root.outputTypes(),
-            resources.createReservation(),
-            isStoreLimiting ? resources.getMemoryLimitBytes() : 0,
-            page -> sink.addPage(page, null))
-        : null;
+  /** Without memory, the buckets cluster each page alone. */
+  private PrefixBuckets createBuckets(PlanNode root) {
+    return new PrefixBuckets(
+        root.outputTypes(),
+        resources.createReservation(),
+        isStoreLimiting ? resources.getMemoryLimitBytes() : 0,
+        page -> sink.addPage(page, null));
   }
 
   private PageSource openTask(Operator operator, int taskIndex) {

@@ -1,5 +1,6 @@
 package io.lineal.execution;
 
+import io.lineal.execution.output.PrefixClustering;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Partitioning;
@@ -86,7 +87,7 @@ public final class StageExecutor implements AutoCloseable {
                   new TransientColumns(stage.root(), context.getSink().retainsPages())),
               createPartitioner(resources, hasher));
       if (!fingerprintsInput) {
-        return runner.runTasks(stage.root(), hasher);
+        return runner.runTasks(stage.root(), hasher, partitioning == null && !context.getSink().retainsPages() && PrefixClustering.appliesTo(stage.root(), job));
       }
       boolean mergeTasks =
           partitioning instanceof Partitioning.Hash

@@ -34,9 +34,13 @@ public final class ColumnViews {
    * share their ids still do. A chain of selections then gathers each value once, at its end.
    */
   public static Page selectRowsLazily(Page page, int[] rows, int count) {
-    if ((long) count * MAX_SOURCE_ROWS_PER_VIEW_ROW < page.rowCount()) {
-      return selectRows(page, rows, count);
-    }
+    return (long) count * MAX_SOURCE_ROWS_PER_VIEW_ROW < page.rowCount()
+        ? selectRows(page, rows, count)
+        : createViews(page, rows, count);
+  }
+
+  /** Like {@link #selectRowsLazily} for a page that stays alive anyway. */
+  public static Page createViews(Page page, int[] rows, int count) {
     int[] selectedRows = Heap.copyArray(rows, count);
     IdentityHashMap<int[], int[]> selectedIds = new IdentityHashMap<>();
     Column[] result = new Column[page.columns().length];

@@ -1,5 +1,8 @@
 package io.lineal.execution.output;
 
+import io.lineal.core.plan.Partitioning;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.plan.JobPlan;
 import io.lineal.core.codec.LittleEndian;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
@@ -26,11 +29,17 @@ public final class PrefixClustering {
 
   private final int[] firstRows = new int[1 << SLOT_BITS];
 
-  /** Returns whether {@code root} emits wide rows in an order that no clause of the query chose. */
-  public static boolean appliesTo(PlanNode root) {
-    return root instanceof PlanNode.RowLookup
-        || root instanceof PlanNode.ExceptionMerge
-        || (root instanceof PlanNode.Project project && appliesTo(project.input()));
+  /** Returns whether {@code root} emits its rows in an order that no clause of the query chose. */
+  public static boolean appliesTo(PlanNode root, JobPlan job) {
+    return switch (root) {
+      case PlanNode.RowLookup _, PlanNode.ExceptionMerge _ -> true;
+      case PlanNode.Project project -> appliesTo(project.input(), job);
+      case PlanNode.ShuffleRead read ->
+          job.getStage(read.stageId()).output() instanceof StageOutput.Shuffle shuffle
+              && shuffle.partitioning() instanceof Partitioning.Hash hash
+              && hash.partitionCount() > 1;
+      default -> false;
+    };
   }
 
   public Page clusterRows(Page page) {

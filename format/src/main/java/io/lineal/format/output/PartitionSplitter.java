@@ -1,5 +1,6 @@
 package io.lineal.format.output;
 
+import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.Int128Column;
@@ -81,7 +82,7 @@ public final class PartitionSplitter {
           int[] rows = builder.build().toArray();
           consumer.accept(
               getValues(key),
-              rows.length == page.rowCount() ? page : page.gatherRows(rows, 0, rows.length));
+              rows.length == page.rowCount() ? page : ColumnViews.createViews(page, rows, rows.length));
         });
   }
 

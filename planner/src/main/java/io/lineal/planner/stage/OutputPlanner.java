@@ -1,5 +1,6 @@
 package io.lineal.planner.stage;
 
+import io.lineal.core.column.Page;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.SourcePosition;
@@ -46,6 +47,11 @@ record OutputPlanner(StageContext context) {
   private static final double MAX_BYTES_PER_BATCH = 1 << 30;
 
   private static final int BATCHES_PER_SLOT = 12;
+
+  /** Most partitions then have a task of their own, whose pages need no splitting. */
+  private static final int TASKS_PER_PARTITION = 4;
+
+  private static final int MAX_SEPARATING_TASK_COUNT = 8192;
 
   private static final int MAX_OPEN_FILE_COUNT = 16;
 
@@ -240,12 +246,17 @@ record OutputPlanner(StageContext context) {
       List<ColumnReference> shuffleKeys =
           addBucketKey(keys, rows.columns(), countBuckets(keys, size, layout), assignments);
       clustered = context.graph().shuffleByHash(rows.addColumns(assignments), shuffleKeys, size);
-      double partitionsPerTask =
-          size.countGroups(keys)
-              * countBuckets(keys, size, layout)
-              / clustered.taskCount().getEstimatedCount();
+      double groupCount = size.countGroups(keys) * countBuckets(keys, size, layout);
+      double partitionsPerTask = groupCount / clustered.taskCount().getEstimatedCount();
       if (partitionsPerTask <= MAX_UNSORTED_PARTITION_COUNT
           && !context.graph().hasExactPartitionCount()) {
+        clustered
+            .taskCount()
+            .raiseEstimate(
+                (int)
+                    Math.min(
+                        TASKS_PER_PARTITION * groupCount,
+                        Math.min(size.rowCount() / Page.TARGET_ROW_COUNT, MAX_SEPARATING_TASK_COUNT)));
         return clustered;
       }
     }
