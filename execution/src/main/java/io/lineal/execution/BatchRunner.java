@@ -10,7 +10,6 @@ import io.lineal.core.task.TaskResults;
 import io.lineal.execution.key.FingerprintHasher;
 import io.lineal.execution.output.Partitioner;
 import io.lineal.execution.output.PrefixBuckets;
-import io.lineal.execution.output.PrefixClustering;
 import io.lineal.execution.output.TaskFingerprints;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Columns;

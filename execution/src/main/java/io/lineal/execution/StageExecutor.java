@@ -1,6 +1,5 @@
 package io.lineal.execution;
 
-import io.lineal.execution.output.PrefixClustering;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Partitioning;
@@ -20,6 +19,7 @@ import io.lineal.execution.output.HashOrTaskPartitioner;
 import io.lineal.execution.output.HashPartitioner;
 import io.lineal.execution.output.LaterHashPartitioner;
 import io.lineal.execution.output.Partitioner;
+import io.lineal.execution.output.PrefixClustering;
 import io.lineal.execution.output.RangeBounds;
 import io.lineal.execution.output.RangePartitioner;
 import io.lineal.execution.output.RoundRobinPartitioner;
@@ -87,7 +87,12 @@ public final class StageExecutor implements AutoCloseable {
                   new TransientColumns(stage.root(), context.getSink().retainsPages())),
               createPartitioner(resources, hasher));
       if (!fingerprintsInput) {
-        return runner.runTasks(stage.root(), hasher, partitioning == null && !context.getSink().retainsPages() && PrefixClustering.appliesTo(stage.root(), job));
+        return runner.runTasks(
+            stage.root(),
+            hasher,
+            partitioning == null
+                && !context.getSink().retainsPages()
+                && PrefixClustering.appliesTo(stage.root(), id -> job.getStage(id).output()));
       }
       boolean mergeTasks =
           partitioning instanceof Partitioning.Hash

@@ -7,7 +7,9 @@ import io.lineal.core.column.Column;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
+import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.StageOutput;
 import io.lineal.core.type.DataType;
 import io.lineal.execution.output.PrefixClustering;
 import java.util.List;
@@ -42,10 +44,21 @@ class PrefixClusteringTest {
     PlanNode lookup = new PlanNode.RowLookup(null, 0, null, List.of());
     PlanNode sort = new PlanNode.Sort(lookup, List.of(), List.of());
 
-    assertThat(PrefixClustering.appliesTo(new PlanNode.Project(lookup, List.of(), List.of())))
-        .isTrue();
-    assertThat(PrefixClustering.appliesTo(new PlanNode.Project(sort, List.of(), List.of())))
-        .isFalse();
+    assertThat(appliesTo(new PlanNode.Project(lookup, List.of(), List.of()), null)).isTrue();
+    assertThat(appliesTo(new PlanNode.Project(sort, List.of(), List.of()), null)).isFalse();
+  }
+
+  @Test
+  void appliesOnlyAfterAShuffleThatDiscardsTheOrder() {
+    PlanNode read = new PlanNode.ShuffleRead(1, List.of(), List.of());
+
+    assertThat(appliesTo(read, new Partitioning.Hash(List.of(0), 8))).isTrue();
+    assertThat(appliesTo(read, new Partitioning.Hash(List.of(), 1))).isFalse();
+    assertThat(appliesTo(read, new Partitioning.ByTask(8))).isFalse();
+  }
+
+  private static boolean appliesTo(PlanNode root, Partitioning inputPartitioning) {
+    return PrefixClustering.appliesTo(root, _ -> new StageOutput.Shuffle(inputPartitioning));
   }
 
   private static String createUrl(int host, int path) {

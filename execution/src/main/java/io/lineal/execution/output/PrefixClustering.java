@@ -1,16 +1,16 @@
 package io.lineal.execution.output;
 
-import io.lineal.core.plan.Partitioning;
-import io.lineal.core.plan.StageOutput;
-import io.lineal.core.plan.JobPlan;
 import io.lineal.core.codec.LittleEndian;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.Page;
+import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.StageOutput;
 import io.lineal.execution.key.Hashes;
 import io.lineal.execution.runtime.CountingSort;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,12 +30,12 @@ public final class PrefixClustering {
   private final int[] firstRows = new int[1 << SLOT_BITS];
 
   /** Returns whether {@code root} emits its rows in an order that no clause of the query chose. */
-  public static boolean appliesTo(PlanNode root, JobPlan job) {
+  public static boolean appliesTo(PlanNode root, IntFunction<StageOutput> outputByStageId) {
     return switch (root) {
       case PlanNode.RowLookup _, PlanNode.ExceptionMerge _ -> true;
-      case PlanNode.Project project -> appliesTo(project.input(), job);
+      case PlanNode.Project project -> appliesTo(project.input(), outputByStageId);
       case PlanNode.ShuffleRead read ->
-          job.getStage(read.stageId()).output() instanceof StageOutput.Shuffle shuffle
+          outputByStageId.apply(read.stageId()) instanceof StageOutput.Shuffle shuffle
               && shuffle.partitioning() instanceof Partitioning.Hash hash
               && hash.partitionCount() > 1;
       default -> false;

@@ -1,7 +1,7 @@
 package io.lineal.format.output;
 
-import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.BytesColumn;
+import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.Int128Column;
 import io.lineal.core.column.JavaValues;
@@ -82,7 +82,9 @@ public final class PartitionSplitter {
           int[] rows = builder.build().toArray();
           consumer.accept(
               getValues(key),
-              rows.length == page.rowCount() ? page : ColumnViews.createViews(page, rows, rows.length));
+              rows.length == page.rowCount()
+                  ? page
+                  : ColumnViews.createViews(page, rows, rows.length));
         });
   }
 

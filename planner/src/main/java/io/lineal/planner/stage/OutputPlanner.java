@@ -256,7 +256,8 @@ record OutputPlanner(StageContext context) {
                 (int)
                     Math.min(
                         TASKS_PER_PARTITION * groupCount,
-                        Math.min(size.rowCount() / Page.TARGET_ROW_COUNT, MAX_SEPARATING_TASK_COUNT)));
+                        Math.min(
+                            size.rowCount() / Page.TARGET_ROW_COUNT, MAX_SEPARATING_TASK_COUNT)));
         return clustered;
       }
     }
