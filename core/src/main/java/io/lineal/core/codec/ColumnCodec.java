@@ -1,5 +1,7 @@
 package io.lineal.core.codec;
 
+import io.lineal.core.pattern.StringPattern;
+import io.lineal.core.column.PackedStrings;
 import io.lineal.core.Heap;
 import io.lineal.core.column.ArrayColumn;
 import io.lineal.core.column.BytesColumn;
@@ -24,6 +26,7 @@ public final class ColumnCodec {
   private static final int STRUCT = 4;
   private static final int DICTIONARY = 5;
   private static final int CONSTANT = 6;
+  private static final int PACKED = 7;
 
   /** A dictionary is kept only if the column has this many rows per entry. */
   private static final int MIN_ROWS_PER_ENTRY = 2;
@@ -69,6 +72,11 @@ public final class ColumnCodec {
         PackedLongWriter.writeLongs(decimals.high(), 0, rowCount, output);
         PackedLongWriter.writeLongs(decimals.low(), 0, rowCount, output);
       }
+      case BytesColumn strings when strings.getPacked() instanceof PackedStrings packed -> {
+        writeFlatHeader(PACKED, column, output);
+        writePacked(packed, rowCount, output);
+        writeHashes(strings, output);
+      }
       case BytesColumn strings -> {
         writeFlatHeader(BYTES, column, output);
         int[] offsets = strings.offsets();
@@ -89,7 +97,7 @@ public final class ColumnCodec {
   }
 
   private static FlatColumn readFlatColumn(int tag, int rowCount, ByteReader input) {
-    boolean[] nulls = readNulls(input, rowCount);
+    boolean[] nulls = readFlags(input, rowCount);
     return switch (tag) {
       case LONG -> new LongColumn(rowCount, PackedLongReader.readAll(input, rowCount), nulls);
       case INT128 ->
@@ -102,6 +110,13 @@ public final class ColumnCodec {
         int[] offsets = readOffsets(input, rowCount);
         yield new BytesColumn(rowCount, input.readBytes(offsets[rowCount]), offsets, nulls);
       }
+      case PACKED -> {
+        BytesColumn strings = new BytesColumn(rowCount, readPacked(input, rowCount), nulls);
+        if (input.readByte() != 0) {
+          strings.cacheHashes(PackedLongReader.readAll(input, rowCount));
+        }
+        yield strings;
+      }
       case ARRAY -> {
         int[] offsets = readOffsets(input, rowCount);
         yield new ArrayColumn(rowCount, readColumn(input), offsets, nulls);
@@ -113,6 +128,32 @@ public final class ColumnCodec {
       }
       default -> throw new CorruptFrameException("Column tag " + tag + " is unknown");
     };
+  }
+
+  private static void writePacked(PackedStrings packed, int rowCount, ByteWriter output) {
+    PatternCodec.writePattern(packed.pattern(), output);
+    for (long[] field : packed.fields()) {
+      PackedLongWriter.writeLongs(field, 0, rowCount, output);
+    }
+    writeFlags(packed.outlierFlags(), rowCount, output);
+    writeColumn(packed.outliers(), output);
+  }
+
+  private static PackedStrings readPacked(ByteReader input, int rowCount) {
+    StringPattern pattern = PatternCodec.readPattern(input);
+    long[][] fields = new long[pattern.getFieldCount()][];
+    Arrays.setAll(fields, _ -> PackedLongReader.readAll(input, rowCount));
+    return new PackedStrings(
+        pattern, fields, readFlags(input, rowCount), (BytesColumn) readColumn(input));
+  }
+
+  /** Reading a hash takes less time than formatting its string to compute it again. */
+  private static void writeHashes(BytesColumn strings, ByteWriter output) {
+    long[] hashes = strings.getCachedHashes();
+    output.writeByte(hashes == null ? 0 : 1);
+    if (hashes != null) {
+      PackedLongWriter.writeLongs(hashes, 0, strings.rowCount(), output);
+    }
   }
 
   private static Column getReferencedElements(ArrayColumn arrays) {
@@ -131,27 +172,30 @@ public final class ColumnCodec {
 
   private static void writeFlatHeader(int tag, FlatColumn column, ByteWriter output) {
     writeHeader(tag, column, output);
-    boolean[] nulls = column.nulls();
-    output.writeByte(nulls == null ? 0 : 1);
-    if (nulls != null) {
-      long[] flags = Heap.allocateLongs(column.rowCount());
-      for (int i = 0; i < flags.length; i++) {
-        flags[i] = nulls[i] ? 1 : 0;
+    writeFlags(column.nulls(), column.rowCount(), output);
+  }
+
+  private static void writeFlags(boolean @Nullable [] flags, int count, ByteWriter output) {
+    output.writeByte(flags == null ? 0 : 1);
+    if (flags != null) {
+      long[] values = Heap.allocateLongs(count);
+      for (int i = 0; i < count; i++) {
+        values[i] = flags[i] ? 1 : 0;
       }
-      PackedLongWriter.writeLongs(flags, 0, flags.length, output);
+      PackedLongWriter.writeLongs(values, 0, count, output);
     }
   }
 
-  private static boolean @Nullable [] readNulls(ByteReader input, int rowCount) {
+  private static boolean @Nullable [] readFlags(ByteReader input, int count) {
     if (input.readByte() == 0) {
       return null;
     }
-    long[] flags = PackedLongReader.readAll(input, rowCount);
-    boolean[] nulls = Heap.allocateBooleans(rowCount);
-    for (int i = 0; i < rowCount; i++) {
-      nulls[i] = flags[i] != 0;
+    long[] values = PackedLongReader.readAll(input, count);
+    boolean[] flags = Heap.allocateBooleans(count);
+    for (int i = 0; i < count; i++) {
+      flags[i] = values[i] != 0;
     }
-    return nulls;
+    return flags;
   }
 
   private static void writeInts(int[] values, int count, ByteWriter output) {

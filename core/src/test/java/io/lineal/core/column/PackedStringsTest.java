@@ -1,5 +1,8 @@
 package io.lineal.core.column;
 
+import io.lineal.core.codec.ColumnCodec;
+import io.lineal.core.codec.ByteReader;
+import io.lineal.core.codec.ByteWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.pattern.PatternPart;
@@ -49,6 +52,24 @@ class PackedStringsTest {
           .isLessThanOrEqualTo(column.isNull(row) ? 0 : column.getMaxLength())
           .isLessThanOrEqualTo((int) column.estimateLength(row, row + 1));
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void survivesTheColumnCodecWithItsHashes(int seed) {
+    Random random = new Random(seed * 7919L);
+    List<String> values = createValues(random, random.nextInt(600));
+    BytesColumn column = packValues(PATTERNS.get(seed % PATTERNS.size()), values);
+    if (seed % 2 == 0) {
+      column.cacheHashes(random.longs(values.size()).toArray());
+    }
+    ByteWriter output = new ByteWriter();
+    ColumnCodec.writeColumn(column, output);
+    BytesColumn copy = (BytesColumn) ColumnCodec.readColumn(new ByteReader(output.getBytes(), 0));
+
+    assertThat(column.hasText() || copy.hasText()).isFalse();
+    assertThat(copy.getCachedHashes()).isEqualTo(column.getCachedHashes());
+    assertThat(readValues(copy)).isEqualTo(values);
   }
 
   /** The parser loads whole words, so the neighbors of a value must not affect its fields. */

@@ -1,5 +1,6 @@
 package io.lineal.shuffle.format.encoding;
 
+import io.lineal.core.codec.PatternCodec;
 import io.lineal.core.codec.ByteReader;
 import io.lineal.core.codec.ColumnCodec;
 import io.lineal.core.column.BytesColumn;

@@ -1,5 +1,6 @@
 package io.lineal.shuffle.format.encoding;
 
+import io.lineal.core.codec.PatternCodec;
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.pattern.StringPattern;

@@ -1,7 +1,5 @@
-package io.lineal.shuffle.format.encoding;
+package io.lineal.core.codec;
 
-import io.lineal.core.codec.ByteReader;
-import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.pattern.PatternPart;
 import io.lineal.core.pattern.PatternPart.Digits;
 import io.lineal.core.pattern.PatternPart.Text;
@@ -10,13 +8,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The stored form of a {@link StringPattern}. */
-final class PatternCodec {
+public final class PatternCodec {
   private static final int OPTIONAL_FLAG = 0x10;
   private static final int DIGITS_FLAG = 0x20;
 
   private PatternCodec() {}
 
-  static StringPattern readPattern(ByteReader input) {
+  public static StringPattern readPattern(ByteReader input) {
     List<PatternPart> parts = new ArrayList<>();
     for (int count = input.readVarInt(); count > 0; count--) {
       int tag = input.readByte();
@@ -33,7 +31,7 @@ final class PatternCodec {
     return new StringPattern(parts);
   }
 
-  static void writePattern(StringPattern pattern, ByteWriter output) {
+  public static void writePattern(StringPattern pattern, ByteWriter output) {
     output.writeVarLong(pattern.getParts().size());
     for (PatternPart part : pattern.getParts()) {
       switch (part) {
