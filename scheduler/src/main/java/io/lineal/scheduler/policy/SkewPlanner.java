@@ -14,7 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
-/** Divides the oversized partitions of a stage's splittable inputs among several tasks. */
+/** Divides the oversized partitions of a stage's splittable inputs among several tasks. A partition's size is its input bytes plus its {@link PairCosts}. */
 public final class SkewPlanner {
   private static final int MIN_SKEW_FACTOR = 3;
 
@@ -38,28 +38,41 @@ public final class SkewPlanner {
     for (long[] partitionBytes : inputBytes.values()) {
       Arrays.setAll(taskBytes, partition -> taskBytes[partition] + partitionBytes[partition]);
     }
+    long[] pairBytes = PairCosts.estimateCosts(job, plan, inputBytes);
     long totalBytes = Arrays.stream(taskBytes).sum();
+    long totalCost = totalBytes + Arrays.stream(pairBytes).sum();
     long maxTaskBytes =
         Math.max(minSplitBytes, getMaxTaskBytes(totalBytes, plan.taskCount(), slotCount));
+    long maxTaskCost =
+        Math.max(minSplitBytes, getMaxTaskBytes(totalCost, plan.taskCount(), slotCount));
     List<SplitPartition> splits = new ArrayList<>();
     for (int partition = 0; partition < plan.taskCount(); partition++) {
-      if (taskBytes[partition] <= maxTaskBytes) {
+      // Bytes also count alone, so that a wrong estimate of pairs hides no large partition.
+      boolean hasManyBytes = taskBytes[partition] > maxTaskBytes;
+      if (!hasManyBytes && taskBytes[partition] + pairBytes[partition] <= maxTaskCost) {
         continue;
       }
       Map.Entry<Integer, Long> input = findLargestSplittableInput(plan, inputBytes, partition);
-      // Each part reads the other inputs whole, so it is no smaller than they are.
-      long partBytes = Math.max(maxTaskBytes / 2, taskBytes[partition] - input.getValue());
-      if (input.getValue() > partBytes) {
+      long otherBytes = taskBytes[partition] - input.getValue();
+      long partCount =
+          Math.max(
+              hasManyBytes ? countParts(input.getValue(), otherBytes, 0, maxTaskBytes) : 1,
+              countParts(input.getValue(), otherBytes, pairBytes[partition], maxTaskCost));
+      if (input.getValue() > 0 && partCount > 1) {
         AttemptState producer = job.getStage(input.getKey()).getAttempt();
-        List<TaskRange> ranges =
-            divideProducer(
-                producer, partition, Math.ceilDiv(input.getValue(), Math.max(1, partBytes)));
+        List<TaskRange> ranges = divideProducer(producer, partition, partCount);
         if (ranges.size() > 1) {
           splits.add(new SplitPartition(partition, input.getKey(), ranges));
         }
       }
     }
     return splits;
+  }
+
+  /** Each part reads the other inputs whole, so its own share is no smaller than they are. */
+  static long countParts(long dividedBytes, long otherBytes, long pairBytes, long maxTaskBytes) {
+    long partBytes = Math.max(1, Math.max(maxTaskBytes / 2, otherBytes));
+    return Math.ceilDiv(dividedBytes + pairBytes, partBytes);
   }
 
   /**
