@@ -1,5 +1,6 @@
 package io.lineal.scheduler.policy;
 
+import java.util.Arrays;
 import io.lineal.core.message.SkewSplit;
 import io.lineal.core.plan.StageInput;
 import io.lineal.core.plan.StagePlan;
@@ -48,7 +49,24 @@ public final class TaskWeights {
                 partitionBytes[partition] / (divided ? partCounts.getOrDefault(partition, 1) : 1);
           }
         });
+    if (!splits.isEmpty()) {
+      addPairCosts(PairCosts.estimateCosts(job, plan, inputBytes), splits, partCounts, weights);
+    }
     return new TaskWeights(weights);
+  }
+
+  /**
+   * Makes the parts of a partition with many pairs start first, each in a batch of its own. Pairs
+   * at most double the total, so that a wrong estimate cannot put all other tasks in one batch.
+   */
+  private static void addPairCosts(
+      long[] costs, Map<Integer, SkewSplit> splits, Map<Integer, Integer> partCounts, long[] weights) {
+    double totalCost = partCounts.keySet().stream().mapToDouble(partition -> costs[partition]).sum();
+    double scale = Math.min(1, Arrays.stream(weights).sum() / Math.max(1, totalCost));
+    splits.forEach(
+        (taskIndex, split) ->
+            weights[taskIndex] +=
+                (long) (scale * costs[split.partition()] / partCounts.getOrDefault(split.partition(), 1)));
   }
 
   /** Returns the partition sizes of each input that is not broadcast, by producer stage id. */
