@@ -56,6 +56,10 @@ final class TransientColumns {
                 .map(column -> column - inputCount)
                 .collect(Collectors.toSet()));
       }
+      case PlanNode.Join join when streamsProbeRows(join) -> {
+        addNode(join.probe(), findProbeColumns(join, columns));
+        addNode(join.build(), Set.of());
+      }
       case PlanNode.Speculation _ -> node.getInputs().forEach(input -> addNode(input, columns));
       case PlanNode.DuplicateCheck check -> {
         addNode(check.input(), columns);
@@ -63,6 +67,23 @@ final class TransientColumns {
       }
       default -> node.getInputs().forEach(input -> addNode(input, Set.of()));
     }
+  }
+
+  /** Such a join emits a probe page's rows, or copies them, before it requests the next page. */
+  private static boolean streamsProbeRows(PlanNode.Join join) {
+    return join.build() instanceof PlanNode.BroadcastRead
+        && join.nearest() == null
+        && join.residual() == null;
+  }
+
+  private static Set<Integer> findProbeColumns(PlanNode.Join join, Set<Integer> outputColumns) {
+    Set<Integer> columns = getAllColumns(join.probe());
+    for (int i = 0; i < join.outputColumns().size(); i++) {
+      if (!outputColumns.contains(i)) {
+        columns.remove(join.outputColumns().get(i));
+      }
+    }
+    return columns;
   }
 
   private static void removeRetainedColumns(Expression expression, Set<Integer> columns) {

@@ -1,5 +1,6 @@
 package io.lineal.execution;
 
+import io.lineal.core.plan.JoinType;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.plan.Expression;
@@ -41,6 +42,26 @@ class TransientColumnsTest {
     assertThat(columns.getColumns(lookup)).containsExactlyInAnyOrder(0, 2, 4, 5);
     assertThat(columns.getColumns(scan)).containsExactlyInAnyOrder(0, 2, 3);
     assertThat(columns.getColumns(input)).isEmpty();
+  }
+
+  @Test
+  void followsTheProbeSideOfABroadcastJoin() {
+    PlanNode build = new PlanNode.BroadcastRead(1, List.of(0), createTypes(1));
+    PlanNode join =
+        new PlanNode.Join(
+            scan,
+            build,
+            JoinType.INNER,
+            List.of(new PlanNode.JoinKey(0, 0, false)),
+            null,
+            List.of(2, 4, 1),
+            createTypes(3));
+    PlanNode root = createProject(join, createCall("upper", createReference(0)), createReference(2));
+
+    assertThat(new TransientColumns(root, false).getColumns(scan))
+        .containsExactlyInAnyOrder(0, 1, 3);
+    assertThat(new TransientColumns(root, true).getColumns(scan)).containsExactlyInAnyOrder(0, 3);
+    assertThat(new TransientColumns(root, false).getColumns(build)).isEmpty();
   }
 
   @Test

@@ -48,7 +48,7 @@ public final class SpillPartitioner {
             MAX_BUFFER_BYTES);
     hasher = new RowHasher(Columns.selectTypes(types, keyColumns));
     buffers = new PageBuilder[types.size() < MIN_UNBUFFERED_COLUMN_COUNT ? PARTITION_COUNT : 0];
-    Arrays.setAll(buffers, _ -> new PageBuilder(types));
+    Arrays.setAll(buffers, _ -> PageBuilder.createPacking(types));
     Arrays.setAll(files, _ -> resources.createSpillFile());
   }
 
@@ -100,7 +100,7 @@ public final class SpillPartitioner {
       buffers[partition].clear();
     } else {
       pageRowCount = Math.max(MIN_PAGE_ROW_COUNT, Math.min(pageRowCount, page.rowCount() / 2));
-      buffers[partition] = new PageBuilder(types);
+      buffers[partition] = PageBuilder.createPacking(types);
     }
   }
 }

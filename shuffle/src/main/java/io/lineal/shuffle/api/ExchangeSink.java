@@ -43,6 +43,11 @@ public final class ExchangeSink implements PageSink, AutoCloseable {
     writer.addPage(page, partitions);
   }
 
+  @Override
+  public boolean retainsPages() {
+    return writer.retainsPages();
+  }
+
   /** Returns the size that the segment has reached. */
   public long getByteCount() {
     return writer.getByteCount();

@@ -90,6 +90,11 @@ public final class SegmentWriter implements PageSink, AutoCloseable {
     }
   }
 
+  @Override
+  public boolean retainsPages() {
+    return false;
+  }
+
   /** Returns the size that the file has reached. */
   public long getByteCount() {
     return output.getOffset();
