@@ -50,4 +50,4 @@ job's credits, without the deduplication, on 6 million clicks and after two warm
 Each pass of a key that exceeds the memory emits a row for every order. With 96 MiB per core the skewed job's join spilled 0.7 GB in 4.7 CPU s,
 and as a single task 3.5 GB in 17 s. Both outputs were verified. Carrying each order's best key from pass to pass would remove most of those rows.
 
-A computed first sort key, such as `o.ts - c.ts`, and `DENSE_RANK` keep the plain join. Other joins are still split by bytes, not by pairs.
+A computed first sort key, such as `o.ts - c.ts`, and `DENSE_RANK` keep the plain join. Other joins are [split by estimated pairs](packed-keys.md#splitting-a-join-by-pairs).

@@ -1,9 +1,9 @@
 package io.lineal.execution;
 
-import io.lineal.core.plan.JoinType;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.JoinType;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.type.DataType;
 import java.util.Collections;
@@ -56,7 +56,8 @@ class TransientColumnsTest {
             null,
             List.of(2, 4, 1),
             createTypes(3));
-    PlanNode root = createProject(join, createCall("upper", createReference(0)), createReference(2));
+    PlanNode root =
+        createProject(join, createCall("upper", createReference(0)), createReference(2));
 
     assertThat(new TransientColumns(root, false).getColumns(scan))
         .containsExactlyInAnyOrder(0, 1, 3);

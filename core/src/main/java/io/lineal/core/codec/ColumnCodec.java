@@ -1,7 +1,5 @@
 package io.lineal.core.codec;
 
-import io.lineal.core.pattern.StringPattern;
-import io.lineal.core.column.PackedStrings;
 import io.lineal.core.Heap;
 import io.lineal.core.column.ArrayColumn;
 import io.lineal.core.column.BytesColumn;
@@ -11,7 +9,9 @@ import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.Int128Column;
 import io.lineal.core.column.LongColumn;
+import io.lineal.core.column.PackedStrings;
 import io.lineal.core.column.StructColumn;
+import io.lineal.core.pattern.StringPattern;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;

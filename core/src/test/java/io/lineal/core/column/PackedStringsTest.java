@@ -1,10 +1,10 @@
 package io.lineal.core.column;
 
-import io.lineal.core.codec.ColumnCodec;
-import io.lineal.core.codec.ByteReader;
-import io.lineal.core.codec.ByteWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.codec.ByteReader;
+import io.lineal.core.codec.ByteWriter;
+import io.lineal.core.codec.ColumnCodec;
 import io.lineal.core.pattern.PatternPart;
 import io.lineal.core.pattern.StringPattern;
 import io.lineal.core.type.DataType;

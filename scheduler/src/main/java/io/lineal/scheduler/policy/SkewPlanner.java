@@ -14,7 +14,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
-/** Divides the oversized partitions of a stage's splittable inputs among several tasks. A partition's size is its input bytes plus its {@link PairCosts}. */
+/**
+ * Divides the oversized partitions of a stage's splittable inputs among several tasks. A
+ * partition's size is its input bytes plus its {@link PairCosts}.
+ */
 public final class SkewPlanner {
   private static final int MIN_SKEW_FACTOR = 3;
 

@@ -1,6 +1,5 @@
 package io.lineal.scheduler.policy;
 
-import java.util.Arrays;
 import io.lineal.core.message.SkewSplit;
 import io.lineal.core.plan.StageInput;
 import io.lineal.core.plan.StagePlan;
@@ -8,6 +7,7 @@ import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.state.AttemptState;
 import io.lineal.scheduler.state.DurableJob;
 import io.lineal.scheduler.state.StageState;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -60,13 +60,20 @@ public final class TaskWeights {
    * at most double the total, so that a wrong estimate cannot put all other tasks in one batch.
    */
   private static void addPairCosts(
-      long[] costs, Map<Integer, SkewSplit> splits, Map<Integer, Integer> partCounts, long[] weights) {
-    double totalCost = partCounts.keySet().stream().mapToDouble(partition -> costs[partition]).sum();
+      long[] costs,
+      Map<Integer, SkewSplit> splits,
+      Map<Integer, Integer> partCounts,
+      long[] weights) {
+    double totalCost =
+        partCounts.keySet().stream().mapToDouble(partition -> costs[partition]).sum();
     double scale = Math.min(1, Arrays.stream(weights).sum() / Math.max(1, totalCost));
     splits.forEach(
         (taskIndex, split) ->
             weights[taskIndex] +=
-                (long) (scale * costs[split.partition()] / partCounts.getOrDefault(split.partition(), 1)));
+                (long)
+                    (scale
+                        * costs[split.partition()]
+                        / partCounts.getOrDefault(split.partition(), 1)));
   }
 
   /** Returns the partition sizes of each input that is not broadcast, by producer stage id. */

@@ -1,8 +1,8 @@
 package io.lineal.shuffle.format.encoding;
 
-import io.lineal.core.codec.PatternCodec;
 import io.lineal.core.codec.ByteReader;
 import io.lineal.core.codec.ColumnCodec;
+import io.lineal.core.codec.PatternCodec;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.pattern.StringPattern;
 import io.lineal.shuffle.format.memory.ByteRange;

@@ -1,7 +1,7 @@
 package io.lineal.shuffle.format.encoding;
 
-import io.lineal.core.codec.PatternCodec;
 import io.lineal.core.codec.ByteWriter;
+import io.lineal.core.codec.PatternCodec;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.pattern.StringPattern;
 import io.lineal.shuffle.format.memory.BlockArena;
