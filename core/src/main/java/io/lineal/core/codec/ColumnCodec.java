@@ -14,6 +14,7 @@ import io.lineal.core.column.StructColumn;
 import io.lineal.core.pattern.StringPattern;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,9 +73,9 @@ public final class ColumnCodec {
         PackedLongWriter.writeLongs(decimals.high(), 0, rowCount, output);
         PackedLongWriter.writeLongs(decimals.low(), 0, rowCount, output);
       }
-      case BytesColumn strings when strings.getPacked() instanceof PackedStrings packed -> {
+      case BytesColumn strings when strings.getPacked() != null -> {
         writeFlatHeader(PACKED, column, output);
-        writePacked(packed, rowCount, output);
+        writePacked(Objects.requireNonNull(strings.getPacked()), rowCount, output);
         writeHashes(strings, output);
       }
       case BytesColumn strings -> {

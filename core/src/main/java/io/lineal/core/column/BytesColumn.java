@@ -18,7 +18,7 @@ public final class BytesColumn implements FlatColumn {
   private final boolean @Nullable [] nulls;
   private final @Nullable PackedStrings packed;
 
-  // Threads that share a column may each compute these caches, with equal results.
+  // Threads may race on these caches: all compute equal values, and text is in final fields.
   private @Nullable BytesColumn formatted;
   private int maxLength;
   private volatile long @Nullable [] hashes;
@@ -141,11 +141,15 @@ public final class BytesColumn implements FlatColumn {
 
   private BytesColumn getText() {
     BytesColumn text = formatted;
-    if (text == null) {
-      text = Objects.requireNonNull(packed).formatStrings(rowCount, nulls);
-      formatted = text;
+    return text != null ? text : formatText();
+  }
+
+  /** All slots may read a broadcast table at once, and its text is reserved only once. */
+  private synchronized BytesColumn formatText() {
+    if (formatted == null) {
+      formatted = Objects.requireNonNull(packed).formatStrings(rowCount, nulls);
     }
-    return text;
+    return formatted;
   }
 
   private static int findMaxLength(int[] offsets, int rowCount) {

@@ -68,8 +68,11 @@ final class PairCosts {
         || node instanceof PlanNode.Join) {
       return estimateExcessRows(node.getInputs().getFirst(), inputBytes, rowCounts);
     }
-    if (!(node instanceof PlanNode.ShuffleRead read)
-        || !(inputBytes.get(read.stageId()) instanceof long[] bytes)) {
+    if (!(node instanceof PlanNode.ShuffleRead read)) {
+      return null;
+    }
+    long[] bytes = inputBytes.get(read.stageId());
+    if (bytes == null) {
       return null;
     }
     long median = Arrays.stream(bytes).sorted().toArray()[(bytes.length - 1) / 2];
