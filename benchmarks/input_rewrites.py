@@ -11,7 +11,7 @@ import common
 SPARK_PROGRAM = """
 import sys
 from pyspark.sql import SparkSession
-spark = (SparkSession.builder.master("local[*]").config("spark.driver.memory", "8g").config("spark.ui.enabled", "false")
+spark = (SparkSession.builder.master("local[8]").config("spark.driver.memory", "12g").config("spark.ui.enabled", "false")
          .config("spark.driver.host", "127.0.0.1").getOrCreate())
 spark.read.parquet(sys.argv[1]).write.mode("overwrite").parquet(sys.argv[2])
 """
