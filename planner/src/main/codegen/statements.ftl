@@ -94,6 +94,11 @@ void AddStatement(List<Statement> statements) :
     |
         LOOKAHEAD({ isNext("SHOW|DESCRIBE|DESC") }) statement = Inspect()
     |
+        LOOKAHEAD({ isNext("DECLARE") }) <IDENTIFIER> statement = DeclareVariable()
+    |
+        LOOKAHEAD({ isNext("SET VAR|VARIABLE") }) <IDENTIFIER> <IDENTIFIER> name = SimpleIdentifier() <EQ>
+        query = Expression(ExprContext.ACCEPT_SUB_QUERY) { statement = new Statement.SetVariable(name, query); }
+    |
         LOOKAHEAD({ isNext("SET") })
         <IDENTIFIER> key = Text() <STRING_VALUE> { statement = SetStatements.parseAssignment(key, token); }
     |
@@ -122,6 +127,26 @@ void AddStatement(List<Statement> statements) :
         query = OrderedQueryOrExpr(ExprContext.ACCEPT_QUERY) { statement = new Statement.Query(query); }
     )
     { statements.add(statement); }
+}
+
+Statement DeclareVariable() :
+{
+    boolean replace = false;
+    final SqlIdentifier name;
+    DataType type = null;
+    SqlNode value = null;
+}
+{
+    [ <OR> Word("REPLACE") { replace = true; } ] [ LOOKAHEAD({ isNext("VAR|VARIABLE") }) <IDENTIFIER> ]
+    name = SimpleIdentifier()
+    [ LOOKAHEAD({ getToken(1).kind == IDENTIFIER && !isNext("DEFAULT") }) type = SparkType() ]
+    [ ( <EQ> | Word("DEFAULT") ) value = Expression(ExprContext.ACCEPT_SUB_QUERY) ]
+    {
+        if (type == null && value == null) {
+            throw ScriptParser.createSyntaxError(getToken(1), "a variable needs a type or a value");
+        }
+        return new Statement.DeclareVariable(name, replace, type, value);
+    }
 }
 
 Statement Create() :

@@ -91,6 +91,7 @@ public final class Planner {
 
   private static boolean endsWithJob(Statement statement) {
     return ScriptSettings.isPreamble(statement)
+        || statement instanceof Statement.DeclareVariable
         || statement instanceof Statement.CreateView
         || statement instanceof Statement.Commit;
   }

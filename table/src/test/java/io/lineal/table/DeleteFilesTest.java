@@ -9,8 +9,11 @@ import io.lineal.core.Serialization;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.table.CompactionRequest;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.InputFile;
+import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.Metastore;
 import io.lineal.core.table.TableLayout;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
@@ -23,6 +26,7 @@ import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
 import io.lineal.table.iceberg.IcebergSchemas;
 import io.lineal.table.iceberg.StoreFileIO;
+import io.lineal.transaction.TransactionRecord;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -239,6 +243,53 @@ class DeleteFilesTest {
         warehouse.createCatalog().planWrite("t", OVERWRITE, SCHEMA, null, false),
         List.of(Arrays.asList(1L, "eu", null)));
     assertThat(readIds()).containsExactly(1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"position", "key", "rollback", "other file"})
+  void compactionConflictsOnlyWithAChangeOfItsFilesDeletes(String change) {
+    String uri = appendRange(0, 3);
+    long firstId = loadMetadata().currentSnapshot().snapshotId();
+    commitDeletes(describePositions(List.of(List.of(uri, 0L))).withReferencedDataFile(uri).build());
+    Metastore.Snapshots.Compaction compaction =
+        warehouse
+            .createCatalog()
+            .findMetastore()
+            .getSnapshots()
+            .planCompaction("t", new CompactionRequest(null, null, Map.of()));
+    TableTarget target = compaction.target();
+    List<DataFile> files =
+        TableRows.writeFiles(
+            store,
+            target,
+            JobLayout.getDataDirectory(target, "a"),
+            TableRows.readRows(store, compaction.files(), null));
+    TransactionRecord record =
+        warehouse.createRecord(
+            "a",
+            List.of(compaction.files().planScan(List.of(), null)),
+            warehouse.createUpdate(target, files.toArray(DataFile[]::new)));
+
+    switch (change) {
+      case "key" -> commitDeletes(describeKeys("id", List.of(1L)).build());
+      case "rollback" ->
+          warehouse.changeMetadata(builder -> builder.setBranchSnapshot(firstId, "main"));
+      default -> {
+        String deletedUri = change.equals("position") ? uri : appendRange(3, 5);
+        commitDeletes(
+            describePositions(List.of(List.of(deletedUri, 1L)))
+                .withReferencedDataFile(deletedUri)
+                .build());
+      }
+    }
+
+    if (change.equals("other file")) {
+      assertThat(warehouse.commitRecord(record).isCommitted()).isTrue();
+      assertThat(readIds()).containsExactly(1L, 2L, 3L);
+    } else {
+      TestWarehouse.assertFailure(
+          ErrorCode.COMMIT_CONFLICT, "changed the deletes", () -> warehouse.commitRecord(record));
+    }
   }
 
   /** Returns the URI of the new file. */

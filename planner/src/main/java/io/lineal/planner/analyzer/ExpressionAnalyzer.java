@@ -257,7 +257,13 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
       return new ExpressionAnalyzer(context, scope.selectStep(first), builder, clause)
           .resolveNames(names.subList(1, names.size()), node);
     }
-    throw scope.createUnknownColumnError(String.join(".", names), node);
+    Expression file = FileNameTable.findMetadataColumn(names, scope);
+    Expression value =
+        file != null ? file : context.namespace().variables.readVariable(names, node, this);
+    if (value == null) {
+      throw scope.createUnknownColumnError(String.join(".", names), node);
+    }
+    return value;
   }
 
   Expression getFields(Expression struct, List<String> path, SqlNode node) {

@@ -12,8 +12,8 @@ import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.parser.SqlErrors;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
@@ -22,17 +22,19 @@ record FileNameTable(Catalog.Table table, Function<InputFile, String> fileNamer)
     implements ExtendedTable {
   static final String FUNCTION_NAME = "input_file_name";
 
+  /** Iceberg's metadata column with the same value. */
+  private static final String COLUMN_NAME = "_file";
+
+  private static final Pattern MENTION =
+      Pattern.compile("(?i)" + FUNCTION_NAME + "|\\b" + COLUMN_NAME + "\\b");
+
   /**
    * Adds the column, which no name or star selects, if {@code select} reads one table and its text
    * mentions the function. The plan of the FROM clause is fixed before any call is analyzed.
    */
   static Relation addColumn(Relation input, SqlNode select, QueryContext context) {
     if (!(input.plan() instanceof Scan scan)
-        || !context
-            .source()
-            .getText(SqlErrors.getPosition(select))
-            .toLowerCase(Locale.ROOT)
-            .contains(FUNCTION_NAME)) {
+        || !MENTION.matcher(context.source().getText(SqlErrors.getPosition(select))).find()) {
       return input;
     }
     Function<InputFile, String> fileNamer = scan.table().findFileNamer();
@@ -56,6 +58,22 @@ record FileNameTable(Catalog.Table table, Function<InputFile, String> fileNamer)
     return named.qualifiedOnly()
         && named.qualifier() == null
         && named.name().equals(FUNCTION_NAME + "()");
+  }
+
+  /** Returns null unless {@code names} is {@code _file}, and the scope has the file's name. */
+  static @Nullable Expression findMetadataColumn(List<String> names, Scope scope) {
+    boolean isOfTable =
+        names.size() == 1
+            || (names.size() == 2
+                && scope.columns().stream()
+                    .anyMatch(column -> names.getFirst().equalsIgnoreCase(column.qualifier())));
+    return isOfTable && names.getLast().equalsIgnoreCase(COLUMN_NAME)
+        ? scope.columns().stream()
+            .filter(FileNameTable::isFileName)
+            .map(NamedColumn::column)
+            .findFirst()
+            .orElse(null)
+        : null;
   }
 
   static Expression resolveCall(FunctionAnalyzer call) {

@@ -66,6 +66,7 @@ final class Namespace {
   /** The columns of local data whose schema permits NULL, whatever values they have. */
   private final Set<ColumnReference> nullableValues = new HashSet<>();
 
+  final Variables variables = new Variables();
   private final GeneratedSeeds seeds = new GeneratedSeeds();
   private final JsonHashCheck jsonHashCheck = new JsonHashCheck();
 
@@ -278,7 +279,7 @@ final class Namespace {
     checkedReads.clear();
   }
 
-  private void invalidateViews(Dependency changed) {
+  void invalidateViews(Dependency changed) {
     resolvedViews
         .values()
         .removeIf(
@@ -294,7 +295,7 @@ final class Namespace {
                                         item.getLowerCaseKey(), false, item.version()))));
   }
 
-  private void addDependencies(Set<Dependency> added) {
+  void addDependencies(Set<Dependency> added) {
     dependenciesOfOpenViews.values().forEach(dependencies -> dependencies.addAll(added));
     added.stream()
         .filter(item -> !item.isView())

@@ -124,6 +124,10 @@ public final class ScriptAnalyzer {
         writes.addQuery(commitGroup);
       }
       case Statement.Uncache uncache -> caches.removeCache(uncache);
+      case Statement.DeclareVariable declaration ->
+          evaluateVariable(namespace.variables.declareVariable(declaration, context));
+      case Statement.SetVariable set ->
+          evaluateVariable(namespace.variables.setVariable(set, context));
       case Statement.Use use -> names.useNamespace(use.namespace());
       case Statement.SetOverwriteMode set -> {
         writes.setOverwriteMode(set.mode());
@@ -202,6 +206,14 @@ public final class ScriptAnalyzer {
         || statement instanceof TableStatement.Drop
         || statement instanceof Statement.Cache
         || statement instanceof Statement.Uncache;
+  }
+
+  /** As in Spark, an error in the value fails the job even if no statement reads it. */
+  private void evaluateVariable(@Nullable Relation row) {
+    if (row != null) {
+      caches.addEvaluation(row, commitGroup);
+    }
+    writes.addQuery(commitGroup);
   }
 
   private void applyAuditSettings() {

@@ -28,7 +28,10 @@ record SubqueryAnalyzer(ExpressionAnalyzer analyzer) {
   }
 
   Expression analyzeScalar(SqlNode query) {
-    Relation relation = analyzeSubquery(query, 1);
+    return readScalar(analyzeSubquery(query, 1), query);
+  }
+
+  Expression readScalar(Relation relation, SqlNode query) {
     ColumnReference column = relation.getColumns().getFirst();
     analyzer
         .builder()

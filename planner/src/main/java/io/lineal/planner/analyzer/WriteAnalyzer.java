@@ -4,17 +4,12 @@ import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.settings.SqlSettings.PartitionOverwriteMode;
 import io.lineal.core.table.Catalog;
-import io.lineal.core.table.Metastore;
-import io.lineal.core.table.PartitionField;
 import io.lineal.core.table.TableBase;
-import io.lineal.core.table.TableDeclaration;
-import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableTarget.WriteMode;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.TypeKind;
-import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.logical.SharedPlan;
@@ -27,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
@@ -59,12 +53,14 @@ final class WriteAnalyzer {
   /** By key, the last write of each table that exists, with the table's current layout. */
   private final Map<String, PendingWrite> lastWrites = new HashMap<>();
 
+  private final WriteTargets targets;
   private final TableDependencies dependencies;
   private PartitionOverwriteMode overwriteMode;
 
   WriteAnalyzer(Catalog catalog, QueryContext context, PartitionOverwriteMode overwriteMode) {
     this.catalog = catalog;
     this.context = context;
+    this.targets = new WriteTargets(catalog, context);
     this.dependencies = new TableDependencies(catalog);
     this.overwriteMode = overwriteMode;
   }
@@ -116,14 +112,14 @@ final class WriteAnalyzer {
     List<String> queryNames = query.getNames();
     query = InsertColumns.arrangeColumns(statement, query, content, context);
     PendingWrite earlier = lastWrites.get(Namespace.getKey(name));
-    TableTarget target = planTarget(statement, query, earlier);
+    TableTarget target = targets.planTarget(statement, query, findTarget(earlier));
     if (!statement.mode().definesTable()) {
       InsertColumns.checkOmittedColumns(statement, queryNames, target);
       InsertColumns.checkPositions(
           statement,
           queryNames,
           Lists.map(target.schema(), Field::name),
-          getPartitionColumnNames(target));
+          WriteTargets.getPartitionColumnNames(target));
     }
     target =
         statement.mode() == WriteMode.OVERWRITE
@@ -166,7 +162,8 @@ final class WriteAnalyzer {
       target =
           target
               .withMode(
-                  mergeModes(earlier.target().mode(), target.mode(), name), target.readByJob())
+                  WriteTargets.mergeModes(earlier.target().mode(), target.mode(), name),
+                  target.readByJob())
               .withClearedPartitions(
                   Lists.concat(earlier.target().clearedPartitions(), target.clearedPartitions()));
     }
@@ -203,7 +200,7 @@ final class WriteAnalyzer {
       // Subqueries may read the table, which the catalog no longer permits once it plans the write.
       context.namespace().checkExists(name, context.registry());
     }
-    TableTarget target = planRewrite(name, earlier, stored != null);
+    TableTarget target = targets.planRewrite(name, findTarget(earlier), stored != null);
     ChangedTable changed =
         new ChangedTable(stored, earlier == null ? null : earlier.rows())
             .applyStatement(statement, target, source, statementContext);
@@ -273,6 +270,10 @@ final class WriteAnalyzer {
     }
   }
 
+  private static @Nullable TableTarget findTarget(@Nullable PendingWrite write) {
+    return write == null ? null : write.target();
+  }
+
   private void addPendingWrite(PendingWrite write) {
     writes.add(write);
     lastWrites.put(write.key(), write);
@@ -320,49 +321,6 @@ final class WriteAnalyzer {
       return earlier.rewritten();
     }
     return RewrittenTable.create(key, new AddressedTable(context.namespace().getStoredTable(name)));
-  }
-
-  private TableTarget planRewrite(
-      SqlIdentifier name, @Nullable PendingWrite earlier, boolean hasStoredRows) {
-    if (earlier != null && !hasStoredRows) {
-      // The statement has not seen the rows of a table that another writer creates meanwhile.
-      return repeatWrite(
-          name,
-          earlier.target().mode() == WriteMode.APPEND
-              ? earlier.target().withMode(WriteMode.CREATE, true)
-              : earlier.target());
-    }
-    TableScan scan =
-        context.namespace().getStoredTable(name).planScan(List.of(), Expressions.FALSE);
-    if (scan.fieldIds().isEmpty()) {
-      throw SqlErrors.createUnsupported(
-          name, "DELETE, UPDATE or MERGE on plain files, which are not an Iceberg table,");
-    }
-    TableTarget target =
-        earlier != null
-            ? repeatWrite(name, earlier.target().withMode(WriteMode.REWRITE, true))
-            : SqlErrors.callAt(
-                name,
-                () ->
-                    catalog.planWrite(
-                        String.join(".", name.names),
-                        WriteMode.REWRITE,
-                        scan.schema(),
-                        null,
-                        true));
-    if (!scan.schema().equals(target.schema())) {
-      throw SqlErrors.createUnsupported(
-          name, "DELETE, UPDATE or MERGE on a table with the option exclude_columns");
-    }
-    return target;
-  }
-
-  private TableTarget repeatWrite(SqlIdentifier name, TableTarget target) {
-    Metastore metastore = catalog.findMetastore();
-    return metastore == null
-        ? target
-        : SqlErrors.callAt(
-            name, () -> metastore.getSnapshots().repeatWrite(name.getSimple(), target));
   }
 
   /** Completes the target of a commit that writes no rows of its own. */
@@ -437,74 +395,5 @@ final class WriteAnalyzer {
         || statement.ifNotExists()
         || statement.byName()
         || !statement.columns().isEmpty();
-  }
-
-  private TableTarget planTarget(
-      Statement.Write statement, Relation query, @Nullable PendingWrite earlier) {
-    SqlIdentifier name = statement.table();
-    if (earlier != null && statement.mode() == WriteMode.CREATE) {
-      throw SqlErrors.createInvalid(
-          name, "Table '" + earlier.key() + "' exists; use CREATE OR REPLACE");
-    }
-    if (earlier != null && !statement.mode().definesTable()) {
-      checkPartitionColumns(statement, earlier.target());
-      return repeatWrite(
-          name, earlier.target().withMode(statement.mode(), earlier.target().readByJob()));
-    }
-    List<Field> schema = getStorableFields(query);
-    // REPLACE keeps a table's properties, also those that the script has yet to commit.
-    Map<String, String> properties =
-        new TreeMap<>(earlier == null ? Map.of() : earlier.target().layout().newProperties());
-    properties.putAll(statement.properties());
-    TableDeclaration declaration =
-        new TableDeclaration(
-            schema,
-            StoreAssignment.createDeclarations(statement, schema),
-            statement.partitionFields(),
-            properties);
-    return SqlErrors.callAt(
-        name,
-        () ->
-            catalog.planWrite(
-                String.join(".", name.names),
-                statement.mode(),
-                declaration,
-                earlier != null && earlier.target().readByJob()));
-  }
-
-  /** The catalog checks only a table's first write, and a wrong clause would replace other rows. */
-  private static void checkPartitionColumns(Statement.Write statement, TableTarget target) {
-    if (statement.partitionFields() == null) {
-      return;
-    }
-    List<String> givenNames = PartitionField.listColumnNames(statement.partitionFields());
-    List<String> expectedNames = getPartitionColumnNames(target);
-    if (!(givenNames.size() == expectedNames.size()
-        && expectedNames.stream()
-            .allMatch(name -> givenNames.stream().anyMatch(name::equalsIgnoreCase)))) {
-      throw SqlErrors.createInvalid(
-          statement.table(),
-          "Table %s is partitioned by %s, not by %s; use CREATE OR REPLACE TABLE to change that"
-              .formatted(target.name(), target.layout().partitionFields(), givenNames));
-    }
-  }
-
-  private static List<String> getPartitionColumnNames(TableTarget target) {
-    return PartitionField.listColumnNames(target.layout().partitionFields());
-  }
-
-  private static WriteMode mergeModes(WriteMode first, WriteMode second, SqlNode node) {
-    if (first.definesTable() || first == second) {
-      return first;
-    }
-    if (!second.keepsRows()) {
-      return second;
-    }
-    if (!first.keepsRows() || (first == WriteMode.REWRITE && second == WriteMode.APPEND)) {
-      return first;
-    }
-    throw SqlErrors.createUnsupported(
-        node,
-        "An append or a row-level statement and a partition overwrite of one table without a COMMIT between them");
   }
 }

@@ -54,11 +54,14 @@ public final class SetStatements {
   /**
    * Consumes the statement that starts with {@code keyword}, and returns the tokens that replace
    * it: its terminator, which for an effective statement follows SET and strings with the key and
-   * the value.
+   * the value. SET VAR is left to the grammar.
    */
   static List<Token> readStatement(Token keyword, Supplier<Token> tokens) {
     StringBuilder text = new StringBuilder();
     Token token = tokens.get();
+    if (token.image.matches("(?i)var|variable")) {
+      return List.of(keyword, token);
+    }
     for (;
         token.kind != SparkGrammarConstants.SEMICOLON && token.kind != SparkGrammarConstants.EOF;
         token = tokens.get()) {

@@ -4,6 +4,7 @@ import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.ColumnDeclaration;
 import io.lineal.core.table.PartitionField;
 import io.lineal.core.table.TableTarget;
+import io.lineal.core.type.DataType;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
@@ -143,6 +144,13 @@ public sealed interface Statement {
       Map<String, String> options,
       SqlNode query)
       implements Statement {}
+
+  /** At most one of {@code type} and {@code value} is null. */
+  record DeclareVariable(
+      SqlIdentifier name, boolean replace, @Nullable DataType type, @Nullable SqlNode value)
+      implements Statement {}
+
+  record SetVariable(SqlIdentifier name, SqlNode value) implements Statement {}
 
   record Commit() implements Statement {}
 }

@@ -23,7 +23,7 @@ final class UnsupportedSyntax {
       List.of(
           new Construct(
               "This kind of statement",
-              "^(ADD|ANALYZE|BEGIN|CLEAR|DECLARE|EXECUTE|EXPLAIN|LIST|LOAD|MSCK|REFRESH (?!TABLE)\\S+|REPAIR|RESET)"
+              "^(ADD|ANALYZE|BEGIN|CLEAR|EXECUTE|EXPLAIN|LIST|LOAD|MSCK|REFRESH (?!TABLE)\\S+|REPAIR|RESET)"
                   + "|^(CREATE (OR REPLACE )?(TEMP |TEMPORARY )?|DROP (TEMPORARY )?)(EXTERNAL|FUNCTION|GLOBAL|INDEX|MATERIALIZED|VARIABLE)"
                   + "|^SHOW (PARTITIONS|PROCEDURES|(\\w+ )?FUNCTIONS)|^(DESC|DESCRIBE) (FUNCTION|PROCEDURE)"),
           new Construct(
@@ -42,6 +42,9 @@ final class UnsupportedSyntax {
               "CREATE TABLE LIKE", "^CREATE TABLE (IF NOT EXISTS )?\\w+ (\\. \\w+ )*+LIKE"),
           new Construct("The schema mode of a view", "^(CREATE|ALTER) .*? WITH SCHEMA"),
           new Construct("A query that starts with FROM", "^FROM"),
+          new Construct(
+              "SET VAR with a list of variables, or with DEFAULT,",
+              "^SET (VAR|VARIABLE) (\\(|\\w+ = (DEFAULT|.* , \\w+ =))"),
           new Construct(
               "INSERT to a LOCAL directory, or to a directory without USING and its format,",
               "OVERWRITE (LOCAL DIRECTORY|DIRECTORY(?! (' )?(USING|STORED AS PARQUET)))"),

@@ -44,7 +44,7 @@ public final class CompactionPlanner {
   private static final double MIN_TASK_SHARE = 1e-4;
 
   /** A file that is too small, too large or has deletes. */
-  private record Candidate(InputFile file, long sequenceNumber, long rowCount) {}
+  private record Candidate(InputFile file, int specId, long sequenceNumber, long rowCount) {}
 
   private final String name;
   private final TableMetadata metadata;
@@ -81,7 +81,9 @@ public final class CompactionPlanner {
                             StructLikeUtil.copy(entry.partition()),
                             _ -> new ConcurrentLinkedQueue<>())
                         : earlierSpecFiles)
-                    .add(new Candidate(file, entry.dataSequenceNumber(), entry.recordCount()));
+                    .add(
+                        new Candidate(
+                            file, entry.specId(), entry.dataSequenceNumber(), entry.recordCount()));
               }
               return isCandidate;
             });
@@ -95,7 +97,7 @@ public final class CompactionPlanner {
       if (!group.isEmpty()) {
         groups.add(group);
         remainingCount -= group.size();
-        hasEarlierSpec |= partition.equals(earlierSpecFiles);
+        hasEarlierSpec |= group.getFirst().specId() != metadata.defaultSpecId();
       }
     }
     FileList.Builder files = new FileList.Builder();
@@ -190,7 +192,7 @@ public final class CompactionPlanner {
     double minTaskBytes =
         Math.min(
             MIN_TASK_SHARE * groupBytes.stream().mapToLong(Long::longValue).sum(),
-            options.targetBytes());
+            (double) options.targetBytes());
     List<Long> starts = new ArrayList<>(List.of(0L));
     long groupStart = 0;
     for (long byteCount : groupBytes) {
@@ -209,7 +211,7 @@ public final class CompactionPlanner {
   /** Spreads a remainder over the other files, unless they would exceed the target by a tenth. */
   private long countOutputFiles(long byteCount) {
     long fullCount = Math.max(1, byteCount / options.targetBytes());
-    return byteCount / fullCount > 1.1 * options.targetBytes() ? fullCount + 1 : fullCount;
+    return byteCount > 1.1 * options.targetBytes() * fullCount ? fullCount + 1 : fullCount;
   }
 
   private static long sumBytes(List<Candidate> files) {

@@ -16,8 +16,11 @@ public record ExportDirectory(Store store, String uri) {
   /** Finds each directory that is a table, if the destination is among its files. */
   private static final Pattern TABLE_CHILD = Pattern.compile("/(data|metadata)(?=/|$)");
 
+  /** Readers do not skip a name with an underscore if it looks like a partition. */
   public String getStagingUri() {
-    return uri.substring(0, uri.lastIndexOf('/') + 1) + STAGING_PREFIX + Uris.getFileName(uri);
+    return uri.substring(0, uri.lastIndexOf('/') + 1)
+        + STAGING_PREFIX
+        + Uris.getFileName(uri).replace("%", "%25").replace("=", "%3D");
   }
 
   /**

@@ -65,7 +65,7 @@ final class SnapshotSequence implements Sequence {
   @Override
   public void runSteps(int stepCount) {
     addStatement(
-        "CREATE TABLE $T USING iceberg PARTITIONED BY (%s) TBLPROPERTIES ('write.wap.enabled' = 'true') AS %s"
+        "CREATE TABLE $T USING iceberg PARTITIONED BY (%s) TBLPROPERTIES ('write.wap.enabled' = 'true', 'write.delete.mode' = 'merge-on-read') AS %s"
             .formatted(choose(List.of("p", "bucket(2, id)", "p, truncate(8, id)")), createRows()));
     for (int i = 0; i < stepCount; i++) {
       runStep();
@@ -103,7 +103,7 @@ final class SnapshotSequence implements Sequence {
                 "CREATE OR REPLACE %s",
                 "REPLACE %s"));
     String retention = choose(List.of("", "", " RETAIN 3 DAYS", " RETAIN 90 MINUTES"));
-    switch (random.nextInt(16)) {
+    switch (random.nextInt(20)) {
       case 0, 1, 2 ->
           addStatement(
               "ALTER TABLE $T %s %s%s%s"
@@ -145,6 +145,7 @@ final class SnapshotSequence implements Sequence {
           addStatement(
               "CALL system.set_current_snapshot(table => '$T', ref => '%s')".formatted(ref));
       case 14 -> rollBack(ref);
+      case 15, 16 -> deleteWithSpark();
       default -> {
         // The engines have different files, so the write makes both of them add a snapshot.
         addStatement(
@@ -175,6 +176,15 @@ final class SnapshotSequence implements Sequence {
     lastId += 3;
     return "SELECT id, id %% %d p FROM range(%d, %d)"
         .formatted(1 + random.nextInt(3), lastId - 3, lastId);
+  }
+
+  /** Gives both tables position deletes, which compaction must apply. */
+  private void deleteWithSpark() {
+    runScript();
+    String sql = "DELETE FROM $T WHERE id %% 4 = %d".formatted(random.nextInt(4));
+    log.add("Spark: " + sql);
+    List.of(expectedName, actualName).forEach(table -> spark.readRows(sql.replace("$T", table)));
+    addStatement("INSERT INTO $T " + createRows());
   }
 
   /** A snapshot has another id in each table, so the reference selects it. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.client.JobRequest;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.storage.Uris;
+import io.lineal.storage.file.Deletions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -83,6 +85,17 @@ class ExportTest extends CatalogFixture {
     assertThat(listNames(destination)).hasSizeGreaterThan(2);
     assertThat(readLines())
         .isEqualTo(IntStream.range(0, 50_000).mapToObj(i -> Integer.toString(49_999 - i)).toList());
+  }
+
+  @Test
+  void stagingTableIsNotListedOrRead() {
+    String parent = Uris.resolveUri(warehouse.getUri(), namespace);
+    runJob("INSERT OVERWRITE DIRECTORY '%s/day=1' USING parquet SELECT 5 a".formatted(parent));
+
+    assertThat(warehouse.readRows("TABLE files", Map.of("files", parent))).containsExactly("5|1");
+    Deletions.deleteTree(Uris.convertToPath(parent + "/day=1"));
+    runJob("INSERT OVERWRITE DIRECTORY '%s/out' USING parquet SELECT 5 a".formatted(parent));
+    assertThat(readRows("SHOW TABLES")).noneMatch(row -> row.contains("_lineal"));
   }
 
   @Test

@@ -61,6 +61,24 @@ class MaintenanceTest extends CatalogFixture {
   }
 
   @Test
+  void compactionFillsFilesOfTheTargetSize() {
+    runJob(
+        "CREATE OR REPLACE TABLE t TBLPROPERTIES ('write.target-file-size-bytes' = 200000) PARTITIONED BY (p) AS SELECT id a, id % 2 p, md5(CAST(id AS STRING)) s FROM range(400000)");
+    long targetBytes = listFiles().stream().mapToLong(DataFile::fileSizeInBytes).sum() / 6;
+    String call =
+        "CALL system.rewrite_data_files(table => 't', options => map('target-file-size-bytes', '%d'))"
+            .formatted(targetBytes);
+
+    runJob(call);
+
+    assertThat(listFiles())
+        .hasSizeBetween(5, 7)
+        .allMatch(file -> file.fileSizeInBytes() < 1.8 * targetBytes);
+    assertThat(readRows(call)).containsExactly("0|0|0|0|0");
+    assertIntact("400000|79999800000");
+  }
+
+  @Test
   void sortStrategyOrdersEachFile() {
     runJob(COMPACTION.formatted(", strategy => 'sort', sort_order => 'a DESC NULLS LAST'"));
 
