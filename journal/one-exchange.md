@@ -31,15 +31,15 @@ Its owners follow the scan, so each has several ranges, and each of its batches 
 
 The first rule compared the total of all requests. That left out the sample, whose one reader asks every worker, and cost 8 simulated seconds on 2,000 workers. It now compares the busiest worker's.
 
-`SimulatorMain exchange`, one seed, 1.75 million clicks per one-core worker, under the first rule and a threshold of 48 KiB. A request cost these VMs 1 ms in isolation, and costs 7 ms if fitted to whole jobs.
+`SimulatorMain exchange`, one seed, 1.75 million clicks per one-core worker. A request cost these VMs 1 ms in isolation, and costs 7 ms if fitted to whole jobs.
 The model counts only the last round of an owner's requests, and no CPU time per byte, which favors relays.
 
 | Workers, ms per request | No relays: s, requests per worker | Automatic | Relays for everything |
 | --- | --- | --- | --- |
-| 400, 1 | 45.3, 3,195 | 43.9, 663 | 43.4, 304 |
-| 400, 7 | 69.8, 3,303 | 52.2, 718 | 44.5, 304 |
-| 2,000, 1 | 58.6, 15,216 | 46.8, 660 | 45.6, 661 |
-| 2,000, 7 | 152.5, 15,964 | 57.0, 677 | 48.9, 678 |
+| 400, 1 | 45.3, 3,192 | 43.5, 663 | 45.7, 304 |
+| 400, 7 | 69.8, 3,244 | 49.6, 687 | 47.0, 304 |
+| 2,000, 1 | 57.7, 14,005 | 46.9, 653 | 46.4, 634 |
+| 2,000, 7 | 160.0, 14,196 | 49.0, 633 | 49.0, 634 |
 
 The threshold is 64 KiB, where a second transfer at 12 ms per MB costs about one request. On loopback relays neither gained nor lost measurably.
 
@@ -77,7 +77,7 @@ The file costs 6% of CPU time over memory. **On four busy cores any prefetch los
 | A prefetch that is far behind stops at the first batch | 1,289 | 1,663 | 1,714 |
 
 On saturated links the first batches waited for minutes. The leader duplicated them, and copied a stage that it took for slow. Stopping gives up most of the gain without faults.
-With links of 1.25 GB/s and the plan of exception rows, prefetching changed the time by -1 to +5%, and cut a worker's requests from 33,000 to under 500.
+With links of 1.25 GB/s and the plan of exception rows, prefetching changed the time by about 1% either way.
 
 With a slow store, the random stage now ran so fast that it queued 60% of its output for the store before peers took a share: 1,519 s against 1,460 s without a prefetch.
 The share now counts that backlog, which gives 1,465 s. Serving the prefetch from the sources' page caches in the model did not help, and was removed.
