@@ -52,7 +52,7 @@ and without it the first seed took 1,887 s, probably because they share the link
 | --- | --- | --- |
 | Copy by expected losses alone | A first job on 4 to 10 workers copies nothing | Kept for wide deterministic stages only |
 | Always copy the random stage and the narrow ones | 12% of the input's bytes. Without faults: 60.5 s against 59.2 on the 400 VMs, and 1.03 on 60 simulated VMs, where the former rule cost 1.01 | Chosen |
-| Copy the wide shuffle too | 40% of the input's bytes, to save a part of a scan that is a fifth of the job | Left to the comparison, which chooses it for 30 TB on slow links |
+| Copy the wide shuffle too | 40% of the input's bytes, to save a part of the first scan | Left to the comparison, which chooses it for 30 TB on slow links |
 | Narrow means a share of the scanned bytes, or of the estimated time | The first scan now skips the URLs, which would have made the exceptions wide. Early estimates of time are unreliable | Rejected on paper. The limit is a share of all bytes read |
 | Never give a nondeterministic stage to peers | A wide random stage on a slow store took [1.55 against 1.27](checkpoint-policy.md#options) | Peers stay where the upload would take over a quarter of the job, unless a recent burst took a tenth of the workers |
 | Hedge late uploads on a peer | Seven gray failures on 60 VMs, wide random stage: 1.04 to 1.14 with hedges and the former rule, 1.06 to 1.15 without | **Deleted.** A duplicate of the held batch does the same. The known rollback in 4 of 400 bursts is gone |
@@ -75,3 +75,25 @@ A scripted test shows the order. Its gain was not measured alone; with default c
 
 No run rolled back, every output was verified, and no file of a failed attempt remained 1 s after a job. No loss after the exceptions recomputed an accepted task.
 A replacement registered 0.9 to 2.1 s after its start. Most of the added CPU time is its compilation: the cluster's first job, with five new workers, took 63 CPU s.
+
+## 30 TB and 300 TB
+
+Simulated: 400 workers of 16 cores, 5% lost per 10 minutes, replaced after 60 s. Cells are multiples of the default run without faults, and have **one seed** each, because a run takes 2 to 7 CPU minutes.
+The code had the new exchange, and still let all new readers start during restores. No run rolled back.
+
+| Links, store | Without faults, s | 5% at once | 5% spread |
+| --- | --- | --- | --- |
+| 1.25 GB/s, 400 GB/s | 317 | 0.93; the run may have met no burst | 0.97 |
+| 240 MB/s, 200 GB/s | 694 | 1.06 | 1.12 |
+| 1.25 GB/s, 60 GB/s | 1,118 | 1.02 | 1.02 |
+| The first with disks of 500 MB/s and 16,000 IOPS | 733 | **1.35** | **1.35** |
+
+The first row shows that runs differ by 7% for other reasons than losses. The last misses the target of 1.2: the stage that reads the wide shuffle takes 385 s without faults, and 625 s with spread losses.
+The disks limit it, and the job then also copies the wide shuffle from them. That cause was not isolated.
+
+300 TB on 2,000 workers of the first row takes 647 s without faults. **The run with spread losses did not finish in 22 minutes of real time,** against 12 without faults, so that target is unmeasured.
+The planner's limit of 60,000 tasks gives two waves of 5 GB tasks there, and the retry of one last-stage task alone would add 15%.
+
+## Checks
+
+Of the 40,000 schedules from seed 835,000,000, one fails: in 835015214 the checker does not accept a `NO_PROGRESS` after two losses of one long task. It fails in the same way without these changes.
