@@ -1,5 +1,6 @@
 package io.lineal.client;
 
+import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.type.Field;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param wallSeconds from submit until the end, or until now
  * @param cpuSeconds of all processes, discarded work included
  * @param outputs the tables published so far, also by a job that then failed
+ * @param malformedRowCounts by table, for those read with the mode PERMISSIVE or DROPMALFORMED
  * @param resultSchema the columns of the job's query, or null if it has none
  * @param attached in the reply to a submit: its key belongs to an earlier job, which this describes
  */
@@ -30,11 +32,13 @@ public record JobStatus(
     List<StageStatus> stages,
     List<TimelineEvent> timeline,
     List<Output> outputs,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> malformedRowCounts,
     @Nullable List<Field> resultSchema,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean attached) {
   /** Another server's JSON object must not pass as a status. */
   public JobStatus {
     Objects.requireNonNull(state, "state is required");
+    malformedRowCounts = Objects.requireNonNullElse(malformedRowCounts, Map.of());
   }
 
   /**
@@ -92,6 +96,7 @@ public record JobStatus(
         stages,
         timeline,
         outputs,
+        malformedRowCounts,
         resultSchema,
         isAttached);
   }

@@ -485,7 +485,7 @@ class LinealClientTest {
         List.of(),
         List.of(),
         List.of(),
-        resultSchema,
+        Map.of(), resultSchema,
         false);
   }
 

@@ -1,5 +1,8 @@
 package io.lineal.format;
 
+import io.lineal.format.text.LineReader;
+import io.lineal.core.type.DataType;
+import java.util.Objects;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.Catalog;
@@ -84,6 +87,11 @@ public record FileSample(
                   store,
                   Samples.selectEvenly(nonEmptyFiles, parsed.getSampleFileCount(TEXT_FILE_COUNT)),
                   parsed);
+          case TEXT ->
+              LineReader.sampleFiles(
+                  store,
+                  Samples.selectEvenly(nonEmptyFiles, parsed.getSampleFileCount(TEXT_FILE_COUNT)),
+                  parsed);
           case JSON_LINES ->
               JsonSampler.sampleFiles(
                   store,
@@ -98,7 +106,7 @@ public record FileSample(
     }
     parsed.checkColumnFormats(sample.schema());
     values.putAll(sample.detectedOptions());
-    return extrapolateSummaries(sample, values, files.stream().mapToLong(InputFile::size).sum());
+    return extrapolateSummaries(sample, selectSchema(sample, parsed), values, files.stream().mapToLong(InputFile::size).sum());
   }
 
   /**
@@ -134,13 +142,27 @@ public record FileSample(
       case "parquet", "parq", "pq" -> FileFormat.PARQUET;
       case "csv", "tsv" -> FileFormat.CSV;
       case "json", "jsonl", "ndjson" -> FileFormat.JSON_LINES;
+      case "text" -> FileFormat.TEXT;
       default -> null;
     };
   }
 
+  /** Adds the declared column of the corrupt record, which the samplers omit. */
+  private static List<Field> selectSchema(TableSample sample, ReadOptions options) {
+    List<Field> declared = Objects.requireNonNullElse(options.findDeclaredSchema(), List.of());
+    List<Field> schema = declared.stream().anyMatch(options::isCorruptRecordField) ? declared : sample.schema();
+    for (Field field : schema) {
+      if (options.isCorruptRecordField(field) && !field.type().equals(DataType.STRING)) {
+        throw new LinealException(
+            ErrorCode.INVALID_ARGUMENT,
+            "The column %s receives malformed rows, so it must be a STRING, not %s".formatted(field.name(), field.type()));
+      }
+    }
+    return schema;
+  }
+
   private static FileSample extrapolateSummaries(
-      TableSample sample, Map<String, String> options, long totalBytes) {
-    List<Field> schema = sample.schema();
+      TableSample sample, List<Field> schema, Map<String, String> options, long totalBytes) {
     List<FileSummary> summaries = sample.files();
     long sampledBytes = summaries.stream().mapToLong(FileSummary::byteCount).sum();
     double scale = (double) totalBytes / Math.max(sampledBytes, 1);

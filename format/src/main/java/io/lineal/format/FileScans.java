@@ -1,5 +1,7 @@
 package io.lineal.format;
 
+import io.lineal.format.text.TolerantReader;
+import io.lineal.format.text.LineReader;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
@@ -66,8 +68,9 @@ public final class FileScans {
         tasks,
         switch (scan.format()) {
           case PARQUET -> request -> new ParquetReader(request, memory);
-          case CSV -> CsvReader::open;
-          case JSON_LINES -> JsonReader::open;
+          case CSV -> request -> TolerantReader.open(request, CsvReader::open);
+          case JSON_LINES -> request -> TolerantReader.open(request, JsonReader::open);
+          case TEXT -> request -> TolerantReader.open(request, LineReader::open);
         },
         memory.readAheadBudget());
   }

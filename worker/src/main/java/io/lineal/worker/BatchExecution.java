@@ -350,7 +350,7 @@ final class BatchExecution {
     TaskResults results = stage.getExecutor().executeBatch(context);
     inputs.close();
     checkNotCancelled();
-    return results;
+    return results.withMalformedCounts(inputs.listMalformedCounts());
   }
 
   private String getOutputDirectory() {

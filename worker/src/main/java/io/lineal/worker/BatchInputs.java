@@ -1,5 +1,9 @@
 package io.lineal.worker;
 
+import io.lineal.core.task.MalformedCounts;
+import io.lineal.core.plan.PlanScans;
+import io.lineal.format.scan.ReadOptions;
+import java.util.TreeMap;
 import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -31,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * Opens the inputs of one batch, counts what it reads, and closes whatever the operators left open.
  */
 final class BatchInputs implements AutoCloseable {
+  private record OpenScan(TableScan scan, TaskInput input) {}
+
   private final CoordinatorMessage.RunBatch command;
 
   private final StagePlan stage;
@@ -39,7 +45,7 @@ final class BatchInputs implements AutoCloseable {
   private final ScanMemory scanMemory;
   private final IdentityHashMap<TableScan, TaskInput> prefetchedScans = new IdentityHashMap<>();
   private final Runnable cancellationCheck;
-  private final List<TaskInput> scanInputs = new ArrayList<>();
+  private final List<OpenScan> openScans = new ArrayList<>();
 
   /** Each open shuffle input, with the id of its producer stage. The heartbeat thread reads it. */
   private final Map<ExchangeSource, Integer> shuffleInputs = new ConcurrentHashMap<>();
@@ -116,6 +122,22 @@ final class BatchInputs implements AutoCloseable {
     return scanBytes;
   }
 
+  /** Equal scans read the same rows in a batch, so they have one entry. */
+  List<MalformedCounts> listMalformedCounts() {
+    Map<Integer, MalformedCounts> countsByScan = new TreeMap<>();
+    for (OpenScan open : openScans) {
+      ReadOptions options = new ReadOptions(open.scan().options());
+      if (options.toleratesMalformedRows()) {
+        MalformedCounts counts =
+            countsByScan.computeIfAbsent(
+                PlanScans.listScans(stage).indexOf(open.scan()),
+                index -> new MalformedCounts(open.scan().tableName(), index, options.getMaxMalformedRowCount(), new HashMap<>()));
+        open.input().getMalformedRowCounts().forEach((file, rowCount) -> counts.rowCountsByFile().merge(file, rowCount, Math::max));
+      }
+    }
+    return List.copyOf(countsByScan.values());
+  }
+
   long sumShuffleCounter(ToLongFunction<ExchangeSource.Counters> counter) {
     return shuffleInputs.keySet().stream()
         .map(ExchangeSource::getCounters)
@@ -126,7 +148,7 @@ final class BatchInputs implements AutoCloseable {
   @Override
   public void close() {
     shuffleInputs.keySet().forEach(ExchangeSource::close);
-    scanInputs.forEach(TaskInput::close);
+    openScans.forEach(open -> open.input().close());
   }
 
   private void prefetchNode(PlanNode node) {
@@ -143,9 +165,9 @@ final class BatchInputs implements AutoCloseable {
   }
 
   private TaskInput startScan(TableScan scan) {
-    scanInputs.add(
-        tableReaders.openScan(scan, stage.taskCount(), command.getPartitions(), scanMemory));
-    return scanInputs.getLast();
+    TaskInput input = tableReaders.openScan(scan, stage.taskCount(), command.getPartitions(), scanMemory);
+    openScans.add(new OpenScan(scan, input));
+    return input;
   }
 
   private ExchangeSource startShuffleRead(PlanNode.ShuffleRead read) {

@@ -1,5 +1,6 @@
 package io.lineal.coordinator.history;
 
+import java.util.Map;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
@@ -64,7 +65,7 @@ public final class RecoveredJobs {
             List.of(),
             List.of(),
             outputs,
-            null,
+            Map.of(), null,
             false);
     return new JobRecord(
         status, JobAttachment.describeRequest(job.requestDigest()).encodeText(), List.of());

@@ -1,5 +1,6 @@
 package io.lineal.coordinator.leader;
 
+import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -77,7 +78,7 @@ record EndedJobOutline(
         status.path("rollback_count").asInt(),
         List.of(),
         List.of(),
-        outcome.outputs(),
+        outcome.outputs(), Map.of(),
         outcome.resultSchema(),
         false);
   }

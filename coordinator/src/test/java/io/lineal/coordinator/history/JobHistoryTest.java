@@ -1,5 +1,6 @@
 package io.lineal.coordinator.history;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -141,7 +142,7 @@ class JobHistoryTest {
             List.of(),
             List.of(),
             List.of(),
-            null,
+            Map.of(), null,
             false);
     return new JobRecord(status, "", List.of());
   }

@@ -1,5 +1,6 @@
 package io.lineal.coordinator.leader;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.JobState;
@@ -112,7 +113,7 @@ class VolumeTasksTest {
             List.of(),
             List.of(),
             List.of(),
-            null,
+            Map.of(), null,
             false);
     EndedJob job =
         new EndedJob(

@@ -57,6 +57,7 @@ public record ExportFormat(FileFormat format, String codec, @Nullable Csv csv, b
           case PARQUET -> ".parquet";
           case CSV -> ".csv";
           case JSON_LINES -> ".json";
+          case TEXT -> ".txt";
         }
         + (isGzipText() ? ".gz" : "");
   }

@@ -4,5 +4,6 @@ package io.lineal.core.table;
 public enum FileFormat {
   PARQUET,
   CSV,
-  JSON_LINES
+  JSON_LINES,
+  TEXT
 }

@@ -1,5 +1,6 @@
 package io.lineal.core.task;
 
+import java.util.Map;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.Expression;
 import java.util.Set;
@@ -28,6 +29,11 @@ public interface TaskInput extends AutoCloseable {
   /** Returns the size of the decoded data that the input holds between pages. */
   default long getRetainedBytes() {
     return 0;
+  }
+
+  /** Returns {@link MalformedCounts#rowCountsByFile} for the pages so far. */
+  default Map<Long, Long> getMalformedRowCounts() {
+    return Map.of();
   }
 
   /** Called when the batch has succeeded, also if it left rows unread; may still fail it. */

@@ -1,5 +1,6 @@
 package io.lineal.format.csv;
 
+import java.util.Map;
 import io.lineal.core.column.BytesColumnBuilder;
 import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.column.FlatColumn;
@@ -59,17 +60,21 @@ final class CsvColumn {
     if (builder instanceof BytesColumnBuilder text) {
       text.reserveBytes(sumLengths(fields, endIndex, stride));
     }
-    for (int index = fieldIndex; index < endIndex; index += stride) {
+    Map<Integer, String> malformedRows = input.getMalformedRecords();
+    for (int index = fieldIndex, row = 0; index < endIndex; index += stride, row++) {
       int start = fields.getStart(index);
       int end = fields.getEnd(index);
       byte kind = fields.getKind(index);
       if (isNull(bytes, start, end, kind)) {
         builder.appendNull();
+      } else if (isText && !malformedRows.isEmpty() && malformedRows.containsKey(row)) {
+        // Decoding replaces the bytes that are not UTF-8.
+        ((BytesColumnBuilder) builder).appendString(new String(fields.decodeField(bytes, index), StandardCharsets.UTF_8));
       } else if (kind == CsvTokenizer.ESCAPED && isText) {
         byte[] value = fields.decodeField(bytes, index);
         ((BytesColumnBuilder) builder).appendBytes(value, 0, value.length);
       } else if (!parser.appendValue(bytes, start, end, builder)) {
-        checkNullMarker(input, start, end);
+        handleMismatch(input, row, start, end);
         builder.appendNull();
       }
     }
@@ -95,8 +100,15 @@ final class CsvColumn {
     return nullValue != null && Arrays.equals(bytes, start, end, nullValue, 0, nullValue.length);
   }
 
-  private void checkNullMarker(TextInput input, int start, int end) {
-    if (!isNullMarker(new String(input.getBytes(), start, end - start, StandardCharsets.UTF_8))) {
+  /** A value that contradicts an inferred type shows a fault of the sample, not of the row. */
+  private void handleMismatch(TextInput input, int row, int start, int end) {
+    if (isNullMarker(new String(input.getBytes(), start, end - start, StandardCharsets.UTF_8))
+        || input.getMalformedRecords().containsKey(row)) {
+      return;
+    }
+    if (input.toleratesMalformedRows() && options.hasDeclaredSchema()) {
+      input.markMalformed(row);
+    } else {
       throw input.createError(
           start,
           ValueFormats.describeMismatch(

@@ -1,5 +1,8 @@
 package io.lineal.format.csv;
 
+import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.Collections;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CsvDialect;
 import io.lineal.format.text.TextInput;
@@ -24,9 +27,13 @@ final class CsvPreview {
   private int lastResult;
 
   private final int unparsedByteCount;
+  private final int parsedRowCount;
 
-  /** Parses the window of {@code input} from its position. */
-  CsvPreview(TextInput input, CsvDialect dialect, int maxRowCount, boolean skipsTitle) {
+  /**
+   * Parses the window of {@code input} from its position. If the input tolerates malformed rows, it
+   * omits them, except for a first row that {@code mayHaveHeader}.
+   */
+  CsvPreview(TextInput input, CsvDialect dialect, int maxRowCount, boolean skipsTitle, boolean mayHaveHeader) {
     this.dialect = dialect;
     tokenizer = new CsvTokenizer(dialect);
     bytes = input.getBytes();
@@ -34,10 +41,15 @@ final class CsvPreview {
     int start = input.getPosition();
     while (start < input.getLimit() && rows.size() < maxRowCount) {
       int firstField = tokenizer.getFieldCount();
-      lastResult = tokenizer.parseRecord(bytes, start, input.getLimit());
+      lastResult =
+          input.toleratesMalformedRows() && !(mayHaveHeader && rows.isEmpty())
+              ? tokenizer.parseLine(bytes, start, input.getLimit())
+              : tokenizer.parseRecord(bytes, start, input.getLimit());
       if (lastResult < 0) {
         tokenizer.truncateFields(firstField);
         break;
+      } else if (tokenizer.hasQuoteError()) {
+        tokenizer.truncateFields(firstField);
       } else if (tokenizer.areBlank(bytes, firstField)) {
         tokenizer.truncateFields(firstField);
         followsBlankRow = true;
@@ -52,6 +64,24 @@ final class CsvPreview {
     int titleRowCount = skipsTitle ? countTitleRows() : 0;
     titleRows = List.copyOf(rows.subList(0, titleRowCount));
     rows.subList(0, titleRowCount).clear();
+    parsedRowCount = rows.size();
+    if (input.toleratesMalformedRows() && !rows.isEmpty()) {
+      int fieldCount = findCommonFieldCount();
+      rows.subList(mayHaveHeader ? 1 : 0, rows.size()).removeIf(row -> row.fieldCount() != fieldCount);
+    }
+  }
+
+  /** Returns the most frequent number of fields; the larger one of a tie, as rows get truncated. */
+  private int findCommonFieldCount() {
+    return Collections.max(
+            rows.stream().collect(Collectors.groupingBy(Row::fieldCount, Collectors.counting())).entrySet(),
+            Map.Entry.<Integer, Long>comparingByValue().thenComparing(Map.Entry.comparingByKey()))
+        .getKey();
+  }
+
+  /** Returns the number of rows, including those omitted for their number of fields. */
+  int getParsedRowCount() {
+    return parsedRowCount;
   }
 
   CsvDialect getDialect() {

@@ -57,7 +57,7 @@ public final class CsvReader {
             .toArray();
   }
 
-  public static FileReader open(FileRequest request) {
+  public static TextReader open(FileRequest request) {
     TextInput input = new TextInput(request.file(), new ReadOptions(request.scan().options()));
     try {
       CsvReader reader = new CsvReader(request, input);
@@ -88,7 +88,12 @@ public final class CsvReader {
   private void checkEmpty(int field, int rowCount) {
     CsvTokenizer ranges = records.getFields();
     for (int index = field; index < rowCount * names.size(); index += names.size()) {
-      if (ranges.getStart(index) < ranges.getEnd(index)) {
+      if (ranges.getStart(index) == ranges.getEnd(index)) {
+        continue;
+      }
+      if (input.toleratesMalformedRows() && names.get(field).equals(ColumnMatcher.NO_COLUMN)) {
+        input.markMalformed(index / names.size());
+      } else {
         throw input.createError(
             ranges.getStart(index),
             names.get(field).equals(ColumnMatcher.NO_COLUMN)

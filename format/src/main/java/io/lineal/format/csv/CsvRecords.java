@@ -38,7 +38,9 @@ final class CsvRecords implements RecordSource {
     this.layout = layout;
     tokenizer = new CsvTokenizer(layout.dialect());
     columnCount = layout.names().size();
-    skipsEmptyRows = options.findFlag("skip_empty_rows");
+    Boolean option = options.findFlag("skip_empty_rows");
+    // Spark skips blank lines, and reads bare delimiters as NULLs.
+    skipsEmptyRows = option == null && input.toleratesMalformedRows() ? Boolean.valueOf(columnCount == 1) : option;
   }
 
   /** Returns the fields of the last group, row by row. */
@@ -57,7 +59,7 @@ final class CsvRecords implements RecordSource {
 
   @Override
   public boolean isSeekExact() {
-    return layout.dialect().quote() == ReadOptions.NO_CHARACTER;
+    return layout.dialect().quote() == ReadOptions.NO_CHARACTER || input.toleratesMalformedRows();
   }
 
   @Override
@@ -89,7 +91,10 @@ final class CsvRecords implements RecordSource {
       return;
     }
     input.seekTo(offset - 1);
-    input.skipLine(FilePrefix.LINE_ENDS);
+    input.skipLine(TextInput.LINE_ENDS);
+    if (input.toleratesMalformedRows()) {
+      return;
+    }
     while (input.getLimit() - input.getPosition() < LOOKAHEAD_BYTES && !input.isAtEnd()) {
       input.readMore();
     }
@@ -132,12 +137,13 @@ final class CsvRecords implements RecordSource {
     byte[] bytes = input.getBytes();
     int position = input.getPosition();
     int rowCount = 0;
+    boolean isTolerant = input.toleratesMalformedRows();
     tokenizer.truncateFields(0);
     while (position < end
         && rowCount < Page.TARGET_ROW_COUNT
         && tokenizer.getFieldCount() < MAX_GROUP_FIELDS) {
       int first = tokenizer.getFieldCount();
-      int next = tokenizer.parseRecord(bytes, position, input.getLimit());
+      int next = isTolerant ? tokenizer.parseLine(bytes, position, input.getLimit()) : tokenizer.parseRecord(bytes, position, input.getLimit());
       if (next == CsvTokenizer.INCOMPLETE) {
         break;
       } else if (next < 0) {
@@ -153,6 +159,10 @@ final class CsvRecords implements RecordSource {
                         : "a line of bare delimiters"));
       } else if (isSkipped(bytes, first)) {
         tokenizer.truncateFields(first);
+      } else if (isTolerant && (tokenizer.hasQuoteError() || !hasColumnCount(bytes, first) || !input.isValidLine(position, next))) {
+        tokenizer.resizeFields(first + columnCount, next);
+        input.markRecord(rowCount, position);
+        input.markMalformed(rowCount++);
       } else if (hasColumnCount(bytes, first)) {
         tokenizer.truncateFields(first + columnCount);
         if (layout.mayHaveLiteralQuotes()) {

@@ -105,11 +105,12 @@ public final class CsvSampler {
               byteCount,
               rowCount -> {
                 checker.checkRepeatedHeader(rowCount);
+                int[] rows = IntStream.range(0, rowCount).filter(row -> !input.getMalformedRecords().containsKey(row)).toArray();
                 for (int i = 0; i < columns.size(); i++) {
                   builders
                       .get(i)
-                      .appendRange(
-                          columns.get(i).convertRows(input, records, rowCount), 0, rowCount);
+                      .appendRows(
+                          columns.get(i).convertRows(input, records, rowCount), rows, 0, rows.length);
                 }
                 checker.checkTotals(rowCount);
               });
@@ -125,6 +126,11 @@ public final class CsvSampler {
     Map<String, MixedText> mixedTexts = new TreeMap<>();
     for (Field field : declared != null ? declared : listColumns()) {
       String name = field.name();
+      if (declared == null ? !options.getFlag("infer_types", true) : options.toleratesMalformedRows()) {
+        // The sample must not decide which values are malformed, so only options give a spelling.
+        schema.add(field);
+        continue;
+      }
       TypeDetector detector =
           new TypeDetector(name, collectValues(name), layout.dialect().delimiter(), options);
       Spelling spelling = detector.detectSpelling(declared == null ? null : field.type());

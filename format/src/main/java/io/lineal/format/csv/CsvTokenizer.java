@@ -31,6 +31,7 @@ final class CsvTokenizer {
   private byte[] kinds = new byte[128];
   private int fieldCount;
   private int errorPosition;
+  private boolean hasQuoteError;
 
   CsvTokenizer(CsvDialect dialect) {
     this.dialect = dialect;
@@ -71,10 +72,7 @@ final class CsvTokenizer {
   int parseRecord(byte[] bytes, int start, int limit) {
     int position = TextInput.skipByteOrderMark(bytes, start);
     while (true) {
-      if (fieldCount == kinds.length) {
-        kinds = Arrays.copyOf(kinds, 2 * fieldCount);
-        ranges = Arrays.copyOf(ranges, 4 * fieldCount);
-      }
+      reserveField();
       if (dialect.trims()) {
         position = skipSpaces(bytes, position);
       }
@@ -91,6 +89,56 @@ final class CsvTokenizer {
         position += bytes[end] == '\r' && bytes[position] == '\n' ? 1 : 0;
         return position > limit ? INCOMPLETE : position;
       }
+    }
+  }
+
+  /**
+   * Like {@link #parseRecord}, but the record ends with its line, so that a quote that is never closed
+   * affects no other row. The result is not {@link #MALFORMED}; see {@link #hasQuoteError}.
+   */
+  int parseLine(byte[] bytes, int start, int limit) {
+    int lineEnd = TextInput.LINE_ENDS.findNext(bytes, start);
+    int next = TextInput.skipLineBreak(bytes, lineEnd);
+    hasQuoteError = false;
+    if (next > limit) {
+      return INCOMPLETE;
+    }
+    int result = parseRecord(bytes, start, next);
+    // As in Spark, an unclosed quote takes the rest of the line, and a value with text after its
+    // closing quote is read as it is, up to the next delimiter.
+    while (result == MALFORMED) {
+      hasQuoteError = true;
+      int end = fieldEnds.findNext(bytes, errorPosition);
+      int openingQuote = getStart(--fieldCount) - 1;
+      addField(openingQuote, end, UNQUOTED);
+      result = end == lineEnd ? next : parseRecord(bytes, end + 1, next);
+    }
+    if (result == INCOMPLETE) {
+      hasQuoteError = true;
+      addField(errorPosition + 1, lineEnd, ESCAPED);
+      return next;
+    }
+    return result;
+  }
+
+  /** Returns whether the last line had an unclosed quote, or text after a closing quote. */
+  boolean hasQuoteError() {
+    return hasQuoteError;
+  }
+
+  /** Discards fields, or appends empty ones at {@code position}, until there are {@code count}. */
+  void resizeFields(int count, int position) {
+    while (fieldCount < count) {
+      reserveField();
+      addField(position, position, UNQUOTED);
+    }
+    fieldCount = count;
+  }
+
+  private void reserveField() {
+    if (fieldCount == kinds.length) {
+      kinds = Arrays.copyOf(kinds, 2 * fieldCount);
+      ranges = Arrays.copyOf(ranges, 4 * fieldCount);
     }
   }
 

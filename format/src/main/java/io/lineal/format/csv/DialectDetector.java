@@ -112,7 +112,7 @@ final class DialectDetector {
         input,
         dialect,
         maxRowCount,
-        options.findSkippedRowCount() == null && options.getFlag("header", true));
+        options.findSkippedRowCount() == null && options.getFlag("header", true), options.getFlag("header", true));
   }
 
   /** A file has one column only if no delimiter divides its first row. */
@@ -134,7 +134,7 @@ final class DialectDetector {
   }
 
   static boolean lacksRows(CsvPreview preview) {
-    return preview.getRows().size() < MIN_ROW_COUNT
+    return preview.getParsedRowCount() < MIN_ROW_COUNT
         && preview.getLastResult() >= CsvTokenizer.INCOMPLETE;
   }
 

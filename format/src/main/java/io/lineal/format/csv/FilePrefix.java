@@ -9,8 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The lines of a CSV file that are not parsed: those of skip_rows, and Excel's {@code sep=;}. */
 final class FilePrefix {
-  static final ByteSearch LINE_ENDS = ByteSearch.createWithLineFeed('\r', '\r');
-
   private FilePrefix() {}
 
   /** ASCII text in UTF-16 without a byte order mark is also valid UTF-8. */
@@ -30,7 +28,7 @@ final class FilePrefix {
     checkFirstCharacter(input);
     int skippedRowCount = Objects.requireNonNullElse(options.findSkippedRowCount(), 0);
     for (int i = 0; i < skippedRowCount && input.getPosition() < input.getLimit(); i++) {
-      input.skipLine(LINE_ENDS);
+      input.skipLine(TextInput.LINE_ENDS);
     }
     Byte declared = options.findCharacter("delimiter");
     int length = Math.min("sep=;\n".length(), input.getLimit() - input.getPosition());
@@ -39,7 +37,7 @@ final class FilePrefix {
     if (!start.matches("sep=[\\p{ASCII}&&[^\r\n]][\r\n]")) {
       return declared;
     }
-    input.skipLine(LINE_ENDS);
+    input.skipLine(TextInput.LINE_ENDS);
     return Objects.requireNonNullElse(declared, (byte) start.charAt(4));
   }
 }

@@ -77,7 +77,7 @@ final class LayoutValidator {
   }
 
   private CsvPreview parsePreview(CsvDialect dialect) {
-    return new CsvPreview(input, dialect, DialectDetector.MAX_ROW_COUNT, layout.hasTitle());
+    return new CsvPreview(input, dialect, DialectDetector.MAX_ROW_COUNT, layout.hasTitle(), layout.hasHeader());
   }
 
   private void checkHeader() {
@@ -131,13 +131,14 @@ final class LayoutValidator {
 
   /**
    * Logs gain trailing fields over time, so with header=false a file may lack the last declared
-   * columns. A single field more likely means that the file has another delimiter.
+   * columns. A single field more likely means that the file has another delimiter. Where malformed rows are tolerated, a short row is one, as in Spark.
    */
   private int countColumns(CsvPreview.Row first) {
     boolean mayLackColumns =
         options.hasDeclaredSchema()
             && options.findFlag("header") != null
             && !layout.hasTrailingDelimiter()
+            && !input.toleratesMalformedRows()
             && first.fieldCount() > 1;
     return mayLackColumns
         ? Math.min(first.fieldCount(), layout.columnCount())

@@ -15,12 +15,15 @@ import io.lineal.format.text.TextReader;
 import java.util.List;
 
 /** Converts the objects of one JSON file to the columns of a scan. */
-public final class JsonReader {
+public final class JsonReader implements TolerantLines.RowSink {
   private final DataType rowType;
   private final ObjectDecoder decoder;
 
   /** The field of {@code rowType} for each requested column, which may be requested twice. */
   private final List<Integer> fieldIndexes;
+
+  /** The page's rows before its last malformed line; a builder cannot discard a partial row. */
+  private ColumnBuilder earlierRows;
 
   private StructColumnBuilder rows;
 
@@ -32,20 +35,44 @@ public final class JsonReader {
         new ObjectDecoder(
             "", rowType.children(), request.scan().schema(), options, request.requiresAllValues());
     rows = (StructColumnBuilder) ColumnBuilder.create(rowType);
+    earlierRows = ColumnBuilder.create(rowType);
   }
 
-  public static FileReader open(FileRequest request) {
+  public static TextReader open(FileRequest request) {
     ReadOptions options = new ReadOptions(request.scan().options());
     JsonReader reader = new JsonReader(request, options);
     TextInput input = new TextInput(request.file(), options);
     return new TextReader(
         request,
         input,
-        new JsonRecords(input, scanner -> reader.decoder.readObject(scanner, reader.rows)),
+        options.toleratesMalformedRows()
+            ? new JsonRecords(input, new TolerantLines(input, reader, options.hasDeclaredSchema(), false))
+            : new JsonRecords(input, reader::readObject),
         reader::buildPage);
   }
 
+  @Override
+  public void readObject(JsonScanner scanner) {
+    decoder.readObject(scanner, rows);
+  }
+
+  @Override
+  public void appendNullRow() {
+    rows.appendNull();
+  }
+
+  @Override
+  public void truncateRows(int rowCount) {
+    earlierRows.appendRange(rows.build(), 0, rowCount - earlierRows.getRowCount());
+    rows = (StructColumnBuilder) ColumnBuilder.create(rowType);
+  }
+
   private Page buildPage(int rowCount) {
+    if (earlierRows.getRowCount() > 0) {
+      truncateRows(rowCount);
+      rows = (StructColumnBuilder) earlierRows;
+      earlierRows = ColumnBuilder.create(rowType);
+    }
     List<Column> columns = rows.build().fields();
     rows = (StructColumnBuilder) ColumnBuilder.create(rowType);
     // The next page is probably as large, so this saves growing its arrays step by step.

@@ -1,5 +1,6 @@
 package io.lineal.format.json;
 
+import org.jspecify.annotations.Nullable;
 import io.lineal.core.column.Page;
 import io.lineal.format.text.ByteSearch;
 import io.lineal.format.text.RecordSource;
@@ -15,15 +16,26 @@ final class JsonRecords implements RecordSource {
 
   private final TextInput input;
   private final Consumer<JsonScanner> objectReader;
+  private final @Nullable TolerantLines tolerantLines;
   private final boolean isLineBased;
   private final JsonScanner scanner;
   private boolean isInArray;
 
   /** Creates a source that calls {@code objectReader} to consume each object. */
   JsonRecords(TextInput input, Consumer<JsonScanner> objectReader) {
+    this(input, objectReader, null);
+  }
+
+  /** Creates a source that passes each line to {@code lines}, whatever the file starts with. */
+  JsonRecords(TextInput input, TolerantLines lines) {
+    this(input, _ -> {}, lines);
+  }
+
+  private JsonRecords(TextInput input, Consumer<JsonScanner> objectReader, @Nullable TolerantLines tolerantLines) {
     this.input = input;
     this.objectReader = objectReader;
-    isLineBased = hasSingleLineStart();
+    this.tolerantLines = tolerantLines;
+    isLineBased = tolerantLines != null || hasSingleLineStart();
     scanner = new JsonScanner(input, !isLineBased);
   }
 
@@ -65,6 +77,9 @@ final class JsonRecords implements RecordSource {
     }
     int count = 0;
     while (scanner.getPosition() < Math.min(end, completeEnd) && count < Page.TARGET_ROW_COUNT) {
+      if (tolerantLines != null) {
+        count = tolerantLines.readLine(scanner, count);
+      }
       while (scanner.peekToken() != '\n') {
         readObject(count++);
       }

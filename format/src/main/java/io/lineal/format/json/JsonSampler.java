@@ -1,5 +1,7 @@
 package io.lineal.format.json;
 
+import io.lineal.format.scan.ParseMode;
+import java.util.ArrayList;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.SchemaGuesses;
@@ -21,7 +23,31 @@ import java.util.TreeMap;
 
 /** Infers the schema of JSON files from samples of their objects. */
 public final class JsonSampler {
-  private record FileTypes(String uri, ObservedType types, TextSampling.Extent extent) {}
+  private record FileTypes(String uri, Observer observer, TextSampling.Extent extent) {
+    ObservedType types() {
+      return observer.types;
+    }
+  }
+
+  private static final class Observer implements TolerantLines.RowSink {
+    final ObservedType types = new ObservedType("");
+    boolean hasMalformedLine;
+
+    @Override
+    public void readObject(JsonScanner scanner) {
+      types.observeValue(scanner);
+    }
+
+    @Override
+    public void appendNullRow() {
+      hasMalformedLine = true;
+    }
+
+    @Override
+    public void truncateRows(int rowCount) {
+      // It has been given no part of a malformed line.
+    }
+  }
 
   private JsonSampler() {}
 
@@ -31,7 +57,7 @@ public final class JsonSampler {
         ParallelReads.readFiles(store, files, file -> observeFile(file, options, byteCount));
     ObservedType merged = new ObservedType("");
     samples.forEach(sample -> merged.mergeType(sample.types()));
-    List<Field> schema = Objects.requireNonNullElseGet(options.findSchema(), merged::inferFields);
+    List<Field> schema = Objects.requireNonNullElseGet(options.findSchema(), () -> inferSchema(merged, samples, options));
     Map<String, String> detected = new TreeMap<>();
     Map<String, MixedText> mixedTexts = new TreeMap<>();
     if (!options.hasDeclaredSchema()) {
@@ -56,19 +82,34 @@ public final class JsonSampler {
         null);
   }
 
+  /** As in Spark, the corrupt record is a column only if a line is malformed. */
+  private static List<Field> inferSchema(ObservedType merged, List<FileTypes> samples, ReadOptions options) {
+    List<Field> fields = new ArrayList<>(merged.inferFields());
+    if (options.getMode() == ParseMode.PERMISSIVE
+        && samples.stream().anyMatch(sample -> sample.observer().hasMalformedLine)
+        && fields.stream().noneMatch(options::isCorruptRecordField)) {
+      fields.addFirst(options.getCorruptRecordField());
+    }
+    return fields;
+  }
+
   private static String describeRemedy(String path) {
     return "Declare the type with the option schema, or set the option format.%s=text to use text order"
         .formatted(path);
   }
 
   private static FileTypes observeFile(PinnedFile file, ReadOptions options, long byteCount) {
-    ObservedType types = new ObservedType("");
+    Observer observer = new Observer();
     try (TextInput input = new TextInput(file, options)) {
+      JsonRecords records =
+          options.toleratesMalformedRows()
+              ? new JsonRecords(input, new TolerantLines(input, observer, false, true))
+              : new JsonRecords(input, observer::readObject);
       return new FileTypes(
           file.getUri(),
-          types,
+          observer,
           TextSampling.readSample(
-              input, new JsonRecords(input, types::observeValue), options, byteCount, _ -> {}));
+              input, records, options, byteCount, _ -> {}));
     }
   }
 

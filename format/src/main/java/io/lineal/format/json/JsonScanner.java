@@ -23,6 +23,23 @@ final class JsonScanner {
     FRACTION
   }
 
+  /** What an error in the text does. */
+  enum ErrorHandling {
+    /** It fails the job, with a position that takes a pass over the file to find. */
+    REPORT,
+    /** It throws {@link MalformedTextException}. */
+    SIGNAL,
+    /** The same, and the innermost field of an object that contains the error is NULL. */
+    NULL_FIELD
+  }
+
+  /** It has no stack trace, because every line of a file may cause one. */
+  static final class MalformedTextException extends RuntimeException {
+    MalformedTextException() {
+      super(null, null, false, false);
+    }
+  }
+
   private static final int MAX_DEPTH = 100;
   private static final ByteSearch STRING_ENDS = ByteSearch.createWithLineFeed('"', '\\');
   private static final int NULL_WORD = 'n' | 'u' << 8 | 'l' << 16 | 'l' << 24;
@@ -38,6 +55,8 @@ final class JsonScanner {
   private byte[] bytes;
   private int position;
   private int depth;
+  private ErrorHandling errorHandling = ErrorHandling.REPORT;
+  private int nulledFieldCount;
 
   private byte[] text;
   private int textStart;
@@ -54,6 +73,39 @@ final class JsonScanner {
   void moveTo(int index) {
     bytes = input.getBytes();
     position = index;
+  }
+
+  /** Moves to an index outside any value, also after an error. */
+  void restartAt(int index, ErrorHandling handling) {
+    moveTo(index);
+    depth = 0;
+    nulledFieldCount = 0;
+    errorHandling = handling;
+  }
+
+  boolean nullsMalformedFields() {
+    return errorHandling == ErrorHandling.NULL_FIELD;
+  }
+
+  /** Returns the number of values that {@link #tryReadValue} has skipped. */
+  int getNulledFieldCount() {
+    return nulledFieldCount;
+  }
+
+  /** Skips the next value, whose syntax must be valid, if {@code reader} finds it malformed. */
+  boolean tryReadValue(Runnable reader) {
+    int start = position;
+    int startDepth = depth;
+    try {
+      reader.run();
+      return true;
+    } catch (MalformedTextException e) {
+      position = start;
+      depth = startDepth;
+      nulledFieldCount++;
+      skipValue();
+      return false;
+    }
   }
 
   byte[] getBytes() {
@@ -105,7 +157,7 @@ final class JsonScanner {
       return false;
     }
     if (++depth > MAX_DEPTH) {
-      throw input.createError(
+      throw createError(
           position, "the value is nested more than " + MAX_DEPTH + " levels deep");
     }
     return true;
@@ -189,13 +241,13 @@ final class JsonScanner {
     }
   }
 
-  LinealException createError(int index, String reason) {
-    return input.createError(index, reason);
+  RuntimeException createError(int index, String reason) {
+    return errorHandling == ErrorHandling.REPORT ? input.createError(index, reason) : new MalformedTextException();
   }
 
-  LinealException createSyntaxError(String expected) {
-    int end = ByteSearch.createWithLineFeed('\r', '\r').findNext(bytes, position);
-    return input.createError(
+  RuntimeException createSyntaxError(String expected) {
+    int end = TextInput.LINE_ENDS.findNext(bytes, position);
+    return createError(
         position,
         "expected "
             + expected

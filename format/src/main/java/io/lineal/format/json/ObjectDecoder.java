@@ -69,6 +69,8 @@ final class ObjectDecoder {
     int row = builder.getRowCount();
     int valueCount = 0;
     Key key = objectStart;
+    // A malformed object leaves its values behind.
+    fallbackValues.clear();
     for (boolean hasItem = scanner.startItems('}'); hasItem; hasItem = scanner.continueItems('}')) {
       int keyStart = scanner.getPosition();
       Key predicted = key.successor;
@@ -82,8 +84,7 @@ final class ObjectDecoder {
         fallbackValues.add(new FallbackValue(key.fieldIndex, scanner.getPosition()));
         scanner.skipValue();
       } else {
-        readField(scanner, builder, key.fieldIndex, keyStart);
-        valueCount++;
+        valueCount += readField(scanner, builder, key.fieldIndex, keyStart);
       }
     }
     if (!fallbackValues.isEmpty()) {
@@ -98,10 +99,27 @@ final class ObjectDecoder {
     builder.finishRow();
   }
 
-  private void readField(
+  /** Returns the number of values appended. */
+  private int readField(
       JsonScanner scanner, StructColumnBuilder builder, int fieldIndex, int errorPosition) {
     ColumnBuilder fieldBuilder = builder.getFieldBuilder(fieldIndex);
-    if (fieldBuilder.getRowCount() != builder.getRowCount()) {
+    boolean isRepeated = fieldBuilder.getRowCount() != builder.getRowCount();
+    if (!scanner.nullsMalformedFields()) {
+      readValue(scanner, fieldBuilder, fieldIndex, isRepeated, errorPosition);
+      return 1;
+    }
+    // A malformed array or map leaves a part of itself in its builder.
+    ColumnBuilder value = ColumnBuilder.create(fields.get(fieldIndex).type());
+    if (!scanner.tryReadValue(() -> readValue(scanner, value, fieldIndex, isRepeated, errorPosition))) {
+      return 0;
+    }
+    fieldBuilder.appendRow(value.build(), 0);
+    return 1;
+  }
+
+  private void readValue(
+      JsonScanner scanner, ColumnBuilder fieldBuilder, int fieldIndex, boolean isRepeated, int errorPosition) {
+    if (isRepeated) {
       throw scanner.createError(
           errorPosition,
           "the object has the key '%s' twice, ignoring letter case. If the spellings differ, select one with the option schema"
@@ -115,13 +133,12 @@ final class ObjectDecoder {
     int objectEnd = scanner.getPosition();
     fallbackValues.removeIf(
         value -> builder.getFieldBuilder(value.fieldIndex()).getRowCount() > builder.getRowCount());
+    int valueCount = 0;
     for (FallbackValue value : fallbackValues) {
       scanner.moveTo(value.position());
-      readField(scanner, builder, value.fieldIndex(), value.position());
+      valueCount += readField(scanner, builder, value.fieldIndex(), value.position());
     }
     scanner.moveTo(objectEnd);
-    int valueCount = fallbackValues.size();
-    fallbackValues.clear();
     return valueCount;
   }
 

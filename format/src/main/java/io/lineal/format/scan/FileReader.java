@@ -35,6 +35,11 @@ public interface FileReader extends AutoCloseable {
     return LongStream.range(getNextRow() - rowCount, getNextRow()).toArray();
   }
 
+  /** Returns the number of malformed rows that the ranges so far had, dropped ones included. */
+  default long getMalformedRowCount() {
+    return 0;
+  }
+
   /** Returns the size of the pages and dictionaries that the reader holds. */
   default long getRetainedBytes() {
     return 0;

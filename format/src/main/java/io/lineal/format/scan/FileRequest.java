@@ -24,6 +24,10 @@ public record FileRequest(
     long endOffset,
     long taskBytes,
     int taskCount) {
+  public FileRequest withColumns(List<Integer> newColumns) {
+    return new FileRequest(scan, file, partitionValues, newColumns, startOffset, endOffset, taskBytes, taskCount);
+  }
+
   /**
    * Returns whether dropping a value that has no column would lose data unnoticed, as in {@code
    * SELECT *}.

@@ -43,7 +43,9 @@ public record ReadOptions(Map<String, String> values) {
   private static final List<String> COMMON_NAMES =
       List.of("schema", "sample_files", "time_zone", "skip_empty_files");
   private static final List<String> TEXT_NAMES =
-      List.of("sample_bytes", "encoding", "split", "date_format", "timestamp_format");
+      List.of("sample_bytes", "encoding", "split", "mode", "max_malformed_rows");
+  private static final List<String> TYPED_TEXT_NAMES =
+      List.of("date_format", "timestamp_format", "corrupt_record_column");
   private static final List<String> CSV_NAMES =
       List.of(
           "delimiter",
@@ -56,22 +58,30 @@ public record ReadOptions(Map<String, String> values) {
           "null_value",
           "decimal_separator",
           "skip_empty_rows",
-          "check_rows");
+          "check_rows",
+          "infer_types");
   private static final long MAX_SAMPLE_BYTES = 256 << 20;
 
   /** Throws INVALID_ARGUMENT for an option that {@code format} does not have. */
   public void checkNames(FileFormat format) {
     List<String> names = new ArrayList<>(COMMON_NAMES);
-    names.addAll(format == FileFormat.PARQUET ? List.of("truncate_nanoseconds") : TEXT_NAMES);
+    boolean isTypedText = format == FileFormat.CSV || format == FileFormat.JSON_LINES;
+    names.addAll(format == FileFormat.PARQUET ? List.of("truncate_nanoseconds") : List.of());
+    names.addAll(isTypedText || format == FileFormat.TEXT ? TEXT_NAMES : List.of());
+    names.addAll(isTypedText ? TYPED_TEXT_NAMES : List.of());
     names.addAll(format == FileFormat.CSV ? CSV_NAMES : List.of());
     for (String name : values.keySet()) {
-      if (!names.contains(name)
-          && (format == FileFormat.PARQUET || !name.startsWith(COLUMN_FORMAT_PREFIX))) {
+      if (!names.contains(name) && !(isTypedText && name.startsWith(COLUMN_FORMAT_PREFIX))) {
         throw new LinealException(
             ErrorCode.INVALID_ARGUMENT,
             "Unknown option '%s'; the options of %s files are %s"
                 .formatted(name, format, String.join(", ", names)));
       }
+    }
+    if (getMaxMalformedRowCount() < Long.MAX_VALUE && !toleratesMalformedRows()) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The option max_malformed_rows needs mode=PERMISSIVE or mode=DROPMALFORMED");
     }
   }
 
@@ -104,7 +114,37 @@ public record ReadOptions(Map<String, String> values) {
     return values.containsKey("schema");
   }
 
+  public ParseMode getMode() {
+    return Objects.requireNonNullElse(
+        parseOption("mode", "FAILFAST, PERMISSIVE or DROPMALFORMED", text -> ParseMode.valueOf(text.toUpperCase(Locale.ROOT))),
+        ParseMode.FAILFAST);
+  }
+
+  public boolean toleratesMalformedRows() {
+    return getMode() != ParseMode.FAILFAST;
+  }
+
+  public long getMaxMalformedRowCount() {
+    Long count = parseOption("max_malformed_rows", "a number of rows", text -> Optional.of(Long.parseLong(text)).filter(value -> value >= 0).orElse(null));
+    return Objects.requireNonNullElse(count, Long.MAX_VALUE);
+  }
+
+  public Field getCorruptRecordField() {
+    return new Field(values.getOrDefault("corrupt_record_column", "_corrupt_record"), DataType.STRING);
+  }
+
+  /** Without the option mode, no column is special. */
+  public boolean isCorruptRecordField(Field field) {
+    return values.containsKey("mode") && field.name().equalsIgnoreCase(getCorruptRecordField().name());
+  }
+
+  /** Returns the declared columns that files can have, which excludes the corrupt record. */
   public @Nullable List<Field> findSchema() {
+    List<Field> declared = findDeclaredSchema();
+    return declared == null ? null : declared.stream().filter(field -> !isCorruptRecordField(field)).toList();
+  }
+
+  public @Nullable List<Field> findDeclaredSchema() {
     return parseOption(
         "schema",
         "columns with distinct names, such as 'id BIGINT, name STRING'",

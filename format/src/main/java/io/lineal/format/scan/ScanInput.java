@@ -1,5 +1,7 @@
 package io.lineal.format.scan;
 
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.FlatColumn;
@@ -57,6 +59,7 @@ public final class ScanInput implements TaskInput {
   private final Map<Integer, PinnedFile> files = new HashMap<>();
 
   private final Map<Integer, ReadAhead> readAheads = new HashMap<>();
+  private final Map<Long, Long> malformedRowCounts = new HashMap<>();
   private TableScan scan;
   private Set<Integer> transientColumns = Set.of();
   private int fileIndex;
@@ -124,6 +127,9 @@ public final class ScanInput implements TaskInput {
           reader.setTransientColumns(transientColumns);
         }
         Page page = reader.readPage(start, end);
+        if (reader.getMalformedRowCount() > 0) {
+          malformedRowCounts.put(hashUri(file.uri()), reader.getMalformedRowCount());
+        }
         if (page != null) {
           page = addRowKeys(addAddresses(addPartitionValues(page)));
           return scan.hasRowIds() ? addRowIds(page, fileRowId + reader.getNextRow()) : page;
@@ -138,6 +144,17 @@ public final class ScanInput implements TaskInput {
       advanceFile();
     }
     return null;
+  }
+
+  @Override
+  public Map<Long, Long> getMalformedRowCounts() {
+    return malformedRowCounts;
+  }
+
+  /** A file's index would not identify it, because each scan of a table has its own list. */
+  private static long hashUri(String uri) {
+    UUID hash = UUID.nameUUIDFromBytes(uri.getBytes(StandardCharsets.UTF_8));
+    return hash.getMostSignificantBits() ^ hash.getLeastSignificantBits();
   }
 
   /** Returns the file of the last page. */

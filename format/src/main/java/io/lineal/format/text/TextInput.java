@@ -1,5 +1,7 @@
 package io.lineal.format.text;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.format.scan.PinnedFile;
@@ -17,6 +19,7 @@ import java.util.Arrays;
  */
 public final class TextInput implements AutoCloseable {
   public static final int PADDING = 32;
+  public static final ByteSearch LINE_ENDS = ByteSearch.createWithLineFeed('\r', '\r');
 
   private static final int WINDOW_BYTES = 512 << 10;
   private static final int MAX_RECORD_BYTES = 128 << 20;
@@ -24,6 +27,13 @@ public final class TextInput implements AutoCloseable {
   private final TextFile file;
   private final CharsetDecoder validator = StandardCharsets.UTF_8.newDecoder();
   private final CharBuffer discardedCharacters = CharBuffer.allocate(4096);
+
+  /** The record source then validates the encoding, line by line. */
+  private final boolean toleratesMalformedRows;
+
+  /** The text of the malformed records of the current group, by record index. */
+  private final NavigableMap<Integer, String> malformedRecords = new TreeMap<>();
+
   private byte[] bytes;
   private long[] recordOffsets = new long[16];
   private long windowOffset;
@@ -35,6 +45,7 @@ public final class TextInput implements AutoCloseable {
   /** Opens the file and loads its first window. */
   public TextInput(PinnedFile input, ReadOptions options) {
     file = new TextFile(input, options.getEncoding());
+    toleratesMalformedRows = options.toleratesMalformedRows();
     bytes =
         new byte
             [(int) (file.isSeekable() ? Math.min(input.getSize() + 1, WINDOW_BYTES) : WINDOW_BYTES)
@@ -42,7 +53,9 @@ public final class TextInput implements AutoCloseable {
     readMore();
     position = skipByteOrderMark(bytes, 0);
     // A file in another encoding should be reported as such, and not by its apparent syntax.
-    checkEncoding(position, Math.min(limit, position + 4096));
+    if (!toleratesMalformedRows || (bytes[0] & 0xFE) == 0xFE) {
+      checkEncoding(position, Math.min(limit, position + 4096));
+    }
   }
 
   /** Returns the index after a byte order mark at {@code start} of a window, or {@code start}. */
@@ -93,6 +106,34 @@ public final class TextInput implements AutoCloseable {
       recordOffsets = Arrays.copyOf(recordOffsets, 2 * recordIndex);
     }
     recordOffsets[recordIndex] = windowOffset + windowIndex;
+    if (recordIndex == 0) {
+      malformedRecords.clear();
+    }
+  }
+
+  public boolean toleratesMalformedRows() {
+    return toleratesMalformedRows;
+  }
+
+  /** Notes that a marked record, which is on the line {@code start .. end)}, is malformed. */
+  public void markMalformed(int recordIndex, int start, int end) {
+    malformedRecords.put(recordIndex, new String(bytes, start, end - start, StandardCharsets.UTF_8));
+  }
+
+  /** Notes that a marked record, which is a whole line, is malformed. */
+  public void markMalformed(int recordIndex) {
+    int start = clampOffset(recordOffsets[recordIndex]);
+    markMalformed(recordIndex, start, LINE_ENDS.findNext(bytes, start));
+  }
+
+  /** Returns the lines of the last group's malformed records, by record index. */
+  public NavigableMap<Integer, String> getMalformedRecords() {
+    return malformedRecords;
+  }
+
+  /** Returns whether a line, with its line break, is UTF-8 and not the zeros left by a crash. */
+  public boolean isValidLine(int start, int end) {
+    return findInvalidByte(start, end) < 0 && !(endsWithZeroByte && isAtEnd && end == limit);
   }
 
   /** Returns the offsets in the text of the first {@code recordCount} records of the last group. */
@@ -117,11 +158,13 @@ public final class TextInput implements AutoCloseable {
 
   /** Moves the position forward over text, which must be valid UTF-8. */
   public void consumeText(int newPosition) {
-    checkEncoding(position, newPosition);
-    if (endsWithZeroByte && isAtEnd && newPosition == limit) {
-      throw createError(
-          limit - 2,
-          "the file ends with a zero byte, so its last blocks may not have been written. Restore the file");
+    if (!toleratesMalformedRows) {
+      checkEncoding(position, newPosition);
+      if (endsWithZeroByte && isAtEnd && newPosition == limit) {
+        throw createError(
+            limit - 2,
+            "the file ends with a zero byte, so its last blocks may not have been written. Restore the file");
+      }
     }
     position = newPosition;
   }
@@ -181,6 +224,14 @@ public final class TextInput implements AutoCloseable {
     position = Math.min(end + 1, limit);
   }
 
+  /**
+   * Returns the index after the LF, CRLF or CR at {@code lineEnd}. It exceeds the limit if the window
+   * does not have the whole line.
+   */
+  public static int skipLineBreak(byte[] window, int lineEnd) {
+    return lineEnd + (window[lineEnd] == '\r' && window[lineEnd + 1] == '\n' ? 2 : 1);
+  }
+
   /** Returns the error for malformed text at an index of the window. */
   public LinealException createError(int index, String reason) {
     return new LinealException(
@@ -202,18 +253,23 @@ public final class TextInput implements AutoCloseable {
     file.close();
   }
 
-  /** Accepts an incomplete character at the end. */
-  private void checkEncoding(int start, int end) {
+  /** Returns -1 for valid text, which may end with an incomplete character. */
+  private int findInvalidByte(int start, int end) {
     ByteBuffer text = ByteBuffer.wrap(bytes, start, end - start);
     CoderResult result;
     do {
       result = validator.reset().decode(text, discardedCharacters.clear(), false);
     } while (result.isOverflow());
-    if (result.isError()) {
+    return result.isError() ? text.position() : -1;
+  }
+
+  private void checkEncoding(int start, int end) {
+    int index = findInvalidByte(start, end);
+    if (index >= 0) {
       throw createError(
-          text.position(),
+          index,
           "byte 0x%02X is not valid UTF-8. Name the file's character set with the option encoding, such as UTF-16 or windows-1252"
-              .formatted(bytes[text.position()]));
+              .formatted(bytes[index]));
     }
   }
 }

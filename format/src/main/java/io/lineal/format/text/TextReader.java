@@ -1,5 +1,6 @@
 package io.lineal.format.text;
 
+import java.util.Map;
 import io.lineal.core.column.Page;
 import io.lineal.format.scan.FileReader;
 import io.lineal.format.scan.FileRequest;
@@ -39,6 +40,11 @@ public final class TextReader implements FileReader {
   @Override
   public long[] getRowPositions(int rowCount) {
     return input.getRecordOffsets(rowCount);
+  }
+
+  /** Returns the lines of the last page's malformed rows, by row. */
+  Map<Integer, String> getMalformedRows() {
+    return input.getMalformedRecords();
   }
 
   @Override

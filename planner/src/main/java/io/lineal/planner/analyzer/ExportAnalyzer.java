@@ -49,7 +49,7 @@ final class ExportAnalyzer {
     Relation rows =
         switch (format.format()) {
           case PARQUET -> typed;
-          case JSON_LINES ->
+          default ->
               RewrittenTable.projectValues(
                   typed, List.of("line"), List.of(formatJson(typed)), context);
           case CSV ->

@@ -46,7 +46,7 @@ public record EndedJob(
             status.rollbackCount(),
             List.of(),
             List.of(),
-            status.outputs(),
+            status.outputs(), status.malformedRowCounts(),
             null,
             false),
         endTimeMillis,

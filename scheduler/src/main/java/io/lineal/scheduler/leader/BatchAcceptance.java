@@ -1,5 +1,6 @@
 package io.lineal.scheduler.leader;
 
+import io.lineal.scheduler.state.MalformedTotals;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
@@ -169,6 +170,9 @@ final class BatchAcceptance {
     run.failures
         .recordSuccess(worker, tasks)
         .forEach((workerId, error) -> excludeWorker(job, workerId, error));
+    if (run.attempt.getMalformedTotals().stream().anyMatch(MalformedTotals::exceedsMaximum)) {
+      job.markChanged();
+    }
     if (replaced == null && run.attempt.isSealed()) {
       sealAttempt(run);
     }

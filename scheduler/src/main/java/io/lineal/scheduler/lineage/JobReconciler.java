@@ -1,5 +1,6 @@
 package io.lineal.scheduler.lineage;
 
+import io.lineal.scheduler.state.MalformedTotals;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.StageAttempt;
@@ -88,6 +89,12 @@ public final class JobReconciler {
   private void reconcileJob(JobRun job) {
     job.runnableStages.clear();
     job.blockedStages.clear();
+    String excess = MalformedTotals.findExcess(job.state);
+    // A commit in progress belongs to earlier statements, and its end changes the job again.
+    if (excess != null && !job.state.isPublishing()) {
+      lifecycle.stopJob(job, ErrorCode.CORRUPT_INPUT, excess);
+      return;
+    }
     for (StageRun run : job.getRuns()) {
       if (run.attempt.refutesSpeculation() && config.isEnabled(Protection.SPECULATION_CHECK)) {
         rollbacks.rollBackSpeculation(run);

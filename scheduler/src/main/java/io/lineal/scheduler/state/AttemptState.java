@@ -1,5 +1,6 @@
 package io.lineal.scheduler.state;
 
+import io.lineal.core.task.MalformedCounts;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.SkewSplit;
 import io.lineal.core.message.StageAttempt;
@@ -33,6 +34,7 @@ public final class AttemptState {
   private final PartitionStatistics partitionStatistics;
   private final Histogram taskNanos = new Histogram();
   private final Histogram taskRowCounts = new Histogram();
+  private final Map<Integer, MalformedTotals> malformedByScan = new TreeMap<>();
   private final long startTimeMillis;
   private long sealTimeMillis;
   private int acceptedTaskCount;
@@ -95,6 +97,9 @@ public final class AttemptState {
     partitionStatistics.addSizes(report.partitionSizes());
     metrics = metrics.add(report.metrics());
     duplicateSum = duplicateSum.add(report.results().duplicateSum());
+    for (MalformedCounts counts : report.results().malformedCounts()) {
+      malformedByScan.computeIfAbsent(counts.scanIndex(), _ -> new MalformedTotals(counts)).addBatch(counts);
+    }
     acceptedTaskCount += taskCount;
   }
 
@@ -211,6 +216,10 @@ public final class AttemptState {
 
   public PartitionStatistics getPartitionStatistics() {
     return partitionStatistics;
+  }
+
+  public Collection<MalformedTotals> getMalformedTotals() {
+    return malformedByScan.values();
   }
 
   public Histogram getTaskNanos() {

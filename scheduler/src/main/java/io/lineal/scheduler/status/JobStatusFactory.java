@@ -1,5 +1,6 @@
 package io.lineal.scheduler.status;
 
+import io.lineal.scheduler.state.MalformedTotals;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.client.StageStatus;
@@ -83,6 +84,7 @@ public final class JobStatusFactory {
         stages,
         List.copyOf(job.getTimeline()),
         outputs,
+        MalformedTotals.countRowsByTable(job),
         resultSchema,
         false);
   }

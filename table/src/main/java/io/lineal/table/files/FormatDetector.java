@@ -73,7 +73,7 @@ final class FormatDetector {
       if (format == null) {
         throw new LinealException(
             ErrorCode.INVALID_ARGUMENT,
-            "Table option format=%s is an unsupported format; use parquet, csv or json"
+            "Table option format=%s is an unsupported format; use parquet, csv, json or text"
                 .formatted(option));
       }
       return format;

@@ -1,0 +1,107 @@
+package io.lineal.format.json;
+
+import io.lineal.format.text.TextInput;
+import io.lineal.format.text.ByteSearch;
+import java.util.function.Consumer;
+import io.lineal.format.json.JsonScanner.ErrorHandling;
+import io.lineal.format.json.JsonScanner.MalformedTextException;
+
+/**
+ * Reads lines of JSON and marks the malformed ones. A line is parsed once, and only after an error
+ * again: first for its syntax, and then for the values that fit their columns.
+ */
+final class TolerantLines {
+  /** Receives the rows of the current group. */
+  interface RowSink {
+    void readObject(JsonScanner scanner);
+
+    void appendNullRow();
+
+    /** Discards all after the first {@code rowCount} rows, including a partly read object. */
+    void truncateRows(int rowCount);
+  }
+
+  private static final ByteSearch LINE_FEEDS = ByteSearch.createWithLineFeed('\n', '\n');
+
+  private final TextInput input;
+  private final RowSink sink;
+
+  /** A value that contradicts an inferred schema shows a fault of the sample, not of the row. */
+  private final ErrorHandling mismatchHandling;
+
+  /** Whether the sink is given only lines of valid syntax, because it cannot discard rows. */
+  private final boolean checksSyntaxFirst;
+
+  private int rowCount;
+  private int lineStart;
+  private int lineEnd;
+
+  TolerantLines(TextInput input, RowSink sink, boolean hasDeclaredSchema, boolean checksSyntaxFirst) {
+    this.input = input;
+    this.sink = sink;
+    this.checksSyntaxFirst = checksSyntaxFirst;
+    mismatchHandling = hasDeclaredSchema ? ErrorHandling.NULL_FIELD : ErrorHandling.REPORT;
+  }
+
+  /** Moves the scanner to the line's line feed, and returns the group's new row count. */
+  int readLine(JsonScanner scanner, int firstRow) {
+    lineStart = scanner.getPosition();
+    lineEnd = LINE_FEEDS.findNext(input.getBytes(), lineStart);
+    rowCount = firstRow;
+    boolean isValidText = input.isValidLine(lineStart, lineEnd + 1);
+    if (checksSyntaxFirst || !isValidText || !tryReadObjects(scanner, ErrorHandling.SIGNAL, this::readRow)) {
+      rowCount = firstRow;
+      sink.truncateRows(firstRow);
+      if (isValidText && tryReadObjects(scanner, ErrorHandling.SIGNAL, JsonScanner::skipValue)) {
+        var _ = tryReadObjects(scanner, mismatchHandling, this::readRow);
+      } else {
+        input.markRecord(rowCount, lineStart);
+        sink.appendNullRow();
+        markMalformed();
+        rowCount++;
+      }
+    }
+    scanner.moveTo(lineEnd);
+    return rowCount;
+  }
+
+  /** As in Spark, a line may be an array of objects. */
+  private boolean tryReadObjects(JsonScanner scanner, ErrorHandling handling, Consumer<JsonScanner> reader) {
+    scanner.restartAt(TextInput.skipByteOrderMark(input.getBytes(), lineStart), handling);
+    try {
+      while (scanner.peekToken() != '\n') {
+        if (scanner.peekToken() == '[') {
+          for (boolean hasItem = scanner.startItems(']'); hasItem; hasItem = scanner.continueItems(']')) {
+            readObject(scanner, reader);
+          }
+        } else {
+          readObject(scanner, reader);
+        }
+      }
+      return true;
+    } catch (MalformedTextException e) {
+      return false;
+    }
+  }
+
+  private static void readObject(JsonScanner scanner, Consumer<JsonScanner> reader) {
+    if (scanner.peekToken() != '{') {
+      throw new MalformedTextException();
+    }
+    reader.accept(scanner);
+  }
+
+  private void readRow(JsonScanner scanner) {
+    int nulledFieldCount = scanner.getNulledFieldCount();
+    input.markRecord(rowCount, scanner.getPosition());
+    sink.readObject(scanner);
+    if (scanner.getNulledFieldCount() > nulledFieldCount) {
+      markMalformed();
+    }
+    rowCount++;
+  }
+
+  private void markMalformed() {
+    input.markMalformed(rowCount, lineStart, input.getBytes()[lineEnd - 1] == '\r' ? lineEnd - 1 : lineEnd);
+  }
+}
