@@ -25,11 +25,45 @@ Statement CreateTemporaryView(boolean replace) :
 {
     final SqlIdentifier name;
     SqlNodeList columns = SqlNodeList.EMPTY;
+    final String schema;
     final Statement view;
 }
 {
-    name = SimpleIdentifier() [ columns = ParenthesizedSimpleIdentifierList() ]
-    view = ViewQuery(name, Syntax.getNames(columns), replace) { return view; }
+    name = SimpleIdentifier()
+    (
+        LOOKAHEAD(<LPAREN>, { getToken(3).kind != COMMA && getToken(3).kind != RPAREN }) <LPAREN>
+        { schema = readColumnList(); } view = FileView(name, replace, schema)
+    |
+        view = FileView(name, replace, null)
+    |
+        [ columns = ParenthesizedSimpleIdentifierList() ] view = ViewQuery(name, Syntax.getNames(columns), replace)
+    )
+    { return view; }
+}
+
+<#-- Consumes the closing parenthesis, and returns the text before it, which the table parses. -->
+JAVACODE String readColumnList() {
+    Token first = getToken(1);
+    for (int depth = 0; depth > 0 || getToken(1).kind != RPAREN; ) {
+        int kind = getNextToken().kind;
+        if (kind == EOF || kind == SEMICOLON) {
+            throw ScriptParser.createSyntaxError(first, "The column list is not closed");
+        }
+        depth += kind == LPAREN ? 1 : kind == RPAREN ? -1 : 0;
+    }
+    String text = token.next == first ? "" : ((TokenSource) token_source).getText(first, token);
+    getNextToken();
+    return text;
+}
+
+Statement FileView(SqlIdentifier name, boolean replace, String schema) :
+{
+    final Token format;
+    final Map<String, String> values = new LinkedHashMap<String, String>();
+}
+{
+    <USING> { format = getNextToken(); } [ LOOKAHEAD({ isNext("OPTIONS") }) Word("OPTIONS") AddProperties(values) ]
+    { return PathTables.createView(name, replace, schema, format, values); }
 }
 
 Statement CreateView(boolean replace) :

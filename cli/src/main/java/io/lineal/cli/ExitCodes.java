@@ -70,11 +70,16 @@ public final class ExitCodes {
             "Notice: property %s of table %s has no effect%n", property, output.table());
       }
     }
-    status.malformedRowCounts().forEach((table, rowCount) -> {
-      if (rowCount > 0) {
-        System.err.printf("Notice: table %s has %d malformed row%s%n", table, rowCount, rowCount == 1 ? "" : "s");
-      }
-    });
+    status
+        .malformedRowCounts()
+        .forEach(
+            (table, rowCount) -> {
+              if (rowCount > 0) {
+                System.err.printf(
+                    "Notice: table %s has %d malformed row%s%n",
+                    table, rowCount, rowCount == 1 ? "" : "s");
+              }
+            });
     if (status.errorCode() != null) {
       System.err.println(status.errorCode() + ": " + status.errorMessage());
     }

@@ -1,10 +1,10 @@
 package io.lineal.client;
 
-import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.type.Field;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -485,7 +485,8 @@ class LinealClientTest {
         List.of(),
         List.of(),
         List.of(),
-        Map.of(), resultSchema,
+        Map.of(),
+        resultSchema,
         false);
   }
 

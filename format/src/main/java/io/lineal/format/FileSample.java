@@ -1,8 +1,5 @@
 package io.lineal.format;
 
-import io.lineal.format.text.LineReader;
-import io.lineal.core.type.DataType;
-import java.util.Objects;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.Catalog;
@@ -11,7 +8,9 @@ import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.SchemaGuesses;
 import io.lineal.core.task.Cancellation;
+import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
+import io.lineal.format.avro.AvroSampler;
 import io.lineal.format.csv.CsvSampler;
 import io.lineal.format.json.JsonSampler;
 import io.lineal.format.parquet.read.ParquetSampler;
@@ -21,12 +20,14 @@ import io.lineal.format.schema.FileSummary;
 import io.lineal.format.schema.Samples;
 import io.lineal.format.schema.StatisticsMerger;
 import io.lineal.format.schema.TableSample;
+import io.lineal.format.text.LineReader;
 import io.lineal.storage.Store;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +88,11 @@ public record FileSample(
                   store,
                   Samples.selectEvenly(nonEmptyFiles, parsed.getSampleFileCount(TEXT_FILE_COUNT)),
                   parsed);
+          case AVRO ->
+              AvroSampler.sampleFiles(
+                  store,
+                  Samples.selectEvenly(nonEmptyFiles, parsed.getSampleFileCount(TEXT_FILE_COUNT)),
+                  parsed);
           case TEXT ->
               LineReader.sampleFiles(
                   store,
@@ -106,7 +112,11 @@ public record FileSample(
     }
     parsed.checkColumnFormats(sample.schema());
     values.putAll(sample.detectedOptions());
-    return extrapolateSummaries(sample, selectSchema(sample, parsed), values, files.stream().mapToLong(InputFile::size).sum());
+    return extrapolateSummaries(
+        sample,
+        selectSchema(sample, parsed),
+        values,
+        files.stream().mapToLong(InputFile::size).sum());
   }
 
   /**
@@ -126,7 +136,9 @@ public record FileSample(
     }
     for (InputFile file : files) {
       if (file.size() == 0
-          && (format == FileFormat.PARQUET || COMPRESSION_SUFFIX.matcher(file.uri()).find())) {
+          && (format == FileFormat.PARQUET
+              || format == FileFormat.AVRO
+              || COMPRESSION_SUFFIX.matcher(file.uri()).find())) {
         throw new LinealException(
             ErrorCode.CORRUPT_INPUT,
             "%s has 0 bytes, so it is truncated or a placeholder. Restore the file, or set the option skip_empty_files=true"
@@ -142,6 +154,7 @@ public record FileSample(
       case "parquet", "parq", "pq" -> FileFormat.PARQUET;
       case "csv", "tsv" -> FileFormat.CSV;
       case "json", "jsonl", "ndjson" -> FileFormat.JSON_LINES;
+      case "avro" -> FileFormat.AVRO;
       case "text" -> FileFormat.TEXT;
       default -> null;
     };
@@ -150,12 +163,14 @@ public record FileSample(
   /** Adds the declared column of the corrupt record, which the samplers omit. */
   private static List<Field> selectSchema(TableSample sample, ReadOptions options) {
     List<Field> declared = Objects.requireNonNullElse(options.findDeclaredSchema(), List.of());
-    List<Field> schema = declared.stream().anyMatch(options::isCorruptRecordField) ? declared : sample.schema();
+    List<Field> schema =
+        declared.stream().anyMatch(options::isCorruptRecordField) ? declared : sample.schema();
     for (Field field : schema) {
       if (options.isCorruptRecordField(field) && !field.type().equals(DataType.STRING)) {
         throw new LinealException(
             ErrorCode.INVALID_ARGUMENT,
-            "The column %s receives malformed rows, so it must be a STRING, not %s".formatted(field.name(), field.type()));
+            "The column %s receives malformed rows, so it must be a STRING, not %s"
+                .formatted(field.name(), field.type()));
       }
     }
     return schema;

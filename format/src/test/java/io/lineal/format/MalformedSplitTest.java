@@ -1,25 +1,26 @@
 package io.lineal.format;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Random;
-import java.nio.file.Path;
-import java.util.HashMap;
-import io.lineal.core.task.TaskInput;
-import io.lineal.core.task.TaskRange;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.List;
-import io.lineal.core.table.TableScan;
-import java.util.ArrayList;
-import java.util.stream.Stream;
 import static io.lineal.format.TestFiles.STORE;
 import static io.lineal.format.TestFiles.createRow;
 import static io.lineal.format.TestFiles.planScan;
 import static io.lineal.format.TestFiles.readTask;
 import static io.lineal.format.TestFiles.writeText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.table.TableScan;
+import io.lineal.core.task.TaskInput;
+import io.lineal.core.task.TaskRange;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows and counts do not depend on how a file with truncated lines is divided among tasks. */
 class MalformedSplitTest {
@@ -41,9 +42,11 @@ class MalformedSplitTest {
       }
       text.append(line).append(random.nextBoolean() ? "\n" : "\r\n");
     }
-    Map<String, String> options = new HashMap<>(Map.of("mode", "DROPMALFORMED", "schema", "n BIGINT, s STRING"));
+    Map<String, String> options =
+        new HashMap<>(Map.of("mode", "DROPMALFORMED", "schema", "n BIGINT, s STRING"));
     options.putAll(format.equals("csv") ? Map.of("header", "false") : Map.of());
-    TableScan scan = planScan(options, writeText(directory.resolve("t." + format), text.toString()));
+    TableScan scan =
+        planScan(options, writeText(directory.resolve("t." + format), text.toString()));
 
     for (int batchSize : List.of(1, 3, taskCount)) {
       List<List<Object>> rows = new ArrayList<>();
@@ -55,7 +58,8 @@ class MalformedSplitTest {
             rows.addAll(readTask(input, task, scan.schema()));
           }
           input.finishReading();
-          malformedRowCount += input.getMalformedRowCounts().values().stream().mapToLong(count -> count).sum();
+          malformedRowCount +=
+              input.getMalformedRowCounts().values().stream().mapToLong(count -> count).sum();
         }
       }
       assertThat(rows).isEqualTo(expected);
@@ -66,9 +70,11 @@ class MalformedSplitTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 5, 23})
   void textFormatKeepsEveryLine(int taskCount) {
-    TableScan scan = planScan(writeText(directory.resolve("t.text"), "\uFEFFa,\"b\r\n\r\n c \r\u00E9\n\nlast"));
+    TableScan scan =
+        planScan(writeText(directory.resolve("t.text"), "\uFEFFa,\"b\r\n\r\n c \r\u00E9\n\nlast"));
 
     assertThat(TestFiles.readRows(scan, taskCount, 2))
-        .isEqualTo(Stream.of("a,\"b", "", " c ", "\u00E9", "", "last").map(TestFiles::createRow).toList());
+        .isEqualTo(
+            Stream.of("a,\"b", "", " c ", "\u00E9", "", "last").map(TestFiles::createRow).toList());
   }
 }

@@ -1,9 +1,5 @@
 package io.lineal.worker;
 
-import io.lineal.core.task.MalformedCounts;
-import io.lineal.core.plan.PlanScans;
-import io.lineal.format.scan.ReadOptions;
-import java.util.TreeMap;
 import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -12,11 +8,14 @@ import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.SkewSplit;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.PlanScans;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.TableScan;
+import io.lineal.core.task.MalformedCounts;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
+import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.scan.ScanMemory;
 import io.lineal.shuffle.api.ExchangeSource;
 import io.lineal.shuffle.api.StageExchange;
@@ -27,6 +26,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -131,8 +131,15 @@ final class BatchInputs implements AutoCloseable {
         MalformedCounts counts =
             countsByScan.computeIfAbsent(
                 PlanScans.listScans(stage).indexOf(open.scan()),
-                index -> new MalformedCounts(open.scan().tableName(), index, options.getMaxMalformedRowCount(), new HashMap<>()));
-        open.input().getMalformedRowCounts().forEach((file, rowCount) -> counts.rowCountsByFile().merge(file, rowCount, Math::max));
+                index ->
+                    new MalformedCounts(
+                        open.scan().tableName(),
+                        index,
+                        options.getMaxMalformedRowCount(),
+                        new HashMap<>()));
+        open.input()
+            .getMalformedRowCounts()
+            .forEach((file, rowCount) -> counts.rowCountsByFile().merge(file, rowCount, Math::max));
       }
     }
     return List.copyOf(countsByScan.values());
@@ -165,7 +172,8 @@ final class BatchInputs implements AutoCloseable {
   }
 
   private TaskInput startScan(TableScan scan) {
-    TaskInput input = tableReaders.openScan(scan, stage.taskCount(), command.getPartitions(), scanMemory);
+    TaskInput input =
+        tableReaders.openScan(scan, stage.taskCount(), command.getPartitions(), scanMemory);
     openScans.add(new OpenScan(scan, input));
     return input;
   }

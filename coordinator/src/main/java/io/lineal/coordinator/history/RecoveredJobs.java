@@ -1,6 +1,5 @@
 package io.lineal.coordinator.history;
 
-import java.util.Map;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
@@ -16,6 +15,7 @@ import io.lineal.transaction.TransactionDirectory;
 import io.lineal.transaction.TransactionRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +65,8 @@ public final class RecoveredJobs {
             List.of(),
             List.of(),
             outputs,
-            Map.of(), null,
+            Map.of(),
+            null,
             false);
     return new JobRecord(
         status, JobAttachment.describeRequest(job.requestDigest()).encodeText(), List.of());

@@ -1,6 +1,5 @@
 package io.lineal.coordinator.leader;
 
-import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,6 +12,7 @@ import io.lineal.core.type.Field;
 import io.lineal.scheduler.api.EndedJob;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of an undecodable {@link EndedJob} that are decoded separately. */
@@ -78,7 +78,8 @@ record EndedJobOutline(
         status.path("rollback_count").asInt(),
         List.of(),
         List.of(),
-        outcome.outputs(), Map.of(),
+        outcome.outputs(),
+        Map.of(),
         outcome.resultSchema(),
         false);
   }

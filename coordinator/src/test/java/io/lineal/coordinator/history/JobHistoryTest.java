@@ -1,6 +1,5 @@
 package io.lineal.coordinator.history;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +18,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -142,7 +142,8 @@ class JobHistoryTest {
             List.of(),
             List.of(),
             List.of(),
-            Map.of(), null,
+            Map.of(),
+            null,
             false);
     return new JobRecord(status, "", List.of());
   }

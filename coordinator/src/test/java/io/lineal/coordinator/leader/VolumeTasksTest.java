@@ -1,6 +1,5 @@
 package io.lineal.coordinator.leader;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.JobState;
@@ -28,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -113,7 +113,8 @@ class VolumeTasksTest {
             List.of(),
             List.of(),
             List.of(),
-            Map.of(), null,
+            Map.of(),
+            null,
             false);
     EndedJob job =
         new EndedJob(

@@ -58,6 +58,7 @@ public record ExportFormat(FileFormat format, String codec, @Nullable Csv csv, b
           case CSV -> ".csv";
           case JSON_LINES -> ".json";
           case TEXT -> ".txt";
+          case AVRO -> ".avro";
         }
         + (isGzipText() ? ".gz" : "");
   }

@@ -5,5 +5,6 @@ public enum FileFormat {
   PARQUET,
   CSV,
   JSON_LINES,
-  TEXT
+  TEXT,
+  AVRO
 }

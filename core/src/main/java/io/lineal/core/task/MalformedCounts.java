@@ -1,6 +1,7 @@
 package io.lineal.core.task;
 
 import java.util.Map;
+
 /**
  * The malformed rows that one batch of one scan has dropped, or read with NULLs.
  *

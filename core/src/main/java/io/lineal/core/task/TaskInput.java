@@ -1,8 +1,8 @@
 package io.lineal.core.task;
 
-import java.util.Map;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.Expression;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

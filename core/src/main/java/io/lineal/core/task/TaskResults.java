@@ -2,13 +2,18 @@ package io.lineal.core.task;
 
 import java.util.List;
 import java.util.Objects;
+
 /**
  * The row count and the order-independent fingerprint of each task of a batch, in task order.
  *
  * @param duplicateSum what the batch contributes to a {@code PlanNode.DuplicateCheck}
  * @param malformedCounts one entry per scan whose table tolerates malformed rows
  */
-public record TaskResults(long[] rowCounts, long[] fingerprints, HashSum duplicateSum, List<MalformedCounts> malformedCounts) {
+public record TaskResults(
+    long[] rowCounts,
+    long[] fingerprints,
+    HashSum duplicateSum,
+    List<MalformedCounts> malformedCounts) {
   public TaskResults {
     malformedCounts = Objects.requireNonNullElse(malformedCounts, List.of());
   }

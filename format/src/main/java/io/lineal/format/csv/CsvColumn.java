@@ -1,6 +1,5 @@
 package io.lineal.format.csv;
 
-import java.util.Map;
 import io.lineal.core.column.BytesColumnBuilder;
 import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.column.FlatColumn;
@@ -12,6 +11,7 @@ import io.lineal.format.text.TextInput;
 import io.lineal.format.text.ValueFormats;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +69,8 @@ final class CsvColumn {
         builder.appendNull();
       } else if (isText && !malformedRows.isEmpty() && malformedRows.containsKey(row)) {
         // Decoding replaces the bytes that are not UTF-8.
-        ((BytesColumnBuilder) builder).appendString(new String(fields.decodeField(bytes, index), StandardCharsets.UTF_8));
+        ((BytesColumnBuilder) builder)
+            .appendString(new String(fields.decodeField(bytes, index), StandardCharsets.UTF_8));
       } else if (kind == CsvTokenizer.ESCAPED && isText) {
         byte[] value = fields.decodeField(bytes, index);
         ((BytesColumnBuilder) builder).appendBytes(value, 0, value.length);

@@ -1,13 +1,13 @@
 package io.lineal.format.csv;
 
-import java.util.stream.Collectors;
-import java.util.Map;
-import java.util.Collections;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CsvDialect;
 import io.lineal.format.text.TextInput;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The first rows of a file under one dialect. Blank rows and the title are left out. */
@@ -33,7 +33,12 @@ final class CsvPreview {
    * Parses the window of {@code input} from its position. If the input tolerates malformed rows, it
    * omits them, except for a first row that {@code mayHaveHeader}.
    */
-  CsvPreview(TextInput input, CsvDialect dialect, int maxRowCount, boolean skipsTitle, boolean mayHaveHeader) {
+  CsvPreview(
+      TextInput input,
+      CsvDialect dialect,
+      int maxRowCount,
+      boolean skipsTitle,
+      boolean mayHaveHeader) {
     this.dialect = dialect;
     tokenizer = new CsvTokenizer(dialect);
     bytes = input.getBytes();
@@ -67,14 +72,17 @@ final class CsvPreview {
     parsedRowCount = rows.size();
     if (input.toleratesMalformedRows() && !rows.isEmpty()) {
       int fieldCount = findCommonFieldCount();
-      rows.subList(mayHaveHeader ? 1 : 0, rows.size()).removeIf(row -> row.fieldCount() != fieldCount);
+      rows.subList(mayHaveHeader ? 1 : 0, rows.size())
+          .removeIf(row -> row.fieldCount() != fieldCount);
     }
   }
 
   /** Returns the most frequent number of fields; the larger one of a tie, as rows get truncated. */
   private int findCommonFieldCount() {
     return Collections.max(
-            rows.stream().collect(Collectors.groupingBy(Row::fieldCount, Collectors.counting())).entrySet(),
+            rows.stream()
+                .collect(Collectors.groupingBy(Row::fieldCount, Collectors.counting()))
+                .entrySet(),
             Map.Entry.<Integer, Long>comparingByValue().thenComparing(Map.Entry.comparingByKey()))
         .getKey();
   }

@@ -6,7 +6,6 @@ import io.lineal.core.column.Page;
 import io.lineal.core.table.CsvLayout;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
-import io.lineal.format.scan.FileReader;
 import io.lineal.format.scan.FileRequest;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.schema.FieldNames;

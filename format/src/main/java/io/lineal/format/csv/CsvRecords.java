@@ -40,7 +40,10 @@ final class CsvRecords implements RecordSource {
     columnCount = layout.names().size();
     Boolean option = options.findFlag("skip_empty_rows");
     // Spark skips blank lines, and reads bare delimiters as NULLs.
-    skipsEmptyRows = option == null && input.toleratesMalformedRows() ? Boolean.valueOf(columnCount == 1) : option;
+    skipsEmptyRows =
+        (option == null && input.toleratesMalformedRows())
+            ? Boolean.valueOf(columnCount == 1)
+            : option;
   }
 
   /** Returns the fields of the last group, row by row. */
@@ -143,7 +146,10 @@ final class CsvRecords implements RecordSource {
         && rowCount < Page.TARGET_ROW_COUNT
         && tokenizer.getFieldCount() < MAX_GROUP_FIELDS) {
       int first = tokenizer.getFieldCount();
-      int next = isTolerant ? tokenizer.parseLine(bytes, position, input.getLimit()) : tokenizer.parseRecord(bytes, position, input.getLimit());
+      int next =
+          isTolerant
+              ? tokenizer.parseLine(bytes, position, input.getLimit())
+              : tokenizer.parseRecord(bytes, position, input.getLimit());
       if (next == CsvTokenizer.INCOMPLETE) {
         break;
       } else if (next < 0) {
@@ -159,7 +165,10 @@ final class CsvRecords implements RecordSource {
                         : "a line of bare delimiters"));
       } else if (isSkipped(bytes, first)) {
         tokenizer.truncateFields(first);
-      } else if (isTolerant && (tokenizer.hasQuoteError() || !hasColumnCount(bytes, first) || !input.isValidLine(position, next))) {
+      } else if (isTolerant
+          && (tokenizer.hasQuoteError()
+              || !hasColumnCount(bytes, first)
+              || !input.isValidLine(position, next))) {
         tokenizer.resizeFields(first + columnCount, next);
         input.markRecord(rowCount, position);
         input.markMalformed(rowCount++);

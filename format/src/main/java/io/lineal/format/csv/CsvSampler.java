@@ -105,12 +105,18 @@ public final class CsvSampler {
               byteCount,
               rowCount -> {
                 checker.checkRepeatedHeader(rowCount);
-                int[] rows = IntStream.range(0, rowCount).filter(row -> !input.getMalformedRecords().containsKey(row)).toArray();
+                int[] rows =
+                    IntStream.range(0, rowCount)
+                        .filter(row -> !input.getMalformedRecords().containsKey(row))
+                        .toArray();
                 for (int i = 0; i < columns.size(); i++) {
                   builders
                       .get(i)
                       .appendRows(
-                          columns.get(i).convertRows(input, records, rowCount), rows, 0, rows.length);
+                          columns.get(i).convertRows(input, records, rowCount),
+                          rows,
+                          0,
+                          rows.length);
                 }
                 checker.checkTotals(rowCount);
               });
@@ -126,7 +132,9 @@ public final class CsvSampler {
     Map<String, MixedText> mixedTexts = new TreeMap<>();
     for (Field field : declared != null ? declared : listColumns()) {
       String name = field.name();
-      if (declared == null ? !options.getFlag("infer_types", true) : options.toleratesMalformedRows()) {
+      if (declared == null
+          ? !options.getFlag("infer_types", true)
+          : options.toleratesMalformedRows()) {
         // The sample must not decide which values are malformed, so only options give a spelling.
         schema.add(field);
         continue;

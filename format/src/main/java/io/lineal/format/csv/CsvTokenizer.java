@@ -93,8 +93,8 @@ final class CsvTokenizer {
   }
 
   /**
-   * Like {@link #parseRecord}, but the record ends with its line, so that a quote that is never closed
-   * affects no other row. The result is not {@link #MALFORMED}; see {@link #hasQuoteError}.
+   * Like {@link #parseRecord}, but the record ends with its line, so that a quote that is never
+   * closed affects no other row. The result is not {@link #MALFORMED}; see {@link #hasQuoteError}.
    */
   int parseLine(byte[] bytes, int start, int limit) {
     int lineEnd = TextInput.LINE_ENDS.findNext(bytes, start);

@@ -112,7 +112,8 @@ final class DialectDetector {
         input,
         dialect,
         maxRowCount,
-        options.findSkippedRowCount() == null && options.getFlag("header", true), options.getFlag("header", true));
+        options.findSkippedRowCount() == null && options.getFlag("header", true),
+        options.getFlag("header", true));
   }
 
   /** A file has one column only if no delimiter divides its first row. */

@@ -1,7 +1,6 @@
 package io.lineal.format.csv;
 
 import io.lineal.format.scan.ReadOptions;
-import io.lineal.format.text.ByteSearch;
 import io.lineal.format.text.TextInput;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;

@@ -77,7 +77,8 @@ final class LayoutValidator {
   }
 
   private CsvPreview parsePreview(CsvDialect dialect) {
-    return new CsvPreview(input, dialect, DialectDetector.MAX_ROW_COUNT, layout.hasTitle(), layout.hasHeader());
+    return new CsvPreview(
+        input, dialect, DialectDetector.MAX_ROW_COUNT, layout.hasTitle(), layout.hasHeader());
   }
 
   private void checkHeader() {
@@ -131,7 +132,8 @@ final class LayoutValidator {
 
   /**
    * Logs gain trailing fields over time, so with header=false a file may lack the last declared
-   * columns. A single field more likely means that the file has another delimiter. Where malformed rows are tolerated, a short row is one, as in Spark.
+   * columns. A single field more likely means that the file has another delimiter. Where malformed
+   * rows are tolerated, a short row is one, as in Spark.
    */
   private int countColumns(CsvPreview.Row first) {
     boolean mayLackColumns =

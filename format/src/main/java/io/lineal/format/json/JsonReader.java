@@ -7,7 +7,6 @@ import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.column.Page;
 import io.lineal.core.column.StructColumnBuilder;
 import io.lineal.core.type.DataType;
-import io.lineal.format.scan.FileReader;
 import io.lineal.format.scan.FileRequest;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.text.TextInput;
@@ -46,7 +45,8 @@ public final class JsonReader implements TolerantLines.RowSink {
         request,
         input,
         options.toleratesMalformedRows()
-            ? new JsonRecords(input, new TolerantLines(input, reader, options.hasDeclaredSchema(), false))
+            ? new JsonRecords(
+                input, new TolerantLines(input, reader, options.hasDeclaredSchema(), false))
             : new JsonRecords(input, reader::readObject),
         reader::buildPage);
   }

@@ -1,11 +1,11 @@
 package io.lineal.format.json;
 
-import org.jspecify.annotations.Nullable;
 import io.lineal.core.column.Page;
 import io.lineal.format.text.ByteSearch;
 import io.lineal.format.text.RecordSource;
 import io.lineal.format.text.TextInput;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the objects of a JSON file: one per line, or, in a file that cannot be split, the elements
@@ -31,7 +31,8 @@ final class JsonRecords implements RecordSource {
     this(input, _ -> {}, lines);
   }
 
-  private JsonRecords(TextInput input, Consumer<JsonScanner> objectReader, @Nullable TolerantLines tolerantLines) {
+  private JsonRecords(
+      TextInput input, Consumer<JsonScanner> objectReader, @Nullable TolerantLines tolerantLines) {
     this.input = input;
     this.objectReader = objectReader;
     this.tolerantLines = tolerantLines;

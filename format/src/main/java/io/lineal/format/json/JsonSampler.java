@@ -1,13 +1,12 @@
 package io.lineal.format.json;
 
-import io.lineal.format.scan.ParseMode;
-import java.util.ArrayList;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.SchemaGuesses;
 import io.lineal.core.table.SchemaGuesses.MixedText;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.Layout;
+import io.lineal.format.scan.ParseMode;
 import io.lineal.format.scan.PinnedFile;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.schema.FileSummary;
@@ -16,6 +15,7 @@ import io.lineal.format.schema.TableSample;
 import io.lineal.format.text.TextInput;
 import io.lineal.format.text.TextSampling;
 import io.lineal.storage.Store;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -57,7 +57,9 @@ public final class JsonSampler {
         ParallelReads.readFiles(store, files, file -> observeFile(file, options, byteCount));
     ObservedType merged = new ObservedType("");
     samples.forEach(sample -> merged.mergeType(sample.types()));
-    List<Field> schema = Objects.requireNonNullElseGet(options.findSchema(), () -> inferSchema(merged, samples, options));
+    List<Field> schema =
+        Objects.requireNonNullElseGet(
+            options.findSchema(), () -> inferSchema(merged, samples, options));
     Map<String, String> detected = new TreeMap<>();
     Map<String, MixedText> mixedTexts = new TreeMap<>();
     if (!options.hasDeclaredSchema()) {
@@ -83,7 +85,8 @@ public final class JsonSampler {
   }
 
   /** As in Spark, the corrupt record is a column only if a line is malformed. */
-  private static List<Field> inferSchema(ObservedType merged, List<FileTypes> samples, ReadOptions options) {
+  private static List<Field> inferSchema(
+      ObservedType merged, List<FileTypes> samples, ReadOptions options) {
     List<Field> fields = new ArrayList<>(merged.inferFields());
     if (options.getMode() == ParseMode.PERMISSIVE
         && samples.stream().anyMatch(sample -> sample.observer().hasMalformedLine)
@@ -108,8 +111,7 @@ public final class JsonSampler {
       return new FileTypes(
           file.getUri(),
           observer,
-          TextSampling.readSample(
-              input, records, options, byteCount, _ -> {}));
+          TextSampling.readSample(input, records, options, byteCount, _ -> {}));
     }
   }
 

@@ -2,7 +2,6 @@ package io.lineal.format.json;
 
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.codec.LittleEndian;
-import io.lineal.core.error.LinealException;
 import io.lineal.format.text.ByteSearch;
 import io.lineal.format.text.TextInput;
 import java.nio.charset.StandardCharsets;
@@ -157,8 +156,7 @@ final class JsonScanner {
       return false;
     }
     if (++depth > MAX_DEPTH) {
-      throw createError(
-          position, "the value is nested more than " + MAX_DEPTH + " levels deep");
+      throw createError(position, "the value is nested more than " + MAX_DEPTH + " levels deep");
     }
     return true;
   }
@@ -242,7 +240,9 @@ final class JsonScanner {
   }
 
   RuntimeException createError(int index, String reason) {
-    return errorHandling == ErrorHandling.REPORT ? input.createError(index, reason) : new MalformedTextException();
+    return errorHandling == ErrorHandling.REPORT
+        ? input.createError(index, reason)
+        : new MalformedTextException();
   }
 
   RuntimeException createSyntaxError(String expected) {

@@ -110,7 +110,8 @@ final class ObjectDecoder {
     }
     // A malformed array or map leaves a part of itself in its builder.
     ColumnBuilder value = ColumnBuilder.create(fields.get(fieldIndex).type());
-    if (!scanner.tryReadValue(() -> readValue(scanner, value, fieldIndex, isRepeated, errorPosition))) {
+    if (!scanner.tryReadValue(
+        () -> readValue(scanner, value, fieldIndex, isRepeated, errorPosition))) {
       return 0;
     }
     fieldBuilder.appendRow(value.build(), 0);
@@ -118,7 +119,11 @@ final class ObjectDecoder {
   }
 
   private void readValue(
-      JsonScanner scanner, ColumnBuilder fieldBuilder, int fieldIndex, boolean isRepeated, int errorPosition) {
+      JsonScanner scanner,
+      ColumnBuilder fieldBuilder,
+      int fieldIndex,
+      boolean isRepeated,
+      int errorPosition) {
     if (isRepeated) {
       throw scanner.createError(
           errorPosition,

@@ -1,10 +1,10 @@
 package io.lineal.format.json;
 
-import io.lineal.format.text.TextInput;
-import io.lineal.format.text.ByteSearch;
-import java.util.function.Consumer;
 import io.lineal.format.json.JsonScanner.ErrorHandling;
 import io.lineal.format.json.JsonScanner.MalformedTextException;
+import io.lineal.format.text.ByteSearch;
+import io.lineal.format.text.TextInput;
+import java.util.function.Consumer;
 
 /**
  * Reads lines of JSON and marks the malformed ones. A line is parsed once, and only after an error
@@ -36,7 +36,8 @@ final class TolerantLines {
   private int lineStart;
   private int lineEnd;
 
-  TolerantLines(TextInput input, RowSink sink, boolean hasDeclaredSchema, boolean checksSyntaxFirst) {
+  TolerantLines(
+      TextInput input, RowSink sink, boolean hasDeclaredSchema, boolean checksSyntaxFirst) {
     this.input = input;
     this.sink = sink;
     this.checksSyntaxFirst = checksSyntaxFirst;
@@ -49,7 +50,9 @@ final class TolerantLines {
     lineEnd = LINE_FEEDS.findNext(input.getBytes(), lineStart);
     rowCount = firstRow;
     boolean isValidText = input.isValidLine(lineStart, lineEnd + 1);
-    if (checksSyntaxFirst || !isValidText || !tryReadObjects(scanner, ErrorHandling.SIGNAL, this::readRow)) {
+    if (checksSyntaxFirst
+        || !isValidText
+        || !tryReadObjects(scanner, ErrorHandling.SIGNAL, this::readRow)) {
       rowCount = firstRow;
       sink.truncateRows(firstRow);
       if (isValidText && tryReadObjects(scanner, ErrorHandling.SIGNAL, JsonScanner::skipValue)) {
@@ -66,12 +69,15 @@ final class TolerantLines {
   }
 
   /** As in Spark, a line may be an array of objects. */
-  private boolean tryReadObjects(JsonScanner scanner, ErrorHandling handling, Consumer<JsonScanner> reader) {
+  private boolean tryReadObjects(
+      JsonScanner scanner, ErrorHandling handling, Consumer<JsonScanner> reader) {
     scanner.restartAt(TextInput.skipByteOrderMark(input.getBytes(), lineStart), handling);
     try {
       while (scanner.peekToken() != '\n') {
         if (scanner.peekToken() == '[') {
-          for (boolean hasItem = scanner.startItems(']'); hasItem; hasItem = scanner.continueItems(']')) {
+          for (boolean hasItem = scanner.startItems(']');
+              hasItem;
+              hasItem = scanner.continueItems(']')) {
             readObject(scanner, reader);
           }
         } else {
@@ -102,6 +108,7 @@ final class TolerantLines {
   }
 
   private void markMalformed() {
-    input.markMalformed(rowCount, lineStart, input.getBytes()[lineEnd - 1] == '\r' ? lineEnd - 1 : lineEnd);
+    input.markMalformed(
+        rowCount, lineStart, input.getBytes()[lineEnd - 1] == '\r' ? lineEnd - 1 : lineEnd);
   }
 }

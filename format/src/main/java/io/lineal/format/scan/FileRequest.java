@@ -25,7 +25,8 @@ public record FileRequest(
     long taskBytes,
     int taskCount) {
   public FileRequest withColumns(List<Integer> newColumns) {
-    return new FileRequest(scan, file, partitionValues, newColumns, startOffset, endOffset, taskBytes, taskCount);
+    return new FileRequest(
+        scan, file, partitionValues, newColumns, startOffset, endOffset, taskBytes, taskCount);
   }
 
   /**

@@ -116,7 +116,10 @@ public record ReadOptions(Map<String, String> values) {
 
   public ParseMode getMode() {
     return Objects.requireNonNullElse(
-        parseOption("mode", "FAILFAST, PERMISSIVE or DROPMALFORMED", text -> ParseMode.valueOf(text.toUpperCase(Locale.ROOT))),
+        parseOption(
+            "mode",
+            "FAILFAST, PERMISSIVE or DROPMALFORMED",
+            text -> ParseMode.valueOf(text.toUpperCase(Locale.ROOT))),
         ParseMode.FAILFAST);
   }
 
@@ -125,23 +128,31 @@ public record ReadOptions(Map<String, String> values) {
   }
 
   public long getMaxMalformedRowCount() {
-    Long count = parseOption("max_malformed_rows", "a number of rows", text -> Optional.of(Long.parseLong(text)).filter(value -> value >= 0).orElse(null));
+    Long count =
+        parseOption(
+            "max_malformed_rows",
+            "a number of rows",
+            text -> Optional.of(Long.parseLong(text)).filter(value -> value >= 0).orElse(null));
     return Objects.requireNonNullElse(count, Long.MAX_VALUE);
   }
 
   public Field getCorruptRecordField() {
-    return new Field(values.getOrDefault("corrupt_record_column", "_corrupt_record"), DataType.STRING);
+    return new Field(
+        values.getOrDefault("corrupt_record_column", "_corrupt_record"), DataType.STRING);
   }
 
   /** Without the option mode, no column is special. */
   public boolean isCorruptRecordField(Field field) {
-    return values.containsKey("mode") && field.name().equalsIgnoreCase(getCorruptRecordField().name());
+    return values.containsKey("mode")
+        && field.name().equalsIgnoreCase(getCorruptRecordField().name());
   }
 
   /** Returns the declared columns that files can have, which excludes the corrupt record. */
   public @Nullable List<Field> findSchema() {
     List<Field> declared = findDeclaredSchema();
-    return declared == null ? null : declared.stream().filter(field -> !isCorruptRecordField(field)).toList();
+    return declared == null
+        ? null
+        : declared.stream().filter(field -> !isCorruptRecordField(field)).toList();
   }
 
   public @Nullable List<Field> findDeclaredSchema() {

@@ -1,7 +1,5 @@
 package io.lineal.format.scan;
 
-import java.nio.charset.StandardCharsets;
-import java.util.UUID;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.FlatColumn;
@@ -21,11 +19,13 @@ import io.lineal.core.type.Field;
 import io.lineal.format.pruning.BoundsPruner;
 import io.lineal.format.splits.SplitCursor;
 import io.lineal.storage.RangeReader;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

@@ -1,26 +1,27 @@
 package io.lineal.format.text;
 
 import io.lineal.core.column.BytesColumnBuilder;
-import java.util.List;
-import io.lineal.core.table.Catalog;
-import io.lineal.format.schema.ParallelReads;
-import io.lineal.format.schema.FileSummary;
 import io.lineal.core.column.Column;
-import io.lineal.core.type.Field;
-import java.nio.charset.StandardCharsets;
-import io.lineal.format.scan.FileRequest;
 import io.lineal.core.column.Page;
-import io.lineal.format.scan.PinnedFile;
-import io.lineal.storage.Store;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.Catalog;
+import io.lineal.core.table.InputFile;
 import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import io.lineal.format.scan.FileRequest;
+import io.lineal.format.scan.PinnedFile;
+import io.lineal.format.scan.ReadOptions;
+import io.lineal.format.schema.FileSummary;
+import io.lineal.format.schema.ParallelReads;
+import io.lineal.format.schema.TableSample;
+import io.lineal.storage.Store;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import io.lineal.format.scan.ReadOptions;
-import io.lineal.core.table.InputFile;
-import io.lineal.core.error.ErrorCode;
-import java.util.Collections;
-import io.lineal.format.schema.TableSample;
+
 /** Reads the format text: each line, blank ones included, is a row of one STRING. */
 public final class LineReader implements RecordSource {
   private static final List<Field> DEFAULT_SCHEMA = List.of(new Field("value", DataType.STRING));
@@ -36,7 +37,11 @@ public final class LineReader implements RecordSource {
     TextInput input = new TextInput(request.file(), new ReadOptions(request.scan().options()));
     LineReader reader = new LineReader(input);
     List<Integer> columns = Collections.nCopies(request.columns().size(), 0);
-    return new TextReader(request, input, reader, rowCount -> new Page(rowCount, new Column[] {reader.lines.build()}).selectColumns(columns));
+    return new TextReader(
+        request,
+        input,
+        reader,
+        rowCount -> new Page(rowCount, new Column[] {reader.lines.build()}).selectColumns(columns));
   }
 
   public static TableSample sampleFiles(Store store, List<InputFile> files, ReadOptions options) {
@@ -44,17 +49,30 @@ public final class LineReader implements RecordSource {
     if (schema.size() != 1 || !schema.getFirst().type().equals(DataType.STRING)) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT,
-          "The option schema of the format text must be one STRING column, not '%s'".formatted(options.values().get("schema")));
+          "The option schema of the format text must be one STRING column, not '%s'"
+              .formatted(options.values().get("schema")));
     }
     long byteCount = TextSampling.getBytesPerFile(options, files.size());
-    return new TableSample(schema, Map.of(), ParallelReads.readFiles(store, files, file -> summarizeFile(file, schema, options, byteCount)));
+    return new TableSample(
+        schema,
+        Map.of(),
+        ParallelReads.readFiles(
+            store, files, file -> summarizeFile(file, schema, options, byteCount)));
   }
 
-  private static FileSummary summarizeFile(PinnedFile file, List<Field> schema, ReadOptions options, long byteCount) {
+  private static FileSummary summarizeFile(
+      PinnedFile file, List<Field> schema, ReadOptions options, long byteCount) {
     try (TextInput input = new TextInput(file, options)) {
-      TextSampling.Extent extent = TextSampling.readSample(input, new LineReader(input), options, byteCount, _ -> {});
-      long textBytes = Math.round(extent.storedBytes() / Math.max(input.getCompressionRatio(), 1e-6));
-      return new FileSummary(file.getUri(), schema, extent.storedBytes(), extent.recordCount(), List.of(new Catalog.ColumnStatistics(textBytes, null, null, null)));
+      TextSampling.Extent extent =
+          TextSampling.readSample(input, new LineReader(input), options, byteCount, _ -> {});
+      long textBytes =
+          Math.round(extent.storedBytes() / Math.max(input.getCompressionRatio(), 1e-6));
+      return new FileSummary(
+          file.getUri(),
+          schema,
+          extent.storedBytes(),
+          extent.recordCount(),
+          List.of(new Catalog.ColumnStatistics(textBytes, null, null, null)));
     }
   }
 

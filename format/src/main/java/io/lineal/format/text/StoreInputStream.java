@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.function.LongSupplier;
 
 /** Reads a pinned file from an offset, with large ranged requests. */
-final class StoreInputStream extends InputStream {
+public final class StoreInputStream extends InputStream {
   private static final int MIN_REQUEST_BYTES = 256 << 10;
   private static final int MAX_REQUEST_BYTES = 8 << 20;
   private static final int PREFETCHED_REQUEST_COUNT = 3;
@@ -19,13 +19,13 @@ final class StoreInputStream extends InputStream {
   /**
    * Creates a stream; {@code readAheadEnd} gives the offset up to which the caller expects to read.
    */
-  StoreInputStream(PinnedFile file, long offset, LongSupplier readAheadEnd) {
+  public StoreInputStream(PinnedFile file, long offset, LongSupplier readAheadEnd) {
     this.file = file;
     this.offset = offset;
     this.readAheadEnd = readAheadEnd;
   }
 
-  long getOffset() {
+  public long getOffset() {
     return offset;
   }
 

@@ -1,7 +1,5 @@
 package io.lineal.format.text;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.format.scan.PinnedFile;
@@ -12,6 +10,8 @@ import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CoderResult;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * A sliding window over a text file. The byte at the limit is always a line feed and is followed by
@@ -117,7 +117,8 @@ public final class TextInput implements AutoCloseable {
 
   /** Notes that a marked record, which is on the line {@code start .. end)}, is malformed. */
   public void markMalformed(int recordIndex, int start, int end) {
-    malformedRecords.put(recordIndex, new String(bytes, start, end - start, StandardCharsets.UTF_8));
+    malformedRecords.put(
+        recordIndex, new String(bytes, start, end - start, StandardCharsets.UTF_8));
   }
 
   /** Notes that a marked record, which is a whole line, is malformed. */
@@ -225,8 +226,8 @@ public final class TextInput implements AutoCloseable {
   }
 
   /**
-   * Returns the index after the LF, CRLF or CR at {@code lineEnd}. It exceeds the limit if the window
-   * does not have the whole line.
+   * Returns the index after the LF, CRLF or CR at {@code lineEnd}. It exceeds the limit if the
+   * window does not have the whole line.
    */
   public static int skipLineBreak(byte[] window, int lineEnd) {
     return lineEnd + (window[lineEnd] == '\r' && window[lineEnd + 1] == '\n' ? 2 : 1);

@@ -1,10 +1,10 @@
 package io.lineal.format.text;
 
-import java.util.Map;
 import io.lineal.core.column.Page;
 import io.lineal.format.scan.FileReader;
 import io.lineal.format.scan.FileRequest;
 import io.lineal.format.scan.ReadOptions;
+import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 

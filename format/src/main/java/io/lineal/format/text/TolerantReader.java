@@ -1,21 +1,22 @@
 package io.lineal.format.text;
 
 import io.lineal.core.column.BytesColumnBuilder;
-import java.util.List;
 import io.lineal.core.column.Column;
-import io.lineal.core.type.Field;
-import java.util.stream.IntStream;
-import io.lineal.format.scan.ParseMode;
-import java.util.function.Function;
-import io.lineal.format.scan.FileRequest;
-import io.lineal.core.column.Page;
-import io.lineal.core.type.DataType;
-import java.util.Map;
-import io.lineal.format.scan.FileReader;
-import org.jspecify.annotations.Nullable;
-import io.lineal.format.scan.ReadOptions;
-import io.lineal.core.task.Cancellation;
 import io.lineal.core.column.ConstantColumn;
+import io.lineal.core.column.Page;
+import io.lineal.core.task.Cancellation;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import io.lineal.format.scan.FileReader;
+import io.lineal.format.scan.FileRequest;
+import io.lineal.format.scan.ParseMode;
+import io.lineal.format.scan.ReadOptions;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** Counts the malformed rows of a text file, and drops them or fills the corrupt record column. */
 public final class TolerantReader implements FileReader {
   private final TextReader reader;
@@ -69,12 +70,16 @@ public final class TolerantReader implements FileReader {
       Map<Integer, String> malformedRows = reader.getMalformedRows();
       malformedRowCount += malformedRows.size();
       parsedRowCount = parsed.rowCount();
-      Page page = parsed.appendColumns(createCorruptRecords(malformedRows)).selectColumns(outputColumns);
+      Page page =
+          parsed.appendColumns(createCorruptRecords(malformedRows)).selectColumns(outputColumns);
       if (!dropsRows || malformedRows.isEmpty()) {
         keptRows = null;
         return page;
       }
-      int[] rows = IntStream.range(0, parsedRowCount).filter(row -> !malformedRows.containsKey(row)).toArray();
+      int[] rows =
+          IntStream.range(0, parsedRowCount)
+              .filter(row -> !malformedRows.containsKey(row))
+              .toArray();
       keptRows = rows;
       if (rows.length > 0) {
         return page.gatherRows(rows, 0, rows.length);
@@ -102,7 +107,9 @@ public final class TolerantReader implements FileReader {
   @Override
   public long[] getRowPositions(int rowCount) {
     long[] positions = reader.getRowPositions(parsedRowCount);
-    return keptRows == null ? positions : IntStream.of(keptRows).mapToLong(row -> positions[row]).toArray();
+    return keptRows == null
+        ? positions
+        : IntStream.of(keptRows).mapToLong(row -> positions[row]).toArray();
   }
 
   @Override

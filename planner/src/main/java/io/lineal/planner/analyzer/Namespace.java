@@ -11,6 +11,7 @@ import io.lineal.core.type.Field;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode.Scan;
+import io.lineal.planner.parser.PathTables;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Statement;
 import io.lineal.planner.session.SessionState;
@@ -319,6 +320,10 @@ final class Namespace {
   }
 
   Relation readRelation(SqlIdentifier givenName, QueryContext context) {
+    String location = PathTables.findDefinition(givenName);
+    if (location != null) {
+      return readLocation(location, givenName, context.registry());
+    }
     View reader = findOpenView();
     View replaced = reader == null ? null : reader.replacedViews.get(getKey(givenName));
     if (replaced != null || isView(givenName)) {

@@ -1,6 +1,5 @@
 package io.lineal.scheduler.leader;
 
-import io.lineal.scheduler.state.MalformedTotals;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
@@ -24,6 +23,7 @@ import io.lineal.scheduler.replicas.CheckpointScopes;
 import io.lineal.scheduler.replicas.PeerCopies;
 import io.lineal.scheduler.replicas.ReplicaMap;
 import io.lineal.scheduler.replicas.ReplicaReports;
+import io.lineal.scheduler.state.MalformedTotals;
 import io.lineal.scheduler.state.Segment;
 import io.lineal.scheduler.workers.Execution;
 import io.lineal.scheduler.workers.FailureDetector;

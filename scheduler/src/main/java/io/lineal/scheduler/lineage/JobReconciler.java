@@ -1,6 +1,5 @@
 package io.lineal.scheduler.lineage;
 
-import io.lineal.scheduler.state.MalformedTotals;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.StageAttempt;
@@ -17,6 +16,7 @@ import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.scheduler.jobs.TimelineKind;
 import io.lineal.scheduler.policy.SkewPlanner;
 import io.lineal.scheduler.replicas.ReplicaMap;
+import io.lineal.scheduler.state.MalformedTotals;
 import io.lineal.scheduler.state.StageState;
 import io.lineal.scheduler.workers.WorkerPool;
 import java.util.Arrays;

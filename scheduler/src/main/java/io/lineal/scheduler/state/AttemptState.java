@@ -1,6 +1,5 @@
 package io.lineal.scheduler.state;
 
-import io.lineal.core.task.MalformedCounts;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.SkewSplit;
 import io.lineal.core.message.StageAttempt;
@@ -9,6 +8,7 @@ import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.OutputFiles;
 import io.lineal.core.task.HashSum;
+import io.lineal.core.task.MalformedCounts;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
 import io.lineal.scheduler.api.LogRecord;
@@ -98,7 +98,9 @@ public final class AttemptState {
     metrics = metrics.add(report.metrics());
     duplicateSum = duplicateSum.add(report.results().duplicateSum());
     for (MalformedCounts counts : report.results().malformedCounts()) {
-      malformedByScan.computeIfAbsent(counts.scanIndex(), _ -> new MalformedTotals(counts)).addBatch(counts);
+      malformedByScan
+          .computeIfAbsent(counts.scanIndex(), _ -> new MalformedTotals(counts))
+          .addBatch(counts);
     }
     acceptedTaskCount += taskCount;
   }

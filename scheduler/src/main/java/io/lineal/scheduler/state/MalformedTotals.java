@@ -1,12 +1,13 @@
 package io.lineal.scheduler.state;
 
-import org.jspecify.annotations.Nullable;
+import io.lineal.core.task.MalformedCounts;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import io.lineal.core.task.MalformedCounts;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** The malformed rows in the accepted tasks of one scan of one stage attempt. */
 public final class MalformedTotals {
   private final String tableName;
@@ -20,10 +21,13 @@ public final class MalformedTotals {
   }
 
   void addBatch(MalformedCounts counts) {
-    counts.rowCountsByFile().forEach((file, count) -> {
-      rowCountsByFile.merge(file, count, Long::sum);
-      rowCount += count;
-    });
+    counts
+        .rowCountsByFile()
+        .forEach(
+            (file, count) -> {
+              rowCountsByFile.merge(file, count, Long::sum);
+              rowCount += count;
+            });
   }
 
   public boolean exceedsMaximum() {
@@ -63,7 +67,9 @@ public final class MalformedTotals {
       return scans.getFirst().rowCount;
     }
     Map<Long, Long> merged = new HashMap<>();
-    scans.forEach(scan -> scan.rowCountsByFile.forEach((file, count) -> merged.merge(file, count, Math::max)));
+    scans.forEach(
+        scan ->
+            scan.rowCountsByFile.forEach((file, count) -> merged.merge(file, count, Math::max)));
     return merged.values().stream().mapToLong(Long::longValue).sum();
   }
 }

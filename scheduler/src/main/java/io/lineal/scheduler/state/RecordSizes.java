@@ -37,7 +37,9 @@ final class RecordSizes {
         + 16L * report.batch().tasks().getTaskCount()
         + 8L * report.partitionSizes().bucketBytes().length
         + 12L * report.partitionSizes().heavyPartitions().length
-        + report.results().malformedCounts().stream().mapToLong(counts -> RECORD_BYTES + 160L * counts.rowCountsByFile().size()).sum()
+        + report.results().malformedCounts().stream()
+            .mapToLong(counts -> RECORD_BYTES + 160L * counts.rowCountsByFile().size())
+            .sum()
         + 24L * files.removedFileKeys().size()
         + files.resultFiles().stream().mapToLong(file -> FILE_BYTES + file.uri().length()).sum()
         + files.manifests().stream().mapToLong(RecordSizes::estimateManifest).sum();

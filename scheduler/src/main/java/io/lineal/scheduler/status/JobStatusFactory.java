@@ -1,6 +1,5 @@
 package io.lineal.scheduler.status;
 
-import io.lineal.scheduler.state.MalformedTotals;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.client.StageStatus;
@@ -15,6 +14,7 @@ import io.lineal.core.type.Field;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.state.AttemptState;
 import io.lineal.scheduler.state.DurableJob;
+import io.lineal.scheduler.state.MalformedTotals;
 import io.lineal.scheduler.state.StageState;
 import java.util.ArrayList;
 import java.util.List;

@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Determines the format of a table of plain files, and checks the names of those listed later. */
 final class FormatDetector {
-  private static final String PARQUET_MAGIC = "PAR1";
-  private static final Map<String, String> UNSUPPORTED_FORMATS_BY_MAGIC =
-      Map.of("Obj\1", "Avro", "ORC", "ORC");
+  private static final int MAGIC_BYTES = 4;
+  private static final Map<String, FileFormat> FORMATS_BY_MAGIC =
+      Map.of("PAR1", FileFormat.PARQUET, "Obj\1", FileFormat.AVRO);
 
   /** The suffixes of files that are being written, and of backup copies. */
   private static final List<String> TEMPORARY_SUFFIXES =
@@ -73,19 +73,20 @@ final class FormatDetector {
       if (format == null) {
         throw new LinealException(
             ErrorCode.INVALID_ARGUMENT,
-            "Table option format=%s is an unsupported format; use parquet, csv, json or text"
+            "Table option format=%s is an unsupported format; use parquet, avro, csv, json or text"
                 .formatted(option));
       }
       return format;
     }
     if (examplesByFormat.isEmpty()) {
-      if (!hasParquetMagic(store, firstFile)) {
+      FileFormat format = findFormatByMagic(store, firstFile);
+      if (format == null) {
         throw new LinealException(
             ErrorCode.INVALID_ARGUMENT,
             "The name of %s does not tell its format; append ?format=csv or ?format=json to the table's path"
                 .formatted(firstFile.uri()));
       }
-      examplesByFormat.put(FileFormat.PARQUET, firstFile.uri());
+      examplesByFormat.put(format, firstFile.uri());
       allowsAnyExtension = true;
     }
     return examplesByFormat.keySet().iterator().next();
@@ -131,22 +132,19 @@ final class FormatDetector {
   }
 
   /** Hive names its files without an extension. Throws for the magic of an unsupported format. */
-  private static boolean hasParquetMagic(Store store, InputFile file) {
-    if (file.size() < PARQUET_MAGIC.length()) {
-      return false;
+  private static @Nullable FileFormat findFormatByMagic(Store store, InputFile file) {
+    if (file.size() < MAGIC_BYTES) {
+      return null;
     }
-    ByteBuffer header = ByteBuffer.allocate(PARQUET_MAGIC.length());
+    ByteBuffer header = ByteBuffer.allocate(MAGIC_BYTES);
     store.readRange(file.uri(), file.version(), 0, header);
     String start = new String(header.array(), StandardCharsets.ISO_8859_1);
-    UNSUPPORTED_FORMATS_BY_MAGIC.forEach(
-        (magic, format) -> {
-          if (start.startsWith(magic)) {
-            throw new LinealException(
-                ErrorCode.TABLE_UNSUPPORTED,
-                "%s has the unsupported format %s; convert it to Parquet, CSV or JSON Lines"
-                    .formatted(file.uri(), format));
-          }
-        });
-    return start.equals(PARQUET_MAGIC);
+    if (start.startsWith("ORC")) {
+      throw new LinealException(
+          ErrorCode.TABLE_UNSUPPORTED,
+          "%s has the unsupported format ORC; convert it to Parquet, Avro, CSV or JSON Lines"
+              .formatted(file.uri()));
+    }
+    return FORMATS_BY_MAGIC.get(start);
   }
 }

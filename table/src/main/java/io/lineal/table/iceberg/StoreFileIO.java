@@ -1,5 +1,6 @@
 package io.lineal.table.iceberg;
 
+import io.lineal.format.avro.AvroSnappyCodec;
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreErrors;

@@ -276,7 +276,7 @@ class InferredTypeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"a+0.avro, Obj\1x, Avro", "a.snappy.orc, ORCx, ORC", "000000_0, ORCx, ORC"})
+  @CsvSource({"a.snappy.orc, ORCx, ORC", "000000_0, ORCx, ORC"})
   void unsupportedFormatIsNamed(String fileName, String content, String format) throws IOException {
     writeFile(fileName, content);
 

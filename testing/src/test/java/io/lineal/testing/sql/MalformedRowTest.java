@@ -1,25 +1,29 @@
 package io.lineal.testing.sql;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Path;
-import java.io.IOException;
-import java.util.Map;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.BeforeAll;
-import java.nio.charset.StandardCharsets;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.lineal.client.JobStatus;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.AfterAll;
-import java.nio.file.Files;
 import io.lineal.testing.tables.LinealWarehouse;
-import org.junit.jupiter.params.provider.CsvSource;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** The expected rows are those of Spark 4.1 for a query that reads every column. */
 class MalformedRowTest {
-  private static final String JSON_SCHEMA = "schema=n INT, s STRUCT<x: INT, y: INT>, a ARRAY<INT>, _corrupt_record STRING";
-  private static final String CSV_SCHEMA = "header=true&schema=n INT, s STRING, d DATE, _corrupt_record STRING";
+  private static final String JSON_SCHEMA =
+      "schema=n INT, s STRUCT<x: INT, y: INT>, a ARRAY<INT>, _corrupt_record STRING";
+  private static final String CSV_SCHEMA =
+      "header=true&schema=n INT, s STRING, d DATE, _corrupt_record STRING";
 
   private static LinealWarehouse warehouse;
 
@@ -36,7 +40,10 @@ class MalformedRowTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = ';', textBlock = """
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
       {"n":2,"s":{"x":1;                  null|null|null|null
       {;                                  null|null|null|null
       17;                                 null|null|null|null
@@ -51,14 +58,20 @@ class MalformedRowTest {
     String query = "SELECT n, s.x, s.y, string(a), _corrupt_record FROM t";
 
     assertThat(readRows(query, "mode=PERMISSIVE&" + JSON_SCHEMA))
-        .containsExactlyInAnyOrder(values + "|" + line, "1|null|null|[7]|null", values + "|" + line);
-    assertThat(readRows(query, "mode=dropMalformed&" + JSON_SCHEMA)).containsExactly("1|null|null|[7]|null");
-    assertThat(readRows("SELECT count(*) FROM t", "mode=DROPMALFORMED&" + JSON_SCHEMA)).containsExactly("1");
+        .containsExactlyInAnyOrder(
+            values + "|" + line, "1|null|null|[7]|null", values + "|" + line);
+    assertThat(readRows(query, "mode=dropMalformed&" + JSON_SCHEMA))
+        .containsExactly("1|null|null|[7]|null");
+    assertThat(readRows("SELECT count(*) FROM t", "mode=DROPMALFORMED&" + JSON_SCHEMA))
+        .containsExactly("1");
     assertThatThrownBy(() -> readRows(query, JSON_SCHEMA)).hasMessageContaining("Malformed input");
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = ';', textBlock = """
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
       2,b;                   2|b|null
       2;                     2|null|null
       2,b,2026-01-02,extra;  2|b|2026-01-02
@@ -71,25 +84,34 @@ class MalformedRowTest {
     String query = "SELECT n, s, string(d), _corrupt_record FROM t";
 
     assertThat(readRows(query, "mode=PERMISSIVE&" + CSV_SCHEMA))
-        .containsExactlyInAnyOrder(values + "|" + line, "1|a,a|2026-01-01|null", values + "|" + line);
-    assertThat(readRows("SELECT s FROM t", "mode=DROPMALFORMED&" + CSV_SCHEMA)).containsExactly("a,a");
-    assertThatThrownBy(() -> readRows(query, "mode=FAILFAST&" + CSV_SCHEMA)).hasMessageContaining("Malformed input");
+        .containsExactlyInAnyOrder(
+            values + "|" + line, "1|a,a|2026-01-01|null", values + "|" + line);
+    assertThat(readRows("SELECT s FROM t", "mode=DROPMALFORMED&" + CSV_SCHEMA))
+        .containsExactly("a,a");
+    assertThatThrownBy(() -> readRows(query, "mode=FAILFAST&" + CSV_SCHEMA))
+        .hasMessageContaining("Malformed input");
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = ';', textBlock = """
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
       csv;  header=false&schema=s STRING; %s;         a\uFFFDb
       json; schema=s STRING;              {"s":"%s"}; null
       text; schema=s STRING;              %s;         a\uFFFDb
       """)
-  void invalidUtf8IsMalformed(String format, String options, String template, String value) throws IOException {
+  void invalidUtf8IsMalformed(String format, String options, String template, String value)
+      throws IOException {
     String text = template.formatted("a\u00E9b") + "\n" + template.formatted("ok") + "\n";
     Files.writeString(tableDirectory.resolve("a.log"), text, StandardCharsets.ISO_8859_1);
     String definition = "format=" + format + "&" + options;
 
-    assertThat(readRows("TABLE t", definition + "&mode=PERMISSIVE")).containsExactlyInAnyOrder(value, "ok");
+    assertThat(readRows("TABLE t", definition + "&mode=PERMISSIVE"))
+        .containsExactlyInAnyOrder(value, "ok");
     assertThat(readRows("TABLE t", definition + "&mode=DROPMALFORMED")).containsExactly("ok");
-    assertThatThrownBy(() -> readRows("TABLE t", definition)).hasMessageContaining("not valid UTF-8");
+    assertThatThrownBy(() -> readRows("TABLE t", definition))
+        .hasMessageContaining("not valid UTF-8");
   }
 
   @Test
@@ -107,11 +129,15 @@ class MalformedRowTest {
   void csvLayoutIsDetectedDespiteMalformedLines() throws IOException {
     writeFile("a.csv", "n;d\n1;2026-01-01\n2\n3;\"2026\n4;2026-01-04;x\n5;2026-01-05\n");
 
-    assertThat(readRows("SELECT sum(n), typeof(max(d)) FROM t", "mode=DROPMALFORMED")).containsExactly("6|date");
+    assertThat(readRows("SELECT sum(n), typeof(max(d)) FROM t", "mode=DROPMALFORMED"))
+        .containsExactly("6|date");
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = ';', textBlock = """
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
       SELECT count(*) FROM t;                                                        7
       SELECT n FROM t WHERE day = 2;                                                 2
       SELECT * FROM t a JOIN t b ON a.n = b.n + 1;                                   7
@@ -125,21 +151,30 @@ class MalformedRowTest {
     }
     String options = "mode=PERMISSIVE&schema=n INT&max_malformed_rows=";
 
-    assertThat(runJob(query, options + rowCount).malformedRowCounts()).isEqualTo(Map.of("t", rowCount));
-    assertThatThrownBy(() -> runJob(query, options + (rowCount - 1))).hasMessageContaining("max_malformed_rows=" + (rowCount - 1));
+    assertThat(runJob(query, options + rowCount).malformedRowCounts())
+        .isEqualTo(Map.of("t", rowCount));
+    assertThatThrownBy(() -> runJob(query, options + (rowCount - 1)))
+        .hasMessageContaining("max_malformed_rows=" + (rowCount - 1));
   }
 
   @Test
   void exceededMaximumCommitsNothing() throws IOException {
     writeFile("a.json", "{\"n\":1}\n{\n");
 
-    assertThatThrownBy(() -> runJob("CREATE TABLE rejected AS TABLE t", "mode=DROPMALFORMED&max_malformed_rows=0"))
+    assertThatThrownBy(
+            () ->
+                runJob(
+                    "CREATE TABLE rejected AS TABLE t", "mode=DROPMALFORMED&max_malformed_rows=0"))
         .hasMessageContaining("at least 1 malformed");
-    assertThatThrownBy(() -> warehouse.readRows("TABLE rejected")).hasMessageContaining("not exist");
+    assertThatThrownBy(() -> warehouse.readRows("TABLE rejected"))
+        .hasMessageContaining("not exist");
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = ';', textBlock = """
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
       mode=lenient;                                       Invalid value 'lenient'
       max_malformed_rows=5;                               needs mode
       mode=PERMISSIVE&max_malformed_rows=-1;              Invalid value '-1'

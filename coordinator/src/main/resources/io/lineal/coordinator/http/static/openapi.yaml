@@ -181,6 +181,7 @@ components:
         stages: { type: array, items: { $ref: "#/components/schemas/StageStatus" } }
         timeline: { type: array, items: { $ref: "#/components/schemas/TimelineEvent" } }
         outputs: { type: array, items: { $ref: "#/components/schemas/Output" } }
+        malformed_row_counts: { type: object, additionalProperties: { type: integer, format: int64 }, description: "By table, for those read with the mode PERMISSIVE or DROPMALFORMED." }
         result_schema: { type: [array, "null"], items: { $ref: "#/components/schemas/Field" } }
         attached: { type: boolean, description: "In the reply to a submit: its key belongs to this earlier job." }
     StageStatus:

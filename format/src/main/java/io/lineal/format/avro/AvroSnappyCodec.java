@@ -1,4 +1,4 @@
-package io.lineal.table.iceberg;
+package io.lineal.format.avro;
 
 import io.airlift.compress.v3.snappy.SnappyJavaDecompressor;
 import java.io.IOException;
@@ -10,11 +10,12 @@ import org.apache.avro.file.DataFileConstants;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads manifests that are compressed with snappy. Avro's own codec needs snappy-java, which every
- * process that opens a manifest would unpack and load; see journal/table-directories.md.
+ * Reads manifests and data files that are compressed with snappy. Avro's own codec needs
+ * snappy-java, which every process that opens a manifest would unpack and load; see
+ * journal/table-directories.md.
  */
-final class AvroSnappyCodec extends Codec {
-  static void registerCodec() {
+public final class AvroSnappyCodec extends Codec {
+  public static void registerCodec() {
     CodecFactory.addCodec(
         DataFileConstants.SNAPPY_CODEC,
         new CodecFactory() {
@@ -32,7 +33,7 @@ final class AvroSnappyCodec extends Codec {
 
   @Override
   public ByteBuffer compress(ByteBuffer block) {
-    throw new UnsupportedOperationException("Manifests are not written with snappy");
+    throw new UnsupportedOperationException("Avro files are not written with snappy");
   }
 
   /** A block ends with the big-endian CRC-32 of its uncompressed bytes. */

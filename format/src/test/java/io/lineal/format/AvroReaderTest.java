@@ -1,0 +1,133 @@
+package io.lineal.format;
+
+import static io.lineal.format.TestFiles.assertFailure;
+import static io.lineal.format.TestFiles.createRow;
+import static io.lineal.format.TestFiles.planScan;
+import static io.lineal.format.TestFiles.readRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.table.TableScan;
+import io.lineal.core.text.TypeParser;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.avro.Schema;
+import org.apache.avro.file.CodecFactory;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.io.DecoderFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AvroReaderTest {
+  private static final String ID_FIELD = "{'name':'id','type':'long'}";
+
+  @TempDir Path directory;
+
+  @Test
+  void typesAreThoseOfSpark() throws IOException {
+    String fields =
+        """
+        {'name':'b','type':'boolean'}, {'name':'f','type':'float'}, {'name':'s','type':['null','string']},
+        {'name':'e','type':{'type':'enum','name':'E','symbols':['A','B']}},
+        {'name':'d','type':{'type':'int','logicalType':'date'}},
+        {'name':'t','type':{'type':'long','logicalType':'timestamp-millis'}},
+        {'name':'m','type':{'type':'bytes','logicalType':'decimal','precision':5,'scale':2}},
+        {'name':'x','type':{'type':'fixed','name':'X','size':1,'logicalType':'decimal','precision':2,'scale':0}},
+        {'name':'a','type':{'type':'array','items':['int','long']}},
+        {'name':'p','type':{'type':'map','values':'double'}},
+        {'name':'u','type':['null','int','string']}""";
+    String record =
+        "{'b':true,'f':1.5,'s':{'string':'\u00E9'},'e':'B','d':1,'t':1500,'m':'\u00FF','x':'A',"
+            + "'a':[{'int':1},{'long':2}],'p':{'k':2.5},'u':{'string':'z'}}";
+
+    TableScan scan = planScan(writeFile("a.avro", "null", fields, List.of(record)));
+
+    assertThat(scan.schema())
+        .isEqualTo(
+            TypeParser.parseSchema(
+                "b BOOLEAN, f FLOAT, s STRING, e STRING, d DATE, t TIMESTAMP, m DECIMAL(5,2), x DECIMAL(2,0), a ARRAY<BIGINT>, p MAP<STRING,DOUBLE>, u STRUCT<member0: INT, member1: STRING>"));
+    assertThat(readRows(scan))
+        .hasToString(
+            "[[true, 1.5, \u00E9, B, 1970-01-02, 1970-01-01T00:00:01.500Z, -0.01, 65, [1, 2], [[k, 2.5]], [null, z]]]");
+    assertThat(readRows(TestFiles.selectColumns(scan, 10, 3))).hasToString("[[[null, z], B]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"null, 1", "null, 3000", "deflate, 7", "zstandard, 40", "bzip2, 3"})
+  void eachRecordBelongsToOneTask(String codec, int taskCount) throws IOException {
+    TableScan scan = planScan(writeIds("a.avro", codec, 700));
+
+    for (int batchSize : List.of(1, 4)) {
+      assertThat(readRows(scan, taskCount, batchSize))
+          .isEqualTo(LongStream.range(0, 700).mapToObj(id -> createRow(id)).toList());
+    }
+  }
+
+  @Test
+  void filesMayWidenAndAddColumns() throws IOException {
+    Path older = writeFile("a.avro", "null", "{'name':'ID','type':'int'}", List.of("{'ID':1}"));
+    Path newer =
+        writeFile(
+            "b.avro",
+            "null",
+            ID_FIELD + ",{'name':'s','type':'string'}",
+            List.of("{'id':2,'s':'x'}"));
+
+    assertThat(readRows(planScan(older, newer)))
+        .containsExactly(createRow(1L, null), createRow(2L, "x"));
+    assertFailure(
+        () -> readRows(planScan(Map.of("schema", "id INT"), newer)),
+        ErrorCode.CORRUPT_INPUT,
+        "'id'",
+        "does not fit");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 15, 16, 17, 30})
+  void truncatedFileIsAnError(int missingByteCount) throws IOException {
+    Path file = writeIds("a.avro", "null", 60_000);
+    byte[] bytes = Files.readAllBytes(file);
+    Files.write(file, Arrays.copyOf(bytes, bytes.length - missingByteCount));
+    TableScan scan = planScan(file);
+
+    assertFailure(() -> readRows(scan, 5, 2), ErrorCode.CORRUPT_INPUT, "a.avro");
+  }
+
+  private Path writeIds(String name, String codec, int count) throws IOException {
+    return writeFile(
+        name, codec, ID_FIELD, IntStream.range(0, count).mapToObj("{'id':%d}"::formatted).toList());
+  }
+
+  private Path writeFile(String name, String codec, String fields, List<String> records)
+      throws IOException {
+    Schema schema =
+        new Schema.Parser()
+            .parse(
+                "{'type':'record','name':'R','fields':[%s]}".formatted(fields).replace('\'', '"'));
+    Path file = directory.resolve(name);
+    var decoder =
+        DecoderFactory.get().jsonDecoder(schema, String.join("", records).replace('\'', '"'));
+    GenericDatumReader<Object> reader = new GenericDatumReader<>(schema);
+    try (DataFileWriter<Object> writer = new DataFileWriter<>(new GenericDatumWriter<>(schema))) {
+      writer
+          .setCodec(CodecFactory.fromString(codec))
+          .setSyncInterval(100)
+          .create(schema, file.toFile());
+      for (int i = 0; i < records.size(); i++) {
+        writer.append(reader.read(null, decoder));
+      }
+    }
+    return file;
+  }
+}

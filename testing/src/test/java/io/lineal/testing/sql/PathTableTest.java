@@ -1,0 +1,80 @@
+package io.lineal.testing.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.testing.tables.LinealWarehouse;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** In the scripts, {@code $D} is the directory of the files. */
+class PathTableTest {
+  private static LinealWarehouse warehouse;
+  private static Path inputDirectory;
+
+  @BeforeAll
+  static void openWarehouse(@TempDir Path directory) throws IOException {
+    warehouse = new LinealWarehouse(Files.createDirectory(directory.resolve("warehouse")));
+    inputDirectory = Files.createDirectory(directory.resolve("input"));
+    Files.writeString(inputDirectory.resolve("a,b.log"), "n,s\n08,x\n");
+    Files.writeString(inputDirectory.resolve("bad.csv"), "p;q\n1;x\ntwo;y\n");
+    Files.writeString(inputDirectory.resolve("bad.json"), "{\"n\":1.5}\n{\"n\":\n");
+    warehouse.runJob(
+        "INSERT OVERWRITE DIRECTORY '%s/export' USING parquet SELECT 7 n"
+            .formatted(inputDirectory));
+  }
+
+  @AfterAll
+  static void closeWarehouse() throws IOException {
+    warehouse.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " ==> ",
+      quoteCharacter = '^',
+      textBlock =
+          """
+      SELECT p.n FROM parquet.`file:$D/export` p ==> [7]
+      SELECT _c0, _c1 FROM csv.`$D/a,b.log` ==> [08|x, n|s]
+      SELECT n FROM CSV.`$D/a,b.log?header=true` ==> [08]
+      SELECT value FROM text.`$D/*.log` ==> [08,x, n,s]
+      SELECT from_json(value, 'n DOUBLE').n FROM text.`$D/bad.json` ==> [1.5, null]
+      CREATE TEMPORARY VIEW v USING parquet OPTIONS (path '$D/export'); TABLE v ==> [7]
+      CREATE TEMP VIEW v (n DECIMAL(3,1), _corrupt_record STRING) USING json OPTIONS (path '$D/bad.json', mode 'PERMISSIVE'); TABLE v ==> [1.5|null, null|{"n":]
+      CREATE TEMP VIEW v (a INT, bad STRING, b STRING) USING csv OPTIONS (path '$D/bad.csv', header true, sep ';', mode = 'PERMISSIVE', columnNameOfCorruptRecord 'bad'); TABLE v ==> [1|null|x, null|two;y|y]
+      CREATE OR REPLACE TEMP VIEW v (a INT, b STRING) USING csv OPTIONS (path '$D/bad.csv', header true, sep ';', mode 'DROPMALFORMED'); SELECT b FROM v ==> [x]
+      CREATE TEMP VIEW v (a, b) AS SELECT 1, 2; SELECT b FROM v ==> [2]
+      """)
+  void filesAreReadWithSparksDefaults(String script, String expected) {
+    assertThat(warehouse.readRows(script.replace("$D", inputDirectory.toString())))
+        .hasToString(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " ==> ",
+      quoteCharacter = '^',
+      textBlock =
+          """
+      TABLE json.`$D/bad.json` ==> Malformed input
+      TABLE json.`$D/missing` ==> no data file
+      TABLE json.`input/bad.json` ==> is relative
+      TABLE orc.`$D/export` ==> unsupported format
+      CREATE TEMP VIEW v USING json; TABLE v ==> needs OPTIONS (path
+      CREATE TEMP VIEW v USING jdbc OPTIONS (url 'x'); TABLE v ==> jdbc is not supported
+      CREATE TEMP VIEW v USING csv OPTIONS (path '$D/bad.csv', heder true); TABLE v ==> Unknown option 'heder'
+      CREATE TEMP VIEW v USING csv OPTIONS (path '$D/bad.csv', multiLine true, mode 'PERMISSIVE'); TABLE v ==> multiLine
+      CREATE TEMP VIEW v (a INT USING csv; TABLE v ==> not closed
+      """)
+  void invalidUseIsRefused(String script, String message) {
+    assertThatThrownBy(() -> warehouse.runJob(script.replace("$D", inputDirectory.toString())))
+        .hasMessageContaining(message);
+  }
+}
