@@ -1,5 +1,6 @@
 package io.lineal.functions;
 
+import io.lineal.functions.aggregate.SketchFunctions;
 import io.lineal.functions.aggregate.AggregateFunctions;
 import io.lineal.functions.catalog.FunctionFamily;
 import io.lineal.functions.catalog.SqlFunction;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * only operators does not link the lambdas of several hundred other functions at start-up.
  */
 public final class BuiltInFunctions {
-  public static final int FAMILY_COUNT = 11;
+  public static final int FAMILY_COUNT = 12;
 
   private static final Map<String, SqlFunction> FUNCTIONS = new ConcurrentHashMap<>();
   private static int loadedFamilyCount;
@@ -51,7 +52,8 @@ public final class BuiltInFunctions {
       case 8 -> RegexFunctions.createFamily();
       case 9 -> UrlFunctions.createFamily();
       case 10 -> JsonFunctions.createFamily();
-      default -> throw new IndexOutOfBoundsException(index);
+      case 11 -> SketchFunctions.createFamily();
+default -> throw new IndexOutOfBoundsException(index);
     };
   }
 

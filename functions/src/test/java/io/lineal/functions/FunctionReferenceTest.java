@@ -60,7 +60,7 @@ class FunctionReferenceTest {
             "stage_attempt_id",
             "monotonically_increasing_id",
             "raise_error",
-            "assert_true");
+            "assert_true", "aes_encrypt", "kll_sketch_agg_bigint", "kll_sketch_agg_float", "kll_sketch_agg_double", "kll_merge_agg_bigint", "kll_merge_agg_float", "kll_merge_agg_double", "kll_sketch_merge_bigint", "kll_sketch_merge_float", "kll_sketch_merge_double");
     assertThat(listNames(Determinism.ORDER_SENSITIVE))
         .containsExactlyInAnyOrder(
             "sum",
@@ -88,7 +88,7 @@ class FunctionReferenceTest {
             "regr_r2",
             "skewness",
             "kurtosis",
-            "product");
+            "product", "hll_sketch_agg", "hll_union_agg", "theta_sketch_agg", "theta_union_agg", "theta_intersection_agg");
   }
 
   /** A family that is loaded later would otherwise replace a name, depending on earlier lookups. */

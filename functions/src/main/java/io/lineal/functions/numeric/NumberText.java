@@ -44,13 +44,17 @@ public final class NumberText {
 
   private static @Nullable Binding bindPrinter(List<Expression> arguments) {
     DataType type = arguments.isEmpty() ? DataType.NULL : arguments.getFirst().type();
-    if (arguments.size() != 2 || !(type.isIntegral() || type.kind() == TypeKind.DECIMAL)) {
+    if (arguments.size() != 2 || !type.isNumeric()) {
       return null;
     }
     var _ = parseFormat(arguments);
-    return new Binding(
-        List.of(type.isIntegral() ? DataType.createDecimal(20, 0) : type, DataType.STRING),
-        DataType.STRING);
+    DataType decimal = switch (type.kind()) {
+case DECIMAL -> type;
+case DOUBLE -> DataType.createDecimal(30, 15);
+case FLOAT -> DataType.createDecimal(14, 7);
+default -> DataType.createDecimal(20, 0);
+};
+return new Binding(List.of(decimal, DataType.STRING), DataType.STRING);
   }
 
   private static NumberPattern parseFormat(List<Expression> arguments) {

@@ -1,5 +1,10 @@
 package io.lineal.functions.string;
 
+import java.util.ArrayList;
+import java.util.function.IntFunction;
+import java.util.List;
+import java.util.Locale;
+import java.text.BreakIterator;
 import static io.lineal.functions.catalog.FunctionProperties.FALLIBLE;
 import static io.lineal.functions.catalog.FunctionProperties.TOTAL;
 
@@ -9,7 +14,7 @@ import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.RowErrors;
 import org.jspecify.annotations.Nullable;
 
-/** Functions that replace the characters of a string by their class or their sound. */
+/** Functions that classify the characters of a string: by kind, by sound or into words. */
 final class TextCodes {
   /** The digit of each letter from A to Z; 0 for a vowel, and 7 for H and W. */
   private static final String SOUNDEX_DIGITS = "01230127022455012623017202";
@@ -23,8 +28,8 @@ final class TextCodes {
             FALLIBLE,
             TextCodes::maskText)
         .acceptNulls();
-    family.defineObject(
-        "soundex(STRING) -> STRING", TOTAL, row -> computeSoundex(row.getString(0)));
+    family.defineObject("sentences(STRING, STRING?, STRING?) -> ARRAY<ARRAY<STRING>>", TOTAL, TextCodes::splitSentences).acceptNulls();
+family.defineObject("soundex(STRING) -> STRING", TOTAL, row -> computeSoundex(row.getString(0)));
   }
 
   /** The arguments replace capitals, small letters, digits and the rest. NULL keeps them. */
@@ -55,7 +60,27 @@ final class TextCodes {
     return text.toString();
   }
 
-  /** Returns {@code text} itself unless it starts with an ASCII letter. */
+  /** The arguments after the text are the language and the country. */
+private static @Nullable List<List<String>> splitSentences(Arguments row) {
+if (row.isNull(0)) {
+return null;
+}
+IntFunction<String> option = index -> index < row.getArgumentCount() && !row.isNull(index) ? row.getString(index) : "";
+Locale locale = option.apply(1).isEmpty() ? Locale.US : Locale.of(option.apply(1), option.apply(2));
+return splitText(row.getString(0), BreakIterator.getSentenceInstance(locale)).stream()
+.map(sentence -> splitText(sentence, BreakIterator.getWordInstance(locale)).stream().filter(word -> Character.isLetterOrDigit(word.charAt(0))).toList()).toList();
+}
+
+private static List<String> splitText(String text, BreakIterator boundaries) {
+boundaries.setText(text);
+List<String> parts = new ArrayList<>();
+for (int start = 0, end = boundaries.next(); end != BreakIterator.DONE; start = end, end = boundaries.next()) {
+parts.add(text.substring(start, end));
+}
+return parts;
+}
+
+/** Returns {@code text} itself unless it starts with an ASCII letter. */
   private static String computeSoundex(String text) {
     String letters = Ascii.toUpperCase(text);
     if (text.isEmpty() || !Ascii.isUpperCase(letters.charAt(0))) {
