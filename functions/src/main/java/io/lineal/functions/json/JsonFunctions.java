@@ -24,7 +24,7 @@ public final class JsonFunctions {
   private JsonFunctions() {}
 
   public static FunctionFamily createFamily() {
-    FunctionFamily family = new FunctionFamily("JSON functions");
+    FunctionFamily family = new FunctionFamily("JSON and CSV functions");
     family
         .define("get_json_object(STRING, STRING) -> STRING", TOTAL)
         .requireLosslessCasts(0, 1)
@@ -59,8 +59,9 @@ public final class JsonFunctions {
               return Kernels.computeBytes(
                   (row, output) -> writer.writeValue(row.getColumn(0), row.getRowIndex(), output));
             });
-    family
-        .define("json_array_length(STRING) -> INT", FALLIBLE)
+    family.defineObject("schema_of_json(STRING, MAP<STRING,STRING>?) -> STRING", FALLIBLE, JsonSchemas::describeDocument);
+CsvFunctions.defineFunctions(family);
+family.define("json_array_length(STRING) -> INT", FALLIBLE)
         .requireLosslessCasts(0)
         .implementPerCall(
             _ -> createMemberKernel(JsonToken.START_ARRAY, JsonFunctions::countElements));
