@@ -188,12 +188,21 @@ class ReaderTest(SessionTest):
                          ["int", "bigint", "string", "string"])
         by_position = self.spark.read.csv(path, "big int, id long, c string, d string", header=True)
         self.assertEqual(read_rows(by_position.select("big", "id")), [(1, 3000000000), (2, 1)])
+        with_partition = self.spark.read.csv(root, "day string, a int, b long, c string, d string", header=True)
+        self.assertEqual(read_rows(with_partition.select("day", "a")), [("7", 1), ("7", 2)])
+        unclear = self.write_file("unclear.csv", 'a,b,c\n"1,234",01/02/2024 10:00,NULL\n980,,1\n')
+        self.assertEqual(read_rows(self.spark.read.csv(unclear, header=True)), [("1,234", "01/02/2024 10:00", "NULL"), ("980", None, "1")])
 
     def test_sorts_json_fields_and_reads_lines(self):
         path = self.write_file("a,b.json", '{"z": 1, "a": {"y": "s", "x": [2.5]}}\n\n')
         self.assertEqual(self.spark.read.json(path).dtypes, [("a", "struct<x:array<double>,y:string>"), ("z", "bigint")])
         self.assertEqual(read_rows(self.spark.read.text(path).select(F.length("value"))), [(0,), (37,)])
         self.assertRegex(self.spark.read.json(path).select("z").select(F.input_file_name()).first()[0], r"b\.json$")
+
+    def test_a_json_key_outside_the_sample_is_not_dropped(self):
+        for index in range(40):
+            self.write_file(f"t/{index:02}.json", '{"z": 1, "a": 2%s}\n' % (', "rare": 3' if index == 1 else ""))
+        self.assertRaisesRegex(errors.PySparkException, "rare", self.spark.read.json(str(self.directory / "t")).collect)
 
     def test_refuses_what_it_would_otherwise_ignore(self):
         path = self.write_file("a.csv", "1\n")
@@ -227,7 +236,8 @@ class WriterTest(SessionTest):
         rows = self.create_rows((1, "a"))
         writer = rows.writeTo("t")
         for action in [writer.append, writer.replace, writer.overwritePartitions, lambda: writer.overwrite(F.lit(True)),
-                       lambda: writer.overwrite(F.col("id") > 0), lambda: rows.write.insertInto("t")]:
+                       lambda: writer.overwrite(F.col("id") > 0), lambda: rows.write.insertInto("t"),
+                       lambda: self.spark.sql("INSERT INTO t SELECT 1"), lambda: self.spark.sql("INSERT OVERWRITE t SELECT 1")]:
             self.assert_refused("TABLE_OR_VIEW_NOT_FOUND", action)
 
     def test_overwrites_parts_of_a_table(self):
@@ -236,9 +246,22 @@ class WriterTest(SessionTest):
         self.create_rows((4, "c")).writeTo("t").append()
         self.create_rows((5, "a")).writeTo("t").overwrite(F.col("part") == "a")
         self.assert_table((3, "b"), (4, "c"), (5, "a"))
-        self.assert_refused("reads the same table", lambda: self.spark.table("t").writeTo("t").overwrite(F.col("id") > 0))
+        self.spark.table("t").where("id > 3").withColumn("id", F.col("id") * 2).writeTo("t").overwrite(F.col("id") > 3)
+        self.assert_table((10, "a"), (3, "b"), (8, "c"))
+        self.assert_refused(r"lacks the columns \[part]", self.spark.range(1).writeTo("t").append)
         first = self.spark.table("t.snapshots").orderBy("committed_at").first().snapshot_id
         self.assertEqual(self.spark.read.option("snapshot-id", first).table("t").count(), 2)
+
+    def test_writes_directories(self):
+        rows = self.create_rows((1, 'a,"b"'), (2, None))
+        for name, options in [("parquet", {}), ("json", {}), ("csv", {"header": True, "sep": ";"})]:
+            path = str(self.directory / name)
+            self.create_rows((0, "old")).write.format(name).options(**options).save(path)
+            self.assertRaisesRegex(errors.PySparkException, "exist", rows.write.format(name).save, path)
+            rows.write.format(name).options(**options).mode("overwrite").save(path)
+            rows.limit(0).write.format(name).mode("ignore").save(path)
+            self.assertEqual(read_rows(self.spark.read.format(name).options(**options).schema(rows.schema).load(path)), read_rows(rows))
+        self.assert_refused("append", lambda: rows.write.mode("append").parquet(path))
 
     def test_merges_rows(self):
         self.create_rows((1, "a"), (2, "b"), (3, "c")).write.saveAsTable("t")

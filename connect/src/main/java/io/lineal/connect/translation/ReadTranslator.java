@@ -101,7 +101,11 @@ final class ReadTranslator {
     List<Field> schema =
         switch (format) {
           case "csv" -> prepareCsv(declared);
-          case "json" -> prepareJson(declared);
+          case "json" -> {
+copyTextOptions();
+options.requireValue("multiLine", "false");
+yield declared;
+}
           case "text" -> prepareText();
           case "iceberg" -> {
             copyOption("snapshot", "snapshot-id");
@@ -119,6 +123,9 @@ final class ReadTranslator {
       tableOptions.put("schema", Types.formatFields(schema));
     }
     Step files = createStep(tableOptions);
+if (format.equals("json") && schema == null) {
+return sortJsonFields(files);
+}
     return format.equals("text")
         ? new Step("with_columns", relations.addStep(files)).addList("coalesce(value, '') AS value")
         : files;
@@ -224,14 +231,12 @@ final class ReadTranslator {
     return narrowed;
   }
 
-  private List<Field> prepareJson(@Nullable List<Field> declared) {
-    copyTextOptions();
-    options.requireValue("multiLine", "false");
-    options.checkAllTaken();
-    return declared != null
-        ? declared
-        : sortFields(DataType.createStruct(describeFiles(createSamplingOptions()))).children();
-  }
+/** A declared schema would hide the keys that the sample lacks, for which a read must fail. */
+private Step sortJsonFields(Step files) {
+List<Field> stored = describeFiles(createSamplingOptions());
+List<Field> partitions = Lists.filter(describeFiles(tableOptions), field -> stored.stream().noneMatch(other -> other.name().equalsIgnoreCase(field.name())));
+return new Step("to_schema", relations.addStep(files)).addAll(Lists.map(Lists.concat(sortFields(DataType.createStruct(stored)).children(), partitions), field -> Types.formatDeclaration(field.name(), field.type())));
+}
 
   private static DataType sortFields(DataType type) {
     return switch (type.kind()) {

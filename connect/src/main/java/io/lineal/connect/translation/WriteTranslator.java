@@ -45,10 +45,10 @@ record WriteTranslator(RelationTranslator relations) {
     if (write.getTable().getSaveMethod()
         == WriteOperation.SaveTable.TableSaveMethod.TABLE_SAVE_METHOD_INSERT_INTO) {
       Refusals.refuseIf(!partitions.isEmpty(), "partitionBy with insertInto");
-      return insertRows(table, overwrites, takeOverwriteMode(options), "", query, options);
+      return insertRows(table, overwrites, takeOverwriteMode(options), query, options);
     }
     if (namesTable && (overwrites || write.getMode() == WriteOperation.SaveMode.SAVE_MODE_APPEND)) {
-      return insertRows(table, overwrites, takeOverwriteMode(options), "BY NAME ", query, options);
+      return insertRows(table, overwrites, takeOverwriteMode(options), matchByName(table, "", write.getInput()), options);
     }
     String verb =
         switch (write.getMode()) {
@@ -61,11 +61,16 @@ record WriteTranslator(RelationTranslator relations) {
       return createTable(verb, table, partitions, Map.of(), query, options);
     }
     options.checkAllTaken();
-    return "INSERT INTO %s%s BY NAME %s"
-        .formatted(table, formatClause(" PARTITION", partitions), query);
+    return "INSERT INTO %s%s %s".formatted(table, formatClause(" PARTITION", partitions), matchByName(table, "", write.getInput()));
   }
 
-  private static @Nullable String takeOverwriteMode(Options options) {
+  /** Returns the end of an INSERT, whose {@code clause} precedes the query. */
+private String matchByName(String table, String clause, Relation input) {
+Step checked = new Step("complete", relations.addRelation(input)).addList(table);
+return "BY NAME " + clause + relations.formatQuery(relations.addStep(checked));
+}
+
+private static @Nullable String takeOverwriteMode(Options options) {
     String mode = options.takeValue("partitionOverwriteMode", "overwrite-mode");
     if (mode != null && !mode.matches("(?i)static|dynamic")) {
       throw Refusals.createInvalid(
@@ -79,15 +84,18 @@ record WriteTranslator(RelationTranslator relations) {
     if (path == null) {
       throw Refusals.createInvalid("The writer needs a path or a table");
     }
-    Refusals.refuseIf(
-        write.getMode() != WriteOperation.SaveMode.SAVE_MODE_OVERWRITE,
-        "Writing a directory in a mode other than overwrite");
-    Refusals.refuseIf(write.getPartitioningColumnsCount() > 0, "partitionBy for a directory");
+    Refusals.refuseIf(write.getMode() == WriteOperation.SaveMode.SAVE_MODE_APPEND || write.getPartitioningColumnsCount() > 0, "The mode append or partitionBy for a directory, unlike for saveAsTable,");
+Map<String, String> properties = options.takeAll();
+properties.put("if_exists", switch (write.getMode()) {
+case SAVE_MODE_OVERWRITE -> "replace";
+case SAVE_MODE_IGNORE -> "ignore";
+default -> "error";
+});
     return "INSERT OVERWRITE DIRECTORY %s USING %s%s %s"
         .formatted(
             SqlText.quoteString(ReadTranslator.translatePath(path)),
             Names.quoteName(write.getSource().isEmpty() ? "parquet" : write.getSource()),
-            formatClause(" OPTIONS", formatProperties(options.takeAll())),
+            formatClause(" OPTIONS", formatProperties(properties)),
             query);
   }
 
@@ -98,17 +106,6 @@ record WriteTranslator(RelationTranslator relations) {
     String table = Names.quotePath(write.getTableName());
     List<String> partitions =
         Lists.map(write.getPartitioningColumnsList(), this::translatePartitionField);
-    if (write.getMode() == WriteOperationV2.Mode.MODE_OVERWRITE
-        && !write.getOverwriteCondition().getLiteral().getBoolean()) {
-      options.checkAllTaken();
-      String input =
-          relations.addStep(new Step("unwritten", relations.addRelation(write.getInput())));
-      return "DELETE FROM %1$s WHERE %2$s;\nINSERT INTO %1$s BY NAME %3$s"
-          .formatted(
-              table,
-              relations.getExpressions().translateExpression(write.getOverwriteCondition()),
-              relations.formatQuery(input));
-    }
     String query = translateQuery(write.getInput());
     Map<String, String> properties = write.getTablePropertiesMap();
     return switch (write.getMode()) {
@@ -118,10 +115,15 @@ record WriteTranslator(RelationTranslator relations) {
           createTable("REPLACE TABLE", table, partitions, properties, query, options);
       case MODE_CREATE_OR_REPLACE ->
           createTable("CREATE OR REPLACE TABLE", table, partitions, properties, query, options);
-      case MODE_APPEND -> insertRows(table, false, null, "BY NAME ", query, options);
-      case MODE_OVERWRITE -> insertRows(table, true, "static", "BY NAME ", query, options);
+      case MODE_APPEND -> insertRows(table, false, null, matchByName(table, "", write.getInput()), options);
+      case MODE_OVERWRITE -> {
+Expression condition = write.getOverwriteCondition();
+boolean replacesAll = condition.getLiteral().getBoolean();
+String clause = replacesAll ? "" : "REPLACE WHERE " + relations.getExpressions().translateExpression(condition) + " ";
+yield insertRows(table, replacesAll, "static", matchByName(table, clause, write.getInput()), options);
+}
       case MODE_OVERWRITE_PARTITIONS ->
-          insertRows(table, true, "dynamic", "BY NAME ", query, options);
+          insertRows(table, true, "dynamic", matchByName(table, "", write.getInput()), options);
       default -> throw Refusals.createUnsupported("The write mode", write.getMode());
     };
   }
@@ -143,23 +145,22 @@ record WriteTranslator(RelationTranslator relations) {
                     this::translatePartitionField)));
   }
 
-  /** REFRESH fails for a missing table, which INSERT would create. */
+  /** Returns a statement that fails for a missing table, which INSERT would create. */
+static String requireTable(String quotedName) {
+return "REFRESH TABLE " + quotedName.replaceFirst("\\.`branch_[^`]*`$", "") + ";\n";
+}
+
   private static String insertRows(
       String table,
       boolean overwrites,
       @Nullable String overwriteMode,
-      String matching,
-      String query,
-      Options options) {
+      String source, Options options) {
     options.checkAllTaken();
-    return "%sREFRESH TABLE %s;\nINSERT %s %s %s%s"
+    return "%s%sINSERT %s %s %s"
         .formatted(
-            overwriteMode == null ? "" : OVERWRITE_MODE.formatted(overwriteMode),
-            table,
+            overwriteMode == null ? "" : OVERWRITE_MODE.formatted(overwriteMode), requireTable(table),
             overwrites ? "OVERWRITE" : "INTO",
-            table,
-            matching,
-            query);
+            table, source);
   }
 
   private static String createTable(

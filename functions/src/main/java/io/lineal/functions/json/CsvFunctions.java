@@ -1,5 +1,31 @@
 package io.lineal.functions.json;
 
+import io.lineal.functions.kernel.Arguments;
+import java.util.ArrayList;
+import io.lineal.core.column.ColumnBuilder;
+import io.lineal.core.type.DataType;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.type.Field;
+import io.lineal.functions.catalog.FunctionFamily;
+import io.lineal.core.column.JavaValues;
+import io.lineal.core.error.LinealException;
+import java.util.List;
+import io.lineal.functions.catalog.Literals;
+import java.util.Map;
+import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import io.lineal.functions.kernel.RowErrors;
+import java.util.Set;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
+import java.util.StringJoiner;
+import io.lineal.core.type.TypeKind;
+import io.lineal.core.text.TypeParser;
+import io.lineal.core.text.ValueFormatter;
+import io.lineal.core.text.ValueParser;
+import java.time.ZoneOffset;
 import static io.lineal.functions.catalog.FunctionProperties.FALLIBLE;
 
 /** Converts between a struct and one CSV row, in which a backslash escapes a quote. */
@@ -123,3 +149,4 @@ final class CsvFunctions {
     return line.toString();
   }
 }
+

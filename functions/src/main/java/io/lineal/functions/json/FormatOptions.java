@@ -1,5 +1,13 @@
 package io.lineal.functions.json;
 
+import io.lineal.functions.kernel.Arguments;
+import java.util.Arrays;
+import java.util.stream.Collectors;
+import io.lineal.core.type.DataType;
+import java.util.List;
+import java.util.Map;
+import io.lineal.functions.kernel.RowErrors;
+import java.util.TreeMap;
 /** Reads the map of options that is the last argument of a CSV or JSON function. */
 final class FormatOptions {
   private FormatOptions() {}
@@ -32,3 +40,4 @@ final class FormatOptions {
     };
   }
 }
+

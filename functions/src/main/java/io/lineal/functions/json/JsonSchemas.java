@@ -1,5 +1,16 @@
 package io.lineal.functions.json;
 
+import io.lineal.functions.kernel.Arguments;
+import java.util.stream.Collectors;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.lineal.functions.kernel.RowErrors;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import io.lineal.core.type.TypeKind;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
 
@@ -63,3 +74,4 @@ final class JsonSchemas {
         : mergeFields(Stream.concat(left.children().stream(), right.children().stream()));
   }
 }
+

@@ -115,7 +115,8 @@ final class FrameAnalyzer {
       case "drop" -> FrameProjections.dropColumns(step);
       case "rename" -> FrameProjections.renameColumns(step);
       case "rename_all" -> FrameProjections.renameAllColumns(step);
-      case "to_schema" -> FrameSchemas.convertColumns(step);
+      case "complete" -> FrameSchemas.checkComplete(step);
+case "to_schema" -> FrameSchemas.convertColumns(step);
       case "fill_nulls" -> FrameMissingValues.fillNulls(step);
       case "drop_nulls" -> FrameMissingValues.dropRows(step);
       case "replace_values" -> FrameMissingValues.replaceValues(step);
@@ -130,7 +131,7 @@ final class FrameAnalyzer {
       case "limit" -> FrameRowOperators.limitRows(step);
       case "sample" -> FrameRowOperators.sampleRows(step);
       case "repeatable" -> FrameRowOperators.checkRepeatable(step);
-      case "unwritten" -> FrameRowOperators.checkUnwritten(step);
+      
       case "deduplicate" -> FrameRowOperators.removeDuplicates(step);
       case "repartition" -> FrameRowOperators.repartitionRows(step);
       case "coalesce" -> FrameRowOperators.coalesceRows(step);

@@ -107,18 +107,6 @@ final class FrameRowOperators {
     return input.withPlan(analyzer.builder().getPlan());
   }
 
-  /** Analyzes {@code unwritten(input)}, whose input must not see the script's earlier writes. */
-  static FrameRows checkUnwritten(FrameStep step) {
-    FrameRows input = step.readInput();
-    if (Plans.listSharedPlans(List.of(input.getPlan())).stream()
-        .anyMatch(shared -> shared.getWrite() != null)) {
-      throw SqlErrors.createUnsupported(
-          step.getNode(),
-          "overwrite(condition) with a DataFrame that reads the same table, unlike overwritePartitions and mergeInto,");
-    }
-    return input;
-  }
-
   /**
    * Analyzes {@code repeatable(input)(purpose [, value])}, whose input several jobs must read
    * alike. With a value, only the set of those values and the number of rows must be equal.
