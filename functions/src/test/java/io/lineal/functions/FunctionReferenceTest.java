@@ -57,7 +57,7 @@ class FunctionReferenceTest {
             "rand",
             "randn",
             "uuid",
-            "stage_attempt_id",
+            "stage_attempt_id", "spark_partition_id",
             "monotonically_increasing_id",
             "raise_error",
             "assert_true", "aes_encrypt", "kll_sketch_agg_bigint", "kll_sketch_agg_float", "kll_sketch_agg_double", "kll_merge_agg_bigint", "kll_merge_agg_float", "kll_merge_agg_double", "kll_sketch_merge_bigint", "kll_sketch_merge_float", "kll_sketch_merge_double");

@@ -231,7 +231,7 @@ final class ExpressionTranslator {
     String form = name + "/" + arguments.size();
     return switch (form) {
       case "not/1", "!/1" -> "(NOT " + arguments.getFirst() + ")";
-      case "negative/1", "-/1" -> "(- (" + arguments.getFirst() + "))";
+      case "-/1" -> "(- (" + arguments.getFirst() + "))";
       case "isnull/1" -> "(" + arguments.getFirst() + " IS NULL)";
       case "isnotnull/1" -> "(" + arguments.getFirst() + " IS NOT NULL)";
       case "in/1" -> "false";

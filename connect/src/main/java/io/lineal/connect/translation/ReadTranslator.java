@@ -1,5 +1,8 @@
 package io.lineal.connect.translation;
 
+import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.planner.logical.Lists;
@@ -21,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  * because Lineal would otherwise detect the layout and the types of text files.
  */
 final class ReadTranslator {
-  private final RelationTranslator relations;
+  /** Reads CSV as one column. A line with the control character U+0001 fails the job. */
+private static final Map<String, String> WHOLE_LINES = new TreeMap<>(Map.of("delimiter", "\u0001", "quote", "none", "escape", "none", "skip_empty_rows", "false"));
+
+private final RelationTranslator relations;
   private final Options options;
   private final String paths;
   private final Map<String, String> tableOptions = new LinkedHashMap<>();
@@ -155,10 +161,7 @@ return sortJsonFields(files);
   private List<Field> prepareText() {
     options.requireValue("wholetext", "false");
     disableDetection();
-    // A line with this control character fails the job.
-    tableOptions.put("delimiter", "\u0001");
-    tableOptions.put("quote", "none");
-    tableOptions.put("skip_empty_rows", "false");
+    tableOptions.putAll(WHOLE_LINES);
     return List.of(new Field("value", DataType.STRING));
   }
 
@@ -188,7 +191,7 @@ return sortJsonFields(files);
     if (declared != null) {
       // Spark matches a schema by position, whatever the header says.
       tableOptions.put("skip_rows", hasHeader ? "1" : "0");
-      return declared;
+return movePartitionsLast(declared);
     }
     tableOptions.put("header", String.valueOf(hasHeader));
     options.checkAllTaken();
@@ -200,7 +203,17 @@ return sortJsonFields(files);
         : Lists.map(fields, field -> new Field(field.name(), DataType.STRING));
   }
 
-  /** Spark infers INT if all values fit, for which it also reads all files. */
+  /** A partition column takes no field of a row. The table adds those that a schema omits. */
+private List<Field> movePartitionsLast(List<Field> declared) {
+Map<String, String> probe = new LinkedHashMap<>(tableOptions);
+probe.putAll(WHOLE_LINES);
+probe.put("schema", "`(line)` STRING");
+Set<String> partitionNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+describeFiles(probe).forEach(field -> partitionNames.add(field.name()));
+return declared.stream().sorted(Comparator.comparing(field -> partitionNames.contains(field.name()))).toList();
+}
+
+/** Spark infers INT if all values fit, for which it also reads all files. */
   private List<Field> narrowIntegers(List<Field> fields) {
     List<Integer> indexes =
         Lists.findIndexes(fields, field -> field.type().equals(DataType.BIGINT));

@@ -177,4 +177,8 @@ public final class BatchResources implements AutoCloseable {
     context.getMemoryBudget().forceReserve(byteCount - inputBytes);
     inputBytes = byteCount;
   }
+
+public void setTaskIndex(int taskIndex) {
+environment.taskIndex().set(taskIndex);
+}
 }

@@ -32,7 +32,7 @@ import static io.lineal.functions.catalog.FunctionProperties.FALLIBLE;
 final class CsvFunctions {
   private static final String TRIM_OPTION = "ignoreLeadingWhiteSpace";
   private static final String QUOTED = "\"((?:[^\"\\\\]++|\\\\.|\"\")*+)\"";
-  private static final Set<TypeKind> UNWRITABLE_KINDS = Set.of(TypeKind.BINARY, TypeKind.TIMESTAMP, TypeKind.TIMESTAMP_NTZ);
+  private static final Set<TypeKind> UNWRITABLE_KINDS = Set.of(TypeKind.MAP, TypeKind.BINARY, TypeKind.TIMESTAMP, TypeKind.TIMESTAMP_NTZ);
 
   private CsvFunctions() {}
 
@@ -138,15 +138,25 @@ final class CsvFunctions {
     List<?> values = (List<?>) Objects.requireNonNull(row.getValue(0));
     StringJoiner line = new StringJoiner(delimiter);
     for (int i = 0; i < fields.size(); i++) {
-      DataType type = fields.get(i).type();
-      String text =
-          values.get(i) == null
-              ? null
-              : ValueFormatter.create(type, ZoneOffset.UTC).formatValue(JavaValues.createColumn(type, values.subList(i, i + 1)), 0).trim();
+      Object value = values.get(i);
+String text = value == null ? null : formatValue(fields.get(i).type(), value).trim();
       boolean needsQuotes = text != null && (text.isEmpty() || text.contains(delimiter) || text.matches("(?s).*[\"\r\n].*"));
       line.add(text == null ? "" : needsQuotes ? '"' + text.replaceAll("[\"\\\\]", "\\\\$0") + '"' : text);
     }
     return line.toString();
   }
-}
 
+/** Unlike a cast, writes nothing for a nested NULL: {@code [a,]}. */
+private static String formatValue(DataType type, Object value) {
+if (!(value instanceof List<?> children)) {
+return ValueFormatter.create(type, ZoneOffset.UTC).formatValue(JavaValues.createColumn(type, List.of(value)), 0);
+}
+boolean isArray = type.kind() == TypeKind.ARRAY;
+StringJoiner text = new StringJoiner(",", isArray ? "[" : "{", isArray ? "]" : "}");
+for (int i = 0; i < children.size(); i++) {
+Object child = children.get(i);
+text.add(child == null ? "" : (i == 0 ? "" : " ") + formatValue(type.children().get(isArray ? 0 : i).type(), child));
+}
+return text.toString();
+}
+}

@@ -1,5 +1,6 @@
 package io.lineal.functions.kernel;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.time.ZoneId;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -7,14 +8,15 @@ import java.util.concurrent.atomic.AtomicLong;
  * The context of one batch's expressions.
  *
  * @param nextRowId the next value of {@code monotonically_increasing_id}
+ * @param taskIndex of the task that the batch is running
  */
 public record Environment(
-    ZoneId timeZone, long submitTimeMicros, long stageAttemptId, AtomicLong nextRowId) {
+    ZoneId timeZone, long submitTimeMicros, long stageAttemptId, AtomicLong nextRowId, AtomicInteger taskIndex) {
   /** A batch may draw 2^36 row ids before it reaches those of another. */
   private static final int ROW_ID_BITS = 36;
 
   public Environment(ZoneId timeZone, long submitTimeMicros, long stageAttemptId) {
-    this(timeZone, submitTimeMicros, stageAttemptId, new AtomicLong());
+    this(timeZone, submitTimeMicros, stageAttemptId, new AtomicLong(), new AtomicInteger());
   }
 
   /** Returns the environment of the batch that {@code batchIndex} identifies in its stage. */
@@ -23,6 +25,6 @@ public record Environment(
         timeZone,
         submitTimeMicros,
         stageAttemptId,
-        new AtomicLong((long) batchIndex << ROW_ID_BITS));
+        new AtomicLong((long) batchIndex << ROW_ID_BITS), new AtomicInteger());
   }
 }
