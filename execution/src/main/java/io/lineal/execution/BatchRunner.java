@@ -126,8 +126,8 @@ final class BatchRunner {
     sink.beginTask();
     resources.checkCancelled();
     resources.deleteSpillFiles();
-resources.setTaskIndex(taskIndex);
-return operator.openTask(taskIndex);
+    resources.setTaskIndex(taskIndex);
+    return operator.openTask(taskIndex);
   }
 
   private int @Nullable [] assignPartitions(int taskIndex, Page page) {

@@ -1,7 +1,7 @@
 package io.lineal.functions;
 
-import io.lineal.functions.aggregate.SketchFunctions;
 import io.lineal.functions.aggregate.AggregateFunctions;
+import io.lineal.functions.aggregate.SketchFunctions;
 import io.lineal.functions.catalog.FunctionFamily;
 import io.lineal.functions.catalog.SqlFunction;
 import io.lineal.functions.datetime.DateTimeFunctions;
@@ -53,7 +53,7 @@ public final class BuiltInFunctions {
       case 9 -> UrlFunctions.createFamily();
       case 10 -> JsonFunctions.createFamily();
       case 11 -> SketchFunctions.createFamily();
-default -> throw new IndexOutOfBoundsException(index);
+      default -> throw new IndexOutOfBoundsException(index);
     };
   }
 

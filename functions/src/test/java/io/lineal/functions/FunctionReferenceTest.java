@@ -57,10 +57,21 @@ class FunctionReferenceTest {
             "rand",
             "randn",
             "uuid",
-            "stage_attempt_id", "spark_partition_id",
+            "stage_attempt_id",
+            "spark_partition_id",
             "monotonically_increasing_id",
             "raise_error",
-            "assert_true", "aes_encrypt", "kll_sketch_agg_bigint", "kll_sketch_agg_float", "kll_sketch_agg_double", "kll_merge_agg_bigint", "kll_merge_agg_float", "kll_merge_agg_double", "kll_sketch_merge_bigint", "kll_sketch_merge_float", "kll_sketch_merge_double");
+            "assert_true",
+            "aes_encrypt",
+            "kll_sketch_agg_bigint",
+            "kll_sketch_agg_float",
+            "kll_sketch_agg_double",
+            "kll_merge_agg_bigint",
+            "kll_merge_agg_float",
+            "kll_merge_agg_double",
+            "kll_sketch_merge_bigint",
+            "kll_sketch_merge_float",
+            "kll_sketch_merge_double");
     assertThat(listNames(Determinism.ORDER_SENSITIVE))
         .containsExactlyInAnyOrder(
             "sum",
@@ -88,7 +99,12 @@ class FunctionReferenceTest {
             "regr_r2",
             "skewness",
             "kurtosis",
-            "product", "hll_sketch_agg", "hll_union_agg", "theta_sketch_agg", "theta_union_agg", "theta_intersection_agg");
+            "product",
+            "hll_sketch_agg",
+            "hll_union_agg",
+            "theta_sketch_agg",
+            "theta_union_agg",
+            "theta_intersection_agg");
   }
 
   /** A family that is loaded later would otherwise replace a name, depending on earlier lookups. */

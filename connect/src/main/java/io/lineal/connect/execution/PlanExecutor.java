@@ -132,8 +132,8 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
                 && statements.stream().allMatch(TableStatement.class::isInstance));
     if (!isOneStatement) {
       throw new LinealException(ErrorCode.SQL_SYNTAX, "The text must be exactly one statement");
-}
-return startCommand(PlanTranslator.requireTarget(sql, statements.getFirst()), statements);
+    }
+    return startCommand(PlanTranslator.requireTarget(sql, statements.getFirst()), statements);
   }
 
   /** The SET statements and views in the script of a job end with that job. */

@@ -1,10 +1,10 @@
 package io.lineal.connect.translation;
 
+import io.lineal.core.table.ColumnDescription;
+import io.lineal.core.table.TableTarget;
+import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.Statement;
-import io.lineal.core.table.TableTarget;
-import io.lineal.core.table.ColumnDescription;
-import io.lineal.core.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.spark.connect.proto.Command;
@@ -79,12 +79,20 @@ public final class PlanTranslator {
   }
 
   /** Returns {@code sql}, the text of {@code statement}, so that an INSERT needs its table. */
-public static String requireTarget(String sql, Statement statement) {
-boolean isInsert = statement instanceof Statement.Write write && (write.mode() == TableTarget.WriteMode.APPEND || write.mode() == TableTarget.WriteMode.OVERWRITE);
-return isInsert ? WriteTranslator.requireTable(String.join(".", Lists.map(((Statement.Write) statement).table().names, Names::quoteName))) + sql : sql;
-}
+  public static String requireTarget(String sql, Statement statement) {
+    boolean isInsert =
+        statement instanceof Statement.Write write
+            && (write.mode() == TableTarget.WriteMode.APPEND
+                || write.mode() == TableTarget.WriteMode.OVERWRITE);
+    return isInsert
+        ? WriteTranslator.requireTable(
+                String.join(
+                    ".", Lists.map(((Statement.Write) statement).table().names, Names::quoteName)))
+            + sql
+        : sql;
+  }
 
-/** Parses a type, or a list of fields as a struct. */
+  /** Parses a type, or a list of fields as a struct. */
   public static DataType parseDdl(String ddl) {
     return Types.parseType(ddl);
   }

@@ -1,8 +1,5 @@
 package io.lineal.connect.translation;
 
-import java.util.TreeMap;
-import java.util.Set;
-import java.util.TreeSet;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.planner.logical.Lists;
@@ -14,7 +11,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.spark.connect.proto.Read;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +25,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadTranslator {
   /** Reads CSV as one column. A line with the control character U+0001 fails the job. */
-private static final Map<String, String> WHOLE_LINES = new TreeMap<>(Map.of("delimiter", "\u0001", "quote", "none", "escape", "none", "skip_empty_rows", "false"));
+  private static final Map<String, String> WHOLE_LINES =
+      new TreeMap<>(
+          Map.of(
+              "delimiter",
+              "\u0001",
+              "quote",
+              "none",
+              "escape",
+              "none",
+              "skip_empty_rows",
+              "false"));
 
-private final RelationTranslator relations;
+  private final RelationTranslator relations;
   private final Options options;
   private final String paths;
   private final Map<String, String> tableOptions = new LinkedHashMap<>();
@@ -108,10 +118,10 @@ private final RelationTranslator relations;
         switch (format) {
           case "csv" -> prepareCsv(declared);
           case "json" -> {
-copyTextOptions();
-options.requireValue("multiLine", "false");
-yield declared;
-}
+            copyTextOptions();
+            options.requireValue("multiLine", "false");
+            yield declared;
+          }
           case "text" -> prepareText();
           case "iceberg" -> {
             copyOption("snapshot", "snapshot-id");
@@ -129,9 +139,9 @@ yield declared;
       tableOptions.put("schema", Types.formatFields(schema));
     }
     Step files = createStep(tableOptions);
-if (format.equals("json") && schema == null) {
-return sortJsonFields(files);
-}
+    if (format.equals("json") && schema == null) {
+      return sortJsonFields(files);
+    }
     return format.equals("text")
         ? new Step("with_columns", relations.addStep(files)).addList("coalesce(value, '') AS value")
         : files;
@@ -191,7 +201,7 @@ return sortJsonFields(files);
     if (declared != null) {
       // Spark matches a schema by position, whatever the header says.
       tableOptions.put("skip_rows", hasHeader ? "1" : "0");
-return movePartitionsLast(declared);
+      return movePartitionsLast(declared);
     }
     tableOptions.put("header", String.valueOf(hasHeader));
     options.checkAllTaken();
@@ -204,16 +214,18 @@ return movePartitionsLast(declared);
   }
 
   /** A partition column takes no field of a row. The table adds those that a schema omits. */
-private List<Field> movePartitionsLast(List<Field> declared) {
-Map<String, String> probe = new LinkedHashMap<>(tableOptions);
-probe.putAll(WHOLE_LINES);
-probe.put("schema", "`(line)` STRING");
-Set<String> partitionNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-describeFiles(probe).forEach(field -> partitionNames.add(field.name()));
-return declared.stream().sorted(Comparator.comparing(field -> partitionNames.contains(field.name()))).toList();
-}
+  private List<Field> movePartitionsLast(List<Field> declared) {
+    Map<String, String> probe = new LinkedHashMap<>(tableOptions);
+    probe.putAll(WHOLE_LINES);
+    probe.put("schema", "`(line)` STRING");
+    Set<String> partitionNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    describeFiles(probe).forEach(field -> partitionNames.add(field.name()));
+    return declared.stream()
+        .sorted(Comparator.comparing(field -> partitionNames.contains(field.name())))
+        .toList();
+  }
 
-/** Spark infers INT if all values fit, for which it also reads all files. */
+  /** Spark infers INT if all values fit, for which it also reads all files. */
   private List<Field> narrowIntegers(List<Field> fields) {
     List<Integer> indexes =
         Lists.findIndexes(fields, field -> field.type().equals(DataType.BIGINT));
@@ -244,12 +256,20 @@ return declared.stream().sorted(Comparator.comparing(field -> partitionNames.con
     return narrowed;
   }
 
-/** A declared schema would hide the keys that the sample lacks, for which a read must fail. */
-private Step sortJsonFields(Step files) {
-List<Field> stored = describeFiles(createSamplingOptions());
-List<Field> partitions = Lists.filter(describeFiles(tableOptions), field -> stored.stream().noneMatch(other -> other.name().equalsIgnoreCase(field.name())));
-return new Step("to_schema", relations.addStep(files)).addAll(Lists.map(Lists.concat(sortFields(DataType.createStruct(stored)).children(), partitions), field -> Types.formatDeclaration(field.name(), field.type())));
-}
+  /** A declared schema would hide the keys that the sample lacks, for which a read must fail. */
+  private Step sortJsonFields(Step files) {
+    List<Field> stored = describeFiles(createSamplingOptions());
+    List<Field> partitions =
+        Lists.filter(
+            describeFiles(tableOptions),
+            field ->
+                stored.stream().noneMatch(other -> other.name().equalsIgnoreCase(field.name())));
+    return new Step("to_schema", relations.addStep(files))
+        .addAll(
+            Lists.map(
+                Lists.concat(sortFields(DataType.createStruct(stored)).children(), partitions),
+                field -> Types.formatDeclaration(field.name(), field.type())));
+  }
 
   private static DataType sortFields(DataType type) {
     return switch (type.kind()) {

@@ -48,7 +48,12 @@ record WriteTranslator(RelationTranslator relations) {
       return insertRows(table, overwrites, takeOverwriteMode(options), query, options);
     }
     if (namesTable && (overwrites || write.getMode() == WriteOperation.SaveMode.SAVE_MODE_APPEND)) {
-      return insertRows(table, overwrites, takeOverwriteMode(options), matchByName(table, "", write.getInput()), options);
+      return insertRows(
+          table,
+          overwrites,
+          takeOverwriteMode(options),
+          matchByName(table, "", write.getInput()),
+          options);
     }
     String verb =
         switch (write.getMode()) {
@@ -61,16 +66,20 @@ record WriteTranslator(RelationTranslator relations) {
       return createTable(verb, table, partitions, Map.of(), query, options);
     }
     options.checkAllTaken();
-    return "INSERT INTO %s%s %s".formatted(table, formatClause(" PARTITION", partitions), matchByName(table, "", write.getInput()));
+    return "INSERT INTO %s%s %s"
+        .formatted(
+            table,
+            formatClause(" PARTITION", partitions),
+            matchByName(table, "", write.getInput()));
   }
 
   /** Returns the end of an INSERT, whose {@code clause} precedes the query. */
-private String matchByName(String table, String clause, Relation input) {
-Step checked = new Step("complete", relations.addRelation(input)).addList(table);
-return "BY NAME " + clause + relations.formatQuery(relations.addStep(checked));
-}
+  private String matchByName(String table, String clause, Relation input) {
+    Step checked = new Step("complete", relations.addRelation(input)).addList(table);
+    return "BY NAME " + clause + relations.formatQuery(relations.addStep(checked));
+  }
 
-private static @Nullable String takeOverwriteMode(Options options) {
+  private static @Nullable String takeOverwriteMode(Options options) {
     String mode = options.takeValue("partitionOverwriteMode", "overwrite-mode");
     if (mode != null && !mode.matches("(?i)static|dynamic")) {
       throw Refusals.createInvalid(
@@ -84,13 +93,18 @@ private static @Nullable String takeOverwriteMode(Options options) {
     if (path == null) {
       throw Refusals.createInvalid("The writer needs a path or a table");
     }
-    Refusals.refuseIf(write.getMode() == WriteOperation.SaveMode.SAVE_MODE_APPEND || write.getPartitioningColumnsCount() > 0, "The mode append or partitionBy for a directory, unlike for saveAsTable,");
-Map<String, String> properties = options.takeAll();
-properties.put("if_exists", switch (write.getMode()) {
-case SAVE_MODE_OVERWRITE -> "replace";
-case SAVE_MODE_IGNORE -> "ignore";
-default -> "error";
-});
+    Refusals.refuseIf(
+        write.getMode() == WriteOperation.SaveMode.SAVE_MODE_APPEND
+            || write.getPartitioningColumnsCount() > 0,
+        "The mode append or partitionBy for a directory, unlike for saveAsTable,");
+    Map<String, String> properties = options.takeAll();
+    properties.put(
+        "if_exists",
+        switch (write.getMode()) {
+          case SAVE_MODE_OVERWRITE -> "replace";
+          case SAVE_MODE_IGNORE -> "ignore";
+          default -> "error";
+        });
     return "INSERT OVERWRITE DIRECTORY %s USING %s%s %s"
         .formatted(
             SqlText.quoteString(ReadTranslator.translatePath(path)),
@@ -115,13 +129,20 @@ default -> "error";
           createTable("REPLACE TABLE", table, partitions, properties, query, options);
       case MODE_CREATE_OR_REPLACE ->
           createTable("CREATE OR REPLACE TABLE", table, partitions, properties, query, options);
-      case MODE_APPEND -> insertRows(table, false, null, matchByName(table, "", write.getInput()), options);
+      case MODE_APPEND ->
+          insertRows(table, false, null, matchByName(table, "", write.getInput()), options);
       case MODE_OVERWRITE -> {
-Expression condition = write.getOverwriteCondition();
-boolean replacesAll = condition.getLiteral().getBoolean();
-String clause = replacesAll ? "" : "REPLACE WHERE " + relations.getExpressions().translateExpression(condition) + " ";
-yield insertRows(table, replacesAll, "static", matchByName(table, clause, write.getInput()), options);
-}
+        Expression condition = write.getOverwriteCondition();
+        boolean replacesAll = condition.getLiteral().getBoolean();
+        String clause =
+            replacesAll
+                ? ""
+                : "REPLACE WHERE "
+                    + relations.getExpressions().translateExpression(condition)
+                    + " ";
+        yield insertRows(
+            table, replacesAll, "static", matchByName(table, clause, write.getInput()), options);
+      }
       case MODE_OVERWRITE_PARTITIONS ->
           insertRows(table, true, "dynamic", matchByName(table, "", write.getInput()), options);
       default -> throw Refusals.createUnsupported("The write mode", write.getMode());
@@ -146,21 +167,24 @@ yield insertRows(table, replacesAll, "static", matchByName(table, clause, write.
   }
 
   /** Returns a statement that fails for a missing table, which INSERT would create. */
-static String requireTable(String quotedName) {
-return "REFRESH TABLE " + quotedName.replaceFirst("\\.`branch_[^`]*`$", "") + ";\n";
-}
+  static String requireTable(String quotedName) {
+    return "REFRESH TABLE " + quotedName.replaceFirst("\\.`branch_[^`]*`$", "") + ";\n";
+  }
 
   private static String insertRows(
       String table,
       boolean overwrites,
       @Nullable String overwriteMode,
-      String source, Options options) {
+      String source,
+      Options options) {
     options.checkAllTaken();
     return "%s%sINSERT %s %s %s"
         .formatted(
-            overwriteMode == null ? "" : OVERWRITE_MODE.formatted(overwriteMode), requireTable(table),
+            overwriteMode == null ? "" : OVERWRITE_MODE.formatted(overwriteMode),
+            requireTable(table),
             overwrites ? "OVERWRITE" : "INTO",
-            table, source);
+            table,
+            source);
   }
 
   private static String createTable(

@@ -178,7 +178,7 @@ public final class BatchResources implements AutoCloseable {
     inputBytes = byteCount;
   }
 
-public void setTaskIndex(int taskIndex) {
-environment.taskIndex().set(taskIndex);
-}
+  public void setTaskIndex(int taskIndex) {
+    environment.taskIndex().set(taskIndex);
+  }
 }

@@ -1,16 +1,15 @@
 package io.lineal.functions.aggregate;
 
+import java.lang.foreign.MemorySegment;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.charset.StandardCharsets;
-import java.util.function.Supplier;
-import java.lang.foreign.MemorySegment;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.apache.datasketches.hll.HllSketch;
 import org.apache.datasketches.hll.HllUnion;
 import org.apache.datasketches.hll.TgtHllType;
@@ -21,6 +20,7 @@ import org.apache.datasketches.theta.ThetaIntersection;
 import org.apache.datasketches.theta.ThetaSetOperation;
 import org.apache.datasketches.theta.ThetaSketch;
 import org.apache.datasketches.theta.ThetaUnion;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operations of one mergeable summary, whose bytes have the layout that Spark stores.
@@ -28,7 +28,8 @@ import org.apache.datasketches.theta.ThetaUnion;
  * @param updater takes a value of {@link JavaValues}
  * @param size estimates the retained bytes
  */
-record Sketch(Consumer<Object> updater, Consumer<byte[]> merger, Supplier<byte[]> encoder, IntSupplier size) {
+record Sketch(
+    Consumer<Object> updater, Consumer<byte[]> merger, Supplier<byte[]> encoder, IntSupplier size) {
   private static final int DEFAULT_LOG_SIZE = 12;
   private static final int DEFAULT_KLL_SIZE = 200;
   private static final int BITMAP_BYTES = 4096;
@@ -37,7 +38,8 @@ record Sketch(Consumer<Object> updater, Consumer<byte[]> merger, Supplier<byte[]
     return option == null ? defaultSize : Math.toIntExact((Long) option);
   }
 
-  private static Consumer<Object> createHasher(LongConsumer integers, Consumer<Double> doubles, Consumer<byte[]> bytes) {
+  private static Consumer<Object> createHasher(
+      LongConsumer integers, Consumer<Double> doubles, Consumer<byte[]> bytes) {
     return value -> {
       switch (value) {
         case Long number -> integers.accept(number);
@@ -65,9 +67,12 @@ record Sketch(Consumer<Object> updater, Consumer<byte[]> merger, Supplier<byte[]
           HllSketch input = HllSketch.heapify(bytes);
           HllUnion union = holder.get();
           int logSize = input.getLgConfigK();
-          if (union != null && union.getLgConfigK() != logSize && !Objects.equals(permitsSizes, true)) {
+          if (union != null
+              && union.getLgConfigK() != logSize
+              && !Objects.equals(permitsSizes, true)) {
             throw new IllegalArgumentException(
-                "the sketches have the sizes %d and %d; pass true to unite them".formatted(union.getLgConfigK(), logSize));
+                "the sketches have the sizes %d and %d; pass true to unite them"
+                    .formatted(union.getLgConfigK(), logSize));
           }
           if (union == null || logSize < union.getLgConfigK()) {
             HllUnion smaller = new HllUnion(logSize);
@@ -82,7 +87,8 @@ record Sketch(Consumer<Object> updater, Consumer<byte[]> merger, Supplier<byte[]
     return new Sketch(
         value -> merger.accept((byte[]) value),
         merger,
-        () -> Objects.requireNonNull(holder.get()).getResult(TgtHllType.HLL_8).toUpdatableByteArray(),
+        () ->
+            Objects.requireNonNull(holder.get()).getResult(TgtHllType.HLL_8).toUpdatableByteArray(),
         () -> holder.get() instanceof HllUnion union ? union.getUpdatableSerializationBytes() : 0);
   }
 
@@ -91,7 +97,10 @@ record Sketch(Consumer<Object> updater, Consumer<byte[]> merger, Supplier<byte[]
   }
 
   static Sketch createTheta(@Nullable Object logSize) {
-    ThetaUnion union = ThetaSetOperation.builder().setLogNominalEntries(getSize(logSize, DEFAULT_LOG_SIZE)).buildUnion();
+    ThetaUnion union =
+        ThetaSetOperation.builder()
+            .setLogNominalEntries(getSize(logSize, DEFAULT_LOG_SIZE))
+            .buildUnion();
     return new Sketch(
         createHasher(union::update, union::update, union::update),
         bytes -> union.union(decodeTheta(bytes)),
@@ -107,7 +116,11 @@ record Sketch(Consumer<Object> updater, Consumer<byte[]> merger, Supplier<byte[]
           intersection.intersect(decodeTheta(bytes));
           maxBytes.compareAndSet(0, 2 * bytes.length);
         };
-    return new Sketch(value -> merger.accept((byte[]) value), merger, () -> intersection.getResult().toByteArray(), maxBytes::get);
+    return new Sketch(
+        value -> merger.accept((byte[]) value),
+        merger,
+        () -> intersection.getResult().toByteArray(),
+        maxBytes::get);
   }
 
   static Sketch createKllLongs(@Nullable Object size) {

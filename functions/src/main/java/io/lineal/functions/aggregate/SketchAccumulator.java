@@ -1,19 +1,20 @@
 package io.lineal.functions.aggregate;
 
-import java.util.Arrays;
-import io.lineal.functions.catalog.Binding;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
-import io.lineal.core.type.DataType;
-import io.lineal.core.error.ErrorCode;
-import java.util.function.Function;
 import io.lineal.core.column.JavaValues;
-import io.lineal.core.error.LinealException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.lineal.core.column.Page;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.type.DataType;
+import io.lineal.functions.catalog.Binding;
 import io.lineal.functions.expression.Selections;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
 import org.apache.datasketches.common.SketchesException;
+import org.jspecify.annotations.Nullable;
+
 /** Keeps one {@link Sketch} per group. A state is its bytes and the aggregate's option. */
 final class SketchAccumulator extends GroupedAccumulator {
   private static final int OBJECT_BYTES = 256;
@@ -28,7 +29,8 @@ final class SketchAccumulator extends GroupedAccumulator {
    * @param factory takes the optional second argument
    * @param readsSketches whether the first argument has sketches instead of values
    */
-  SketchAccumulator(Binding binding, Function<@Nullable Object, Sketch> factory, boolean readsSketches) {
+  SketchAccumulator(
+      Binding binding, Function<@Nullable Object, Sketch> factory, boolean readsSketches) {
     super(binding);
     this.factory = factory;
     this.readsSketches = readsSketches;
@@ -68,7 +70,9 @@ final class SketchAccumulator extends GroupedAccumulator {
       }
     } catch (SketchesException | IllegalArgumentException | IndexOutOfBoundsException e) {
       throw new LinealException(
-          ErrorCode.INVALID_FUNCTION_ARGUMENT, "An argument of a sketch aggregate is invalid: " + e.getMessage(), e);
+          ErrorCode.INVALID_FUNCTION_ARGUMENT,
+          "An argument of a sketch aggregate is invalid: " + e.getMessage(),
+          e);
     }
   }
 
@@ -114,7 +118,8 @@ final class SketchAccumulator extends GroupedAccumulator {
     ColumnBuilder output = ColumnBuilder.create(DataType.BINARY);
     for (int group = firstGroup; group < firstGroup + count; group++) {
       Sketch sketch = sketches[group];
-      JavaValues.appendValue(DataType.BINARY, output, sketch == null ? null : sketch.encoder().get());
+      JavaValues.appendValue(
+          DataType.BINARY, output, sketch == null ? null : sketch.encoder().get());
     }
     return output.build();
   }

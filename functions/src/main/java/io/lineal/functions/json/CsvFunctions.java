@@ -1,59 +1,80 @@
 package io.lineal.functions.json;
 
-import io.lineal.functions.kernel.Arguments;
-import java.util.ArrayList;
+import static io.lineal.functions.catalog.FunctionProperties.FALLIBLE;
+
 import io.lineal.core.column.ColumnBuilder;
-import io.lineal.core.type.DataType;
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.type.Field;
-import io.lineal.functions.catalog.FunctionFamily;
 import io.lineal.core.column.JavaValues;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import java.util.List;
-import io.lineal.functions.catalog.Literals;
-import java.util.Map;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.regex.Pattern;
-import io.lineal.functions.kernel.RowErrors;
-import java.util.Set;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
-import java.util.StringJoiner;
-import io.lineal.core.type.TypeKind;
 import io.lineal.core.text.TypeParser;
 import io.lineal.core.text.ValueFormatter;
 import io.lineal.core.text.ValueParser;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import io.lineal.core.type.TypeKind;
+import io.lineal.functions.catalog.FunctionFamily;
+import io.lineal.functions.catalog.Literals;
+import io.lineal.functions.kernel.Arguments;
+import io.lineal.functions.kernel.RowErrors;
+import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
-import static io.lineal.functions.catalog.FunctionProperties.FALLIBLE;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Converts between a struct and one CSV row, in which a backslash escapes a quote. */
 final class CsvFunctions {
   private static final String TRIM_OPTION = "ignoreLeadingWhiteSpace";
   private static final String QUOTED = "\"((?:[^\"\\\\]++|\\\\.|\"\")*+)\"";
-  private static final Set<TypeKind> UNWRITABLE_KINDS = Set.of(TypeKind.MAP, TypeKind.BINARY, TypeKind.TIMESTAMP, TypeKind.TIMESTAMP_NTZ);
+  private static final Set<TypeKind> UNWRITABLE_KINDS =
+      Set.of(TypeKind.MAP, TypeKind.BINARY, TypeKind.TIMESTAMP, TypeKind.TIMESTAMP_NTZ);
 
   private CsvFunctions() {}
 
   static void defineFunctions(FunctionFamily family) {
     family
-        .defineObject("from_csv(STRING, STRING, MAP<STRING,STRING>?) -> STRUCT", FALLIBLE, CsvFunctions::parseRow)
-        .deriveResult(arguments -> parseSchema(Literals.requireString("The schema of from_csv", arguments.get(1))));
-    family.defineObject("schema_of_csv(STRING, MAP<STRING,STRING>?) -> STRING", FALLIBLE, CsvFunctions::describeRow);
+        .defineObject(
+            "from_csv(STRING, STRING, MAP<STRING,STRING>?) -> STRUCT",
+            FALLIBLE,
+            CsvFunctions::parseRow)
+        .requireLosslessCasts(0, 2)
+        .deriveResult(
+            arguments ->
+                parseSchema(Literals.requireString("The schema of from_csv", arguments.get(1))));
     family
-        .defineObject("to_csv(ANY, MAP<STRING,STRING>?) -> STRING", FALLIBLE, CsvFunctions::formatRow)
-        .refuseTypes(types -> types.getFirst().kind() != TypeKind.STRUCT || !isWritable(types.getFirst()));
+        .defineObject(
+            "schema_of_csv(STRING, MAP<STRING,STRING>?) -> STRING",
+            FALLIBLE,
+            CsvFunctions::describeRow)
+        .requireLosslessCasts(0, 1);
+    family
+        .defineObject(
+            "to_csv(ANY, MAP<STRING,STRING>?) -> STRING", FALLIBLE, CsvFunctions::formatRow)
+        .requireLosslessCasts(1)
+        .refuseTypes(
+            types -> types.getFirst().kind() != TypeKind.STRUCT || !isWritable(types.getFirst()));
   }
 
   private static boolean isWritable(DataType type) {
-    return !UNWRITABLE_KINDS.contains(type.kind()) && type.children().stream().allMatch(field -> isWritable(field.type()));
+    return !UNWRITABLE_KINDS.contains(type.kind())
+        && type.children().stream().allMatch(field -> isWritable(field.type()));
   }
 
   private static DataType parseSchema(String text) {
-    DataType type = text.matches("(?is)\\s*struct\\s*<.*") ? TypeParser.parseType(text) : DataType.createStruct(TypeParser.parseSchema(text));
+    DataType type =
+        text.matches("(?is)\\s*struct\\s*<.*")
+            ? TypeParser.parseType(text)
+            : DataType.createStruct(TypeParser.parseSchema(text));
     if (type.children().stream().anyMatch(field -> !field.type().children().isEmpty())) {
-      throw new LinealException(ErrorCode.SQL_INVALID, "The schema of from_csv has a nested type: " + type);
+      throw new LinealException(
+          ErrorCode.SQL_INVALID, "The schema of from_csv has a nested type: " + type);
     }
     return type;
   }
@@ -68,10 +89,13 @@ final class CsvFunctions {
 
   /** An empty field without quotes is null. */
   private static List<@Nullable String> splitRow(Arguments row, int optionsIndex) {
-    Map<String, String> options = FormatOptions.readOptions(row, optionsIndex, "sep", "delimiter", TRIM_OPTION);
+    Map<String, String> options =
+        FormatOptions.readOptions(row, optionsIndex, "sep", "delimiter", TRIM_OPTION);
     String padding = Boolean.parseBoolean(options.get(TRIM_OPTION)) ? " *+" : "";
     Matcher field =
-        Pattern.compile("(?s)\\G%s(?:%s|(?!\")(.*?))(%s|\\z)".formatted(padding, QUOTED, Pattern.quote(getDelimiter(options))))
+        Pattern.compile(
+                "(?s)\\G%s(?:%s|(?!\")(.*?))(%s|\\z)"
+                    .formatted(padding, QUOTED, Pattern.quote(getDelimiter(options))))
             .matcher(row.getString(0));
     List<@Nullable String> values = new ArrayList<>();
     while (field.find()) {
@@ -83,14 +107,16 @@ final class CsvFunctions {
         return values;
       }
     }
-    throw RowErrors.createInvalidArgument("field %d has a misplaced quote".formatted(values.size() + 1));
+    throw RowErrors.createInvalidArgument(
+        "field %d has a misplaced quote".formatted(values.size() + 1));
   }
 
   private static List<@Nullable Object> parseRow(Arguments row) {
     List<Field> fields = row.getSite().resultType().children();
     List<@Nullable String> texts = splitRow(row, 2);
     if (texts.size() != fields.size()) {
-      throw RowErrors.createInvalidArgument("the row has %d fields instead of %d".formatted(texts.size(), fields.size()));
+      throw RowErrors.createInvalidArgument(
+          "the row has %d fields instead of %d".formatted(texts.size(), fields.size()));
     }
     List<@Nullable Object> values = new ArrayList<>();
     for (Field field : fields) {
@@ -107,7 +133,8 @@ final class CsvFunctions {
   private static @Nullable Object parseValue(String text, DataType type, Arguments row) {
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
     ColumnBuilder builder = ColumnBuilder.create(type);
-    return ValueParser.create(type, row.getSite().environment().timeZone()).appendValue(bytes, 0, bytes.length, builder)
+    return ValueParser.create(type, row.getSite().environment().timeZone())
+            .appendValue(bytes, 0, bytes.length, builder)
         ? JavaValues.getValue(type, builder.build(), 0)
         : null;
   }
@@ -115,7 +142,8 @@ final class CsvFunctions {
   private static String describeRow(Arguments row) {
     List<Field> fields = new ArrayList<>();
     for (String text : splitRow(row, 1)) {
-      fields.add(new Field("_c" + fields.size(), text == null ? DataType.STRING : inferType(text, row)));
+      fields.add(
+          new Field("_c" + fields.size(), text == null ? DataType.STRING : inferType(text, row)));
     }
     return FormatOptions.formatType(DataType.createStruct(fields));
   }
@@ -127,8 +155,13 @@ final class CsvFunctions {
     Stream<DataType> candidates =
         text.matches("\\d{4}-\\d\\d-\\d\\d.*")
             ? Stream.of(text.length() == 10 ? DataType.DATE : DataType.TIMESTAMP)
-            : Stream.of(DataType.INT, DataType.BIGINT, DataType.DOUBLE);
-    return candidates.filter(type -> parseValue(text, type, row) != null).findFirst().orElse(DataType.STRING);
+            : text.matches("[-+]?\\d+")
+                ? Stream.of(DataType.INT, DataType.BIGINT, DataType.DOUBLE)
+                : Stream.of(DataType.DOUBLE);
+    return candidates
+        .filter(type -> parseValue(text, type, row) != null)
+        .findFirst()
+        .orElse(DataType.STRING);
   }
 
   /** As in Spark, strings are trimmed. */
@@ -139,24 +172,34 @@ final class CsvFunctions {
     StringJoiner line = new StringJoiner(delimiter);
     for (int i = 0; i < fields.size(); i++) {
       Object value = values.get(i);
-String text = value == null ? null : formatValue(fields.get(i).type(), value).trim();
-      boolean needsQuotes = text != null && (text.isEmpty() || text.contains(delimiter) || text.matches("(?s).*[\"\r\n].*"));
-      line.add(text == null ? "" : needsQuotes ? '"' + text.replaceAll("[\"\\\\]", "\\\\$0") + '"' : text);
+      String text = value == null ? null : formatValue(fields.get(i).type(), value).trim();
+      boolean needsQuotes =
+          text != null
+              && (text.isEmpty() || text.contains(delimiter) || text.matches("(?s).*[\"\r\n].*"));
+      line.add(
+          text == null
+              ? ""
+              : needsQuotes ? '"' + text.replaceAll("[\"\\\\]", "\\\\$0") + '"' : text);
     }
     return line.toString();
   }
 
-/** Unlike a cast, writes nothing for a nested NULL: {@code [a,]}. */
-private static String formatValue(DataType type, Object value) {
-if (!(value instanceof List<?> children)) {
-return ValueFormatter.create(type, ZoneOffset.UTC).formatValue(JavaValues.createColumn(type, List.of(value)), 0);
-}
-boolean isArray = type.kind() == TypeKind.ARRAY;
-StringJoiner text = new StringJoiner(",", isArray ? "[" : "{", isArray ? "]" : "}");
-for (int i = 0; i < children.size(); i++) {
-Object child = children.get(i);
-text.add(child == null ? "" : (i == 0 ? "" : " ") + formatValue(type.children().get(isArray ? 0 : i).type(), child));
-}
-return text.toString();
-}
+  /** Unlike a cast, writes nothing for a nested NULL: {@code [a,]}. */
+  private static String formatValue(DataType type, Object value) {
+    if (!(value instanceof List<?> children)) {
+      return ValueFormatter.create(type, ZoneOffset.UTC)
+          .formatValue(JavaValues.createColumn(type, List.of(value)), 0);
+    }
+    boolean isArray = type.kind() == TypeKind.ARRAY;
+    StringJoiner text = new StringJoiner(",", isArray ? "[" : "{", isArray ? "]" : "}");
+    for (int i = 0; i < children.size(); i++) {
+      Object child = children.get(i);
+      text.add(
+          child == null
+              ? ""
+              : (i == 0 ? "" : " ")
+                  + formatValue(type.children().get(isArray ? 0 : i).type(), child));
+    }
+    return text.toString();
+  }
 }

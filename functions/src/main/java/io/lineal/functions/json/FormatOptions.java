@@ -1,13 +1,14 @@
 package io.lineal.functions.json;
 
-import io.lineal.functions.kernel.Arguments;
-import java.util.Arrays;
-import java.util.stream.Collectors;
 import io.lineal.core.type.DataType;
+import io.lineal.functions.kernel.Arguments;
+import io.lineal.functions.kernel.RowErrors;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import io.lineal.functions.kernel.RowErrors;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+
 /** Reads the map of options that is the last argument of a CSV or JSON function. */
 final class FormatOptions {
   private FormatOptions() {}
@@ -19,7 +20,8 @@ final class FormatOptions {
       for (Object entry : entries) {
         String name = (String) ((List<?>) entry).getFirst();
         if (Arrays.stream(supportedNames).noneMatch(name::equalsIgnoreCase)) {
-          throw RowErrors.createInvalidArgument("option %s is none of %s".formatted(name, List.of(supportedNames)));
+          throw RowErrors.createInvalidArgument(
+              "option %s is none of %s".formatted(name, List.of(supportedNames)));
         }
         options.put(name, String.valueOf(((List<?>) entry).getLast()));
       }
@@ -34,10 +36,15 @@ final class FormatOptions {
       case ARRAY -> "ARRAY<" + formatType(type.getElementType()) + ">";
       case STRUCT ->
           type.children().stream()
-              .map(field -> (field.name().matches("[A-Za-z_]\\w*") ? field.name() : "`" + field.name().replace("`", "``") + "`") + ": " + formatType(field.type()))
+              .map(
+                  field ->
+                      (field.name().matches("[A-Za-z_]\\w*")
+                              ? field.name()
+                              : "`" + field.name().replace("`", "``") + "`")
+                          + ": "
+                          + formatType(field.type()))
               .collect(Collectors.joining(", ", "STRUCT<", ">"));
       default -> type.toString();
     };
   }
 }
-

@@ -59,9 +59,15 @@ public final class JsonFunctions {
               return Kernels.computeBytes(
                   (row, output) -> writer.writeValue(row.getColumn(0), row.getRowIndex(), output));
             });
-    family.defineObject("schema_of_json(STRING, MAP<STRING,STRING>?) -> STRING", FALLIBLE, JsonSchemas::describeDocument);
-CsvFunctions.defineFunctions(family);
-family.define("json_array_length(STRING) -> INT", FALLIBLE)
+    family
+        .defineObject(
+            "schema_of_json(STRING, MAP<STRING,STRING>?) -> STRING",
+            FALLIBLE,
+            JsonSchemas::describeDocument)
+        .requireLosslessCasts(0, 1);
+    CsvFunctions.defineFunctions(family);
+    family
+        .define("json_array_length(STRING) -> INT", FALLIBLE)
         .requireLosslessCasts(0)
         .implementPerCall(
             _ -> createMemberKernel(JsonToken.START_ARRAY, JsonFunctions::countElements));

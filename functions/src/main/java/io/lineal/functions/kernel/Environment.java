@@ -1,7 +1,7 @@
 package io.lineal.functions.kernel;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import java.time.ZoneId;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -11,7 +11,11 @@ import java.util.concurrent.atomic.AtomicLong;
  * @param taskIndex of the task that the batch is running
  */
 public record Environment(
-    ZoneId timeZone, long submitTimeMicros, long stageAttemptId, AtomicLong nextRowId, AtomicInteger taskIndex) {
+    ZoneId timeZone,
+    long submitTimeMicros,
+    long stageAttemptId,
+    AtomicLong nextRowId,
+    AtomicInteger taskIndex) {
   /** A batch may draw 2^36 row ids before it reaches those of another. */
   private static final int ROW_ID_BITS = 36;
 
@@ -25,6 +29,7 @@ public record Environment(
         timeZone,
         submitTimeMicros,
         stageAttemptId,
-        new AtomicLong((long) batchIndex << ROW_ID_BITS), new AtomicInteger());
+        new AtomicLong((long) batchIndex << ROW_ID_BITS),
+        new AtomicInteger());
   }
 }

@@ -5,7 +5,6 @@ import static io.lineal.functions.catalog.FunctionProperties.TOTAL;
 
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
-import io.lineal.core.type.TypeKind;
 import io.lineal.functions.catalog.Binding;
 import io.lineal.functions.catalog.FunctionFamily;
 import io.lineal.functions.catalog.Literals;
@@ -48,13 +47,14 @@ public final class NumberText {
       return null;
     }
     var _ = parseFormat(arguments);
-    DataType decimal = switch (type.kind()) {
-case DECIMAL -> type;
-case DOUBLE -> DataType.createDecimal(30, 15);
-case FLOAT -> DataType.createDecimal(14, 7);
-default -> DataType.createDecimal(20, 0);
-};
-return new Binding(List.of(decimal, DataType.STRING), DataType.STRING);
+    DataType decimal =
+        switch (type.kind()) {
+          case DECIMAL -> type;
+          case DOUBLE -> DataType.createDecimal(30, 15);
+          case FLOAT -> DataType.createDecimal(14, 7);
+          default -> DataType.createDecimal(20, 0);
+        };
+    return new Binding(List.of(decimal, DataType.STRING), DataType.STRING);
   }
 
   private static NumberPattern parseFormat(List<Expression> arguments) {

@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * the last bit between processors, and a recomputed task must give the same rows.
  */
 public final class MathFunctions {
+  /** Above this, adding 1 to the square has no effect. */
+  private static final double MAX_SQUARED_VALUE = 0x1p28;
+
   private MathFunctions() {}
 
   public static FunctionFamily createFamily() {
@@ -169,9 +172,8 @@ public final class MathFunctions {
     defineUnary(family, "tanh", StrictMath::tanh);
     defineUnary(family, "sec", value -> 1 / StrictMath.cos(value));
     defineUnary(family, "csc", value -> 1 / StrictMath.sin(value));
-    defineUnary(family, "acosh", value -> value < 1 ? Double.NaN : invertHyperbolic(value, -1));
-    defineUnary(
-        family, "asinh", value -> Math.copySign(invertHyperbolic(Math.abs(value), 1), value));
+    defineUnary(family, "acosh", value -> value < 1 ? Double.NaN : invertCosh(value));
+    defineUnary(family, "asinh", value -> Math.copySign(invertSinh(Math.abs(value)), value));
     defineUnary(
         family, "atanh", value -> 0.5 * (StrictMath.log1p(value) - StrictMath.log1p(-value)));
     defineUnary(family, "degrees", Math::toDegrees);
@@ -223,11 +225,19 @@ public final class MathFunctions {
     return new LongColumn(result.length, result, arguments.getSkippedRows());
   }
 
-  /** Returns ln(x + sqrt(x * x + offset)), without an overflow of the square. */
-  private static double invertHyperbolic(double value, int offset) {
-    return value > 1e150
+  /** Takes a value of at least 0. The form with log1p keeps the digits of a small one. */
+  private static double invertSinh(double value) {
+    double square = value * value;
+    return value > MAX_SQUARED_VALUE
         ? StrictMath.log(value) + StrictMath.log(2)
-        : StrictMath.log(value + Math.sqrt(value * value + offset));
+        : StrictMath.log1p(value + square / (1 + Math.sqrt(1 + square)));
+  }
+
+  private static double invertCosh(double value) {
+    double excess = value - 1;
+    return value > MAX_SQUARED_VALUE
+        ? invertSinh(value)
+        : StrictMath.log1p(excess + Math.sqrt(excess * (2 + excess)));
   }
 
   private static void defineUnary(

@@ -57,8 +57,12 @@ public final class VolatileFunctions {
             site ->
                 new ConstantNode(
                     _ -> Columns.createConstant(site.environment().stageAttemptId(), 1)));
-    family.defineLong("spark_partition_id() -> INT", VOLATILE, row -> row.getSite().environment().taskIndex().get());
-family.define("monotonically_increasing_id() -> BIGINT", VOLATILE)
+    family.defineLong(
+        "spark_partition_id() -> INT",
+        VOLATILE,
+        row -> row.getSite().environment().taskIndex().get());
+    family
+        .define("monotonically_increasing_id() -> BIGINT", VOLATILE)
         .implementNode(
             site ->
                 frame -> {

@@ -1,22 +1,22 @@
 package io.lineal.functions.string;
 
-import io.lineal.functions.kernel.Arguments;
-import java.util.Arrays;
-import io.lineal.core.error.ErrorCode;
-import io.lineal.functions.catalog.FunctionFamily;
-import io.lineal.core.error.LinealException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import static io.lineal.functions.catalog.FunctionProperties.FALLIBLE;
 import static io.lineal.functions.catalog.FunctionProperties.VOLATILE;
 
 import com.google.common.primitives.Bytes;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.functions.catalog.FunctionFamily;
+import io.lineal.functions.kernel.Arguments;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.List;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * AES in Spark's layout, in which the initialization vector precedes the ciphertext. Unlike other
@@ -37,9 +37,18 @@ final class Ciphers {
   private Ciphers() {}
 
   static void defineFunctions(FunctionFamily family) {
-    family.defineObject("aes_encrypt(BINARY, BINARY, STRING?, STRING?, BINARY?, BINARY?) -> BINARY", VOLATILE, Ciphers::encryptValue);
-    family.defineObject("aes_decrypt(BINARY, BINARY, STRING?, STRING?, BINARY?) -> BINARY", FALLIBLE, row -> decryptValue(row, false));
-    family.defineObject("try_aes_decrypt(BINARY, BINARY, STRING?, STRING?, BINARY?) -> BINARY", FALLIBLE, row -> decryptValue(row, true));
+    family.defineObject(
+        "aes_encrypt(BINARY, BINARY, STRING?, STRING?, BINARY?, BINARY?) -> BINARY",
+        VOLATILE,
+        Ciphers::encryptValue);
+    family.defineObject(
+        "aes_decrypt(BINARY, BINARY, STRING?, STRING?, BINARY?) -> BINARY",
+        FALLIBLE,
+        row -> decryptValue(row, false));
+    family.defineObject(
+        "try_aes_decrypt(BINARY, BINARY, STRING?, STRING?, BINARY?) -> BINARY",
+        FALLIBLE,
+        row -> decryptValue(row, true));
   }
 
   private static byte[] encryptValue(Arguments row) {
@@ -50,7 +59,10 @@ final class Ciphers {
         vector = new byte[mode.vectorLength];
         RANDOM.nextBytes(vector);
       }
-      return Bytes.concat(vector, createCipher(Cipher.ENCRYPT_MODE, mode, getBytes(row, 1), vector, getBytes(row, 5)).doFinal(getBytes(row, 0)));
+      return Bytes.concat(
+          vector,
+          createCipher(Cipher.ENCRYPT_MODE, mode, getBytes(row, 1), vector, getBytes(row, 5))
+              .doFinal(getBytes(row, 0)));
     } catch (GeneralSecurityException e) {
       throw createError(row, e);
     }
@@ -75,16 +87,28 @@ final class Ciphers {
     String name = row.getArgumentCount() > 2 ? row.getString(2) : "GCM";
     String padding = row.getArgumentCount() > 3 ? row.getString(3) : "DEFAULT";
     return MODES.stream()
-        .filter(mode -> mode.name.equalsIgnoreCase(name) && (mode.padding.equalsIgnoreCase(padding) || padding.equalsIgnoreCase("DEFAULT")))
+        .filter(
+            mode ->
+                mode.name.equalsIgnoreCase(name)
+                    && (mode.padding.equalsIgnoreCase(padding)
+                        || padding.equalsIgnoreCase("DEFAULT")))
         .findFirst()
-        .orElseThrow(() -> new GeneralSecurityException("the mode and padding must be ECB and PKCS, CBC and PKCS, or GCM and NONE"));
+        .orElseThrow(
+            () ->
+                new GeneralSecurityException(
+                    "the mode and padding must be ECB and PKCS, CBC and PKCS, or GCM and NONE"));
   }
 
-  private static Cipher createCipher(int operation, Mode mode, byte[] key, byte[] vector, byte[] associatedData) throws GeneralSecurityException {
+  private static Cipher createCipher(
+      int operation, Mode mode, byte[] key, byte[] vector, byte[] associatedData)
+      throws GeneralSecurityException {
     boolean isAuthenticated = mode.name.equals("GCM");
-    if (key.length == 0 || vector.length != mode.vectorLength || (associatedData.length > 0 && !isAuthenticated)) {
+    if (key.length == 0
+        || vector.length != mode.vectorLength
+        || (associatedData.length > 0 && !isAuthenticated)) {
       throw new GeneralSecurityException(
-          "%s needs a key and a vector of %d bytes, and only GCM takes associated data".formatted(mode.name, mode.vectorLength));
+          "%s needs a key and a vector of %d bytes, and only GCM takes associated data"
+              .formatted(mode.name, mode.vectorLength));
     }
     Cipher cipher = Cipher.getInstance(mode.transformation);
     SecretKeySpec secret = new SecretKeySpec(key, "AES");
@@ -102,6 +126,8 @@ final class Ciphers {
   }
 
   private static LinealException createError(Arguments row, GeneralSecurityException cause) {
-    return new LinealException(ErrorCode.INVALID_FUNCTION_ARGUMENT, row.getSite().name() + " failed: " + cause.getMessage());
+    return new LinealException(
+        ErrorCode.INVALID_FUNCTION_ARGUMENT,
+        row.getSite().name() + " failed: " + cause.getMessage());
   }
 }

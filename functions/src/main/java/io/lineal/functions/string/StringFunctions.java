@@ -37,7 +37,7 @@ public final class StringFunctions {
     Substrings.defineFunctions(family);
     Concatenation.defineFunctions(family);
     TextCodes.defineFunctions(family);
-Ciphers.defineFunctions(family);
+    Ciphers.defineFunctions(family);
     XmlFunctions.defineFunctions(family);
     defineSearches(family);
     family

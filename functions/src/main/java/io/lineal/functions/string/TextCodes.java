@@ -1,17 +1,18 @@
 package io.lineal.functions.string;
 
-import java.util.ArrayList;
-import java.util.function.IntFunction;
-import java.util.List;
-import java.util.Locale;
-import java.text.BreakIterator;
 import static io.lineal.functions.catalog.FunctionProperties.FALLIBLE;
 import static io.lineal.functions.catalog.FunctionProperties.TOTAL;
 
 import com.google.common.base.Ascii;
 import io.lineal.functions.catalog.FunctionFamily;
 import io.lineal.functions.kernel.Arguments;
+import io.lineal.functions.kernel.Kernels;
 import io.lineal.functions.kernel.RowErrors;
+import java.text.BreakIterator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Functions that classify the characters of a string: by kind, by sound or into words. */
@@ -23,13 +24,17 @@ final class TextCodes {
 
   static void defineFunctions(FunctionFamily family) {
     family
-        .defineObject(
-            "mask(STRING, STRING?, STRING?, STRING?, STRING?) -> STRING",
-            FALLIBLE,
-            TextCodes::maskText)
-        .acceptNulls();
-    family.defineObject("sentences(STRING, STRING?, STRING?) -> ARRAY<ARRAY<STRING>>", TOTAL, TextCodes::splitSentences).acceptNulls();
-family.defineObject("soundex(STRING) -> STRING", TOTAL, row -> computeSoundex(row.getString(0)));
+        .define("mask(STRING, STRING?, STRING?, STRING?, STRING?) -> STRING", FALLIBLE)
+        .requireLosslessCasts(0, 1, 2, 3, 4)
+        .acceptNulls()
+        .implementKernel(Kernels.computeObject(TextCodes::maskText));
+    family
+        .define("sentences(STRING, STRING?, STRING?) -> ARRAY<ARRAY<STRING>>", TOTAL)
+        .acceptNulls()
+        .implementKernel(Kernels.computeObject(TextCodes::splitSentences));
+    family
+        .defineObject("soundex(STRING) -> STRING", TOTAL, row -> computeSoundex(row.getString(0)))
+        .requireLosslessCasts(0);
   }
 
   /** The arguments replace capitals, small letters, digits and the rest. NULL keeps them. */
@@ -61,26 +66,35 @@ family.defineObject("soundex(STRING) -> STRING", TOTAL, row -> computeSoundex(ro
   }
 
   /** The arguments after the text are the language and the country. */
-private static @Nullable List<List<String>> splitSentences(Arguments row) {
-if (row.isNull(0)) {
-return null;
-}
-IntFunction<String> option = index -> index < row.getArgumentCount() && !row.isNull(index) ? row.getString(index) : "";
-Locale locale = option.apply(1).isEmpty() ? Locale.US : Locale.of(option.apply(1), option.apply(2));
-return splitText(row.getString(0), BreakIterator.getSentenceInstance(locale)).stream()
-.map(sentence -> splitText(sentence, BreakIterator.getWordInstance(locale)).stream().filter(word -> Character.isLetterOrDigit(word.charAt(0))).toList()).toList();
-}
+  private static @Nullable List<List<String>> splitSentences(Arguments row) {
+    if (row.isNull(0)) {
+      return null;
+    }
+    IntFunction<String> option =
+        index -> index < row.getArgumentCount() && !row.isNull(index) ? row.getString(index) : "";
+    Locale locale =
+        option.apply(1).isEmpty() ? Locale.US : Locale.of(option.apply(1), option.apply(2));
+    return splitText(row.getString(0), BreakIterator.getSentenceInstance(locale)).stream()
+        .map(
+            sentence ->
+                splitText(sentence, BreakIterator.getWordInstance(locale)).stream()
+                    .filter(word -> Character.isLetterOrDigit(word.charAt(0)))
+                    .toList())
+        .toList();
+  }
 
-private static List<String> splitText(String text, BreakIterator boundaries) {
-boundaries.setText(text);
-List<String> parts = new ArrayList<>();
-for (int start = 0, end = boundaries.next(); end != BreakIterator.DONE; start = end, end = boundaries.next()) {
-parts.add(text.substring(start, end));
-}
-return parts;
-}
+  private static List<String> splitText(String text, BreakIterator boundaries) {
+    boundaries.setText(text);
+    List<String> parts = new ArrayList<>();
+    for (int start = 0, end = boundaries.next();
+        end != BreakIterator.DONE;
+        start = end, end = boundaries.next()) {
+      parts.add(text.substring(start, end));
+    }
+    return parts;
+  }
 
-/** Returns {@code text} itself unless it starts with an ASCII letter. */
+  /** Returns {@code text} itself unless it starts with an ASCII letter. */
   private static String computeSoundex(String text) {
     String letters = Ascii.toUpperCase(text);
     if (text.isEmpty() || !Ascii.isUpperCase(letters.charAt(0))) {

@@ -62,6 +62,7 @@ final class XmlFunctions {
       UnaryOperator<Object> conversion) {
     family
         .define(name + "(STRING, STRING) -> " + type, FALLIBLE)
+        .requireLosslessCasts(0, 1)
         .implementPerCall(
             _ -> {
               DocumentBuilder parser = createParser();

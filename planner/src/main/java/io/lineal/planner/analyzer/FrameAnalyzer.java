@@ -116,7 +116,7 @@ final class FrameAnalyzer {
       case "rename" -> FrameProjections.renameColumns(step);
       case "rename_all" -> FrameProjections.renameAllColumns(step);
       case "complete" -> FrameSchemas.checkComplete(step);
-case "to_schema" -> FrameSchemas.convertColumns(step);
+      case "to_schema" -> FrameSchemas.convertColumns(step);
       case "fill_nulls" -> FrameMissingValues.fillNulls(step);
       case "drop_nulls" -> FrameMissingValues.dropRows(step);
       case "replace_values" -> FrameMissingValues.replaceValues(step);
@@ -131,7 +131,7 @@ case "to_schema" -> FrameSchemas.convertColumns(step);
       case "limit" -> FrameRowOperators.limitRows(step);
       case "sample" -> FrameRowOperators.sampleRows(step);
       case "repeatable" -> FrameRowOperators.checkRepeatable(step);
-      
+
       case "deduplicate" -> FrameRowOperators.removeDuplicates(step);
       case "repartition" -> FrameRowOperators.repartitionRows(step);
       case "coalesce" -> FrameRowOperators.coalesceRows(step);

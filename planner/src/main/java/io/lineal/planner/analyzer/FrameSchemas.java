@@ -1,6 +1,5 @@
 package io.lineal.planner.analyzer;
 
-import org.apache.calcite.sql.SqlIdentifier;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Lambdas;
 import io.lineal.core.type.DataType;
@@ -15,6 +14,7 @@ import io.lineal.planner.parser.SqlErrors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 
 /** Matches columns and struct fields by name, for {@code unionByName} and {@code to}. */
@@ -28,22 +28,27 @@ record FrameSchemas(FrameStep step, ExpressionAnalyzer analyzer, boolean permits
   }
 
   /** Analyzes {@code complete(input)(table)}. Unlike SQL, a writer must give every column. */
-static FrameRows checkComplete(FrameStep step) {
-FrameRows input = step.readInput();
-if (!(step.getExpression(1, 0) instanceof SqlIdentifier name)) {
-throw SqlErrors.createInvalid(step.getNode(), "The name of a table is expected");
-}
-Namespace namespace = step.context().namespace();
-Relation table = namespace.findTarget(namespace.resolveTarget(name), step.context().registry());
-List<String> given = input.relation().getNames();
-List<String> missing = table == null ? List.of() : Lists.filter(table.getNames(), column -> given.stream().noneMatch(column::equalsIgnoreCase));
-if (!missing.isEmpty()) {
-throw SqlErrors.createInvalid(name, "The DataFrame lacks the columns %s of table '%s'".formatted(missing, name));
-}
-return input;
-}
+  static FrameRows checkComplete(FrameStep step) {
+    FrameRows input = step.readInput();
+    if (!(step.getExpression(1, 0) instanceof SqlIdentifier name)) {
+      throw SqlErrors.createInvalid(step.getNode(), "The name of a table is expected");
+    }
+    Namespace namespace = step.context().namespace();
+    Relation table = namespace.findTarget(namespace.resolveTarget(name), step.context().registry());
+    List<String> given = input.relation().getNames();
+    List<String> missing =
+        table == null
+            ? List.of()
+            : Lists.filter(
+                table.getNames(), column -> given.stream().noneMatch(column::equalsIgnoreCase));
+    if (!missing.isEmpty()) {
+      throw SqlErrors.createInvalid(
+          name, "The DataFrame lacks the columns %s of table '%s'".formatted(missing, name));
+    }
+    return input;
+  }
 
-/** Returns both relations with the names and the order of {@code left}, then of {@code right}. */
+  /** Returns both relations with the names and the order of {@code left}, then of {@code right}. */
   static List<Relation> alignColumns(
       FrameStep step, Relation left, Relation right, boolean permitsMissing) {
     FrameSchemas schemas =

@@ -186,7 +186,14 @@ class FunctionPropertiesTest {
         signature
             .substring(signature.indexOf('(') + 1, signature.lastIndexOf(") -> "))
             .split(", ", -1);
-    List<String> arguments = new ArrayList<>(List.of(formatArgument(parameters[0])));
+    String sketchFunction = findSketchFunction(overload.getName());
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                parameters[0].equals("BINARY") && sketchFunction != null
+                    ? "(SELECT %s(%s))"
+                        .formatted(sketchFunction, sketchFunction.endsWith("float") ? "1F" : "1")
+                    : formatArgument(parameters[0])));
     for (int i = 1; i < parameters.length && !parameters[i].endsWith("?"); i++) {
       arguments.add(parameters[i].startsWith("ARRAY") ? "array(0.5D)" : "0.5D");
     }
@@ -215,13 +222,19 @@ class FunctionPropertiesTest {
     }
   }
 
+  /** Returns the aggregate whose results {@code name} merges, or null. */
+  private static @Nullable String findSketchFunction(String name) {
+    String source = name.replaceFirst("_(union|intersection|merge)_agg", "_sketch_agg");
+    return source.equals(name) ? null : source;
+  }
+
   private static String formatArgument(String parameterType) {
     return switch (parameterType) {
       case "BOOLEAN" -> "v > 3";
       case "INTERVAL_DAY_TIME" -> "v * INTERVAL 1 HOUR";
       case "INTERVAL_YEAR_MONTH" -> "v * INTERVAL 1 MONTH";
       case "BINARY" -> "binary(string(v))";
-      case "DECIMAL", "DOUBLE", "STRING" -> "CAST(v AS " + parameterType + ")";
+      case "DECIMAL", "FLOAT", "DOUBLE", "STRING" -> "CAST(v AS " + parameterType + ")";
       default -> "v";
     };
   }

@@ -31,7 +31,7 @@ final class SparkExpressionRun {
 
   private static final Pattern TRANSCENDENTAL_RESULTS =
       Pattern.compile(
-          "^DIFFERENT (?:a?(?:sin|cos|tan)h?|cot|cbrt)\\(.* Lineal: double = \\[([-.E\\d]+)]"
+          "^DIFFERENT (?:a?(?:sin|cos|tan)h?|cot|sec|csc|cbrt)\\(.* Lineal: double = \\[([-.E\\d]+)]"
               + " \\| Spark: double = \\[([-.E\\d]+)]");
 
   private static final Pattern NEGATED_DECIMALS =
