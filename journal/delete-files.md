@@ -16,7 +16,7 @@ Only the chosen designs were built and measured.
 | Equality keys | A set per delete file, probed once each | One map per group, from a key to the highest sequence number that deletes it |
 | Repeated loading | Each batch reads the deletes of its files | A process-wide cache with soft references; delete files are immutable |
 
-- A lookup of [late materialization](late-materialization.md) skips the filter, since it is asked only for ids that passed it. The job's three scans of clicks filter once.
+- A lookup of [late materialization](late-materialization.md) skips the filter, since it is asked only for ids that passed it. The lookup of [exception rows](exception-rows.md) emits the rows that it is not asked for, so it filters again.
 - Strings of a filtered page are views, as after a `WHERE`, so [transient columns](buffer-reuse.md) are not copied.
 - A dropped key column is read under a generated name, because a new column may have taken its own.
 - The specification's text suggests that a NULL key field also matches a NULL parent struct. Spark keeps that row, and so does Lineal. Both also tell -0.0 from 0.0 and match NaN.

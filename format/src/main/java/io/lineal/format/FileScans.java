@@ -44,8 +44,7 @@ public final class FileScans {
       int taskCount,
       TaskRange tasks,
       ScanMemory memory) {
-    // A lookup is asked only for rows that its first scan has not deleted.
-    return scan.deletes() == null || scan.isLookup()
+    return !scan.appliesDeletes()
         ? openFiles(store, scan, splits, taskCount, tasks, memory)
         : new DeleteFilter(
             store,

@@ -54,6 +54,9 @@ public record TableScan(
    */
   private static final String TASK_STARTS = "task_starts";
 
+  /** The option of a lookup that is asked only for rows that its first scan has not deleted. */
+  private static final String SKIPS_DELETES = "skips_deletes";
+
   /** Creates a scan without row ids and deletes. */
   public TableScan(
       String tableName,
@@ -185,6 +188,15 @@ public record TableScan(
     return fieldIds.containsKey(path)
         && List.of(options.getOrDefault(REQUIRED_FIELD_IDS, "").split(",", -1))
             .contains(String.valueOf(fieldIds.get(path)));
+  }
+
+  /** Returns a scan that also emits the deleted rows, and so reads no delete file. */
+  public TableScan skipDeletes() {
+    return deletes == null ? this : addOption(SKIPS_DELETES, "true");
+  }
+
+  public boolean appliesDeletes() {
+    return deletes != null && !options.containsKey(SKIPS_DELETES);
   }
 
   public TableScan markAsCopy() {

@@ -160,9 +160,11 @@ final class ScanPlanner {
     List<ColumnReference> scanned =
         Lists.append(
             scan.columns(), context.registry().createColumn("", DataType.BIGINT, List.of()));
+    TableScan second = first.scan().withRowIds(scan.fields(), first.scan().columns());
+    // An ExceptionMerge emits every row that is no exception, so its scan must apply the deletes.
     PlanNode.Scan secondScan =
         new PlanNode.Scan(
-            first.scan().withRowIds(scan.fields(), first.scan().columns()),
+            exceptions == null ? second.skipDeletes() : second,
             Fragment.getTypes(scanned));
     List<ColumnReference> columns = Lists.concat(input.columns(), scanned);
     List<DataType> types = Fragment.getTypes(columns);
