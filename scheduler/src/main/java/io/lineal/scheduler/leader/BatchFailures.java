@@ -11,6 +11,7 @@ import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRun;
+import io.lineal.scheduler.lineage.Rollbacks;
 import io.lineal.scheduler.jobs.TimelineKind;
 import io.lineal.scheduler.lineage.JobLifecycle;
 import io.lineal.scheduler.replicas.ReplicaMap;
@@ -51,6 +52,7 @@ final class BatchFailures {
   private final ReplicaReports reports;
   private final SlowSources slowSources;
   private final JobLifecycle lifecycle;
+  private final Rollbacks rollbacks;
   private final Membership membership;
   private final Backoffs backoffs;
 
@@ -62,6 +64,7 @@ final class BatchFailures {
       ReplicaReports reports,
       SlowSources slowSources,
       JobLifecycle lifecycle,
+      Rollbacks rollbacks,
       Membership membership,
       Backoffs backoffs) {
     this.timers = timers;
@@ -71,6 +74,7 @@ final class BatchFailures {
     this.reports = reports;
     this.slowSources = slowSources;
     this.lifecycle = lifecycle;
+    this.rollbacks = rollbacks;
     this.membership = membership;
     this.backoffs = backoffs;
   }
@@ -85,6 +89,10 @@ final class BatchFailures {
     }
     if (code == ErrorCode.SEGMENT_UNAVAILABLE && !replicas.areInputsReadable(run)) {
       run.claims.returnToOwner(execution);
+      return;
+    }
+    if ((WORKER_INDEPENDENT_CODES.contains(code) || code == ErrorCode.USER_FUNCTION_FAILED)
+        && rollbacks.tryRollBackBeforeError(run, code)) {
       return;
     }
     Worker worker = execution.getWorker();

@@ -164,7 +164,7 @@ public final class Leader {
             trials);
     failures =
         new BatchFailures(
-            timers, workers, jobs, replicas, reports, slowSources, lifecycle, membership, backoffs);
+            timers, workers, jobs, replicas, reports, slowSources, lifecycle, rollbacks, membership, backoffs);
     reviewTimeMillis = nowMillis;
     retention.resumeRetention();
     cleanup.resumeCleanup();

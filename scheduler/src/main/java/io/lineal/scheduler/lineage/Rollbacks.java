@@ -94,27 +94,47 @@ public final class Rollbacks {
    * happens once per stage, and is no loss, so it counts against no limit.
    */
   void rollBackSpeculation(StageRun checkingRun) {
-    JobRun job = checkingRun.job;
+    String cause =
+        "DISTINCT has rows that differ only in the wide columns that its first attempt omitted";
+    if (!tryRestartSpeculation(checkingRun, cause)) {
+      throw new IllegalStateException(
+          checkingRun.getId() + " found unequal duplicates after an exact deduplication");
+    }
+  }
+
+  /**
+   * Repeats the speculative deduplications below {@code failedRun}, and returns whether it has any.
+   * They may have dropped distinct rows, which can make a divisor such as {@code count(*) - 1} zero.
+   */
+  public boolean tryRollBackBeforeError(StageRun failedRun, ErrorCode code) {
+    return tryRestartSpeculation(
+        failedRun,
+        "stage %d failed with %s on the rows of a DISTINCT whose first attempt omitted wide columns"
+            .formatted(failedRun.stage.getId(), code));
+  }
+
+  private boolean tryRestartSpeculation(StageRun consumer, String cause) {
+    JobRun job = consumer.job;
     BitSet rootIds = new BitSet();
     for (StageState stage : job.state.getStages()) {
       rootIds.set(
           stage.getId(),
           stage.getAttemptNumber() == PlanNode.Speculation.OPTIMISTIC_ATTEMPT
               && stage.getPlan().root().containsSpeculation()
-              && job.state.getGraph().getDescendants(stage.getId()).get(checkingRun.stage.getId()));
+              && job.state.getGraph().getDescendants(stage.getId()).get(consumer.stage.getId()));
     }
     if (rootIds.isEmpty()) {
-      throw new IllegalStateException(
-          checkingRun.getId() + " found unequal duplicates after an exact deduplication");
+      return false;
     }
     restartStages(
         job,
         findAffectedRuns(job, rootIds),
         TimelineKind.SPECULATION_REFUTED,
         rootIds.nextSetBit(0),
-        "DISTINCT has rows that differ only in the wide columns that its first attempt omitted (see %s)"
-            .formatted(PlannerSettings.DISTINCT_SPECULATION.name()),
+        "%s (see %s)".formatted(cause, PlannerSettings.DISTINCT_SPECULATION.name()),
         stageIds -> new LogRecord.RolledBack(job.getId(), stageIds, List.of(), null, true));
+    job.markChanged();
+    return true;
   }
 
   private static String describeOrigins(StageState stage) {

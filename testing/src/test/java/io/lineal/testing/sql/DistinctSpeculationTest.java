@@ -1,8 +1,21 @@
 package io.lineal.testing.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.client.JobRequest;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.storage.StoreMetrics;
+import io.lineal.storage.Uris;
+import io.lineal.storage.file.FileStore;
+import io.lineal.table.TableResolver;
+import io.lineal.testing.faults.commit.ForeignMaintenance;
+import java.sql.SQLException;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.PartitionSpec;
+
 import io.lineal.client.JobStatus;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.testing.tables.LinealWarehouse;
@@ -23,6 +36,11 @@ class DistinctSpeculationTest {
       "SELECT id, id * 7 AS ts, id % 10 AS k, " + URL + " AS url FROM range(20000)";
   private static final String QUERY =
       "SELECT id, ts, k, url, n FROM (SELECT DISTINCT * FROM clicks) u LEFT JOIN (SELECT 3 k, 1 n) USING (k)";
+  private static final String DIVIDING_QUERY =
+      """
+      WITH u AS (SELECT DISTINCT * FROM clicks),
+      shares AS (SELECT id, 6 DIV (count(*) - 1) AS share FROM u JOIN range(13, 14) USING (id) GROUP BY id)
+      SELECT * FROM u LEFT JOIN shares USING (id)""";
 
   @TempDir Path directory;
   private LinealWarehouse warehouse;
@@ -96,6 +114,87 @@ class DistinctSpeculationTest {
     assertThat(warehouse.readRows("SELECT count(*) FROM t")).containsExactly("20001");
     warehouse.runJob("ALTER TABLE t UNSET TBLPROPERTIES ('lineal.speculation-refuted-ms')");
     assertThat(isRefuted(writeResult(QUERY))).isTrue();
+  }
+
+  /** Without the URLs, click 13 is one row instead of two, and the divisor is 0. */
+  @Test
+  void dataErrorOfARefutedAttemptDoesNotFailTheJob() {
+    addCopies("id = 13", "'other'");
+
+    JobStatus status = writeResult(DIVIDING_QUERY);
+
+    assertThat(isRefuted(status)).isTrue();
+    assertThat(warehouse.readRows("SELECT count(*), sum(share) FROM t"))
+        .containsExactly("20001|12");
+  }
+
+  @Test
+  void dataErrorThatRecursWithAllColumnsFailsTheJob() {
+    assertThatThrownBy(() -> writeResult(DIVIDING_QUERY))
+        .isInstanceOfSatisfying(
+            LinealException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.DIVIDE_BY_ZERO));
+  }
+
+  /** The table's first file has the ids from 0 in order, and the second has two copies of 13. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      false | 1  | SELECT 'other' AS url
+      true  | 1  | SELECT repeat(md5('12'), 3) AS url
+      false | 1  | SELECT repeat(md5('13'), 3) AS url
+      true  | 13 | SELECT '$FILE' AS file_path, range AS pos FROM range(13)
+      false | 14 | SELECT '$FILE' AS file_path, range AS pos FROM range(14)
+      """)
+  void deletedRowsNeitherSurviveNorRefute(boolean isRefuted, int deleteCount, String deletedRows)
+      throws SQLException {
+    String firstFile = warehouse.readRows("SELECT input_file_name() FROM clicks WHERE id = 0").getFirst();
+    addCopies("id = 13", "'other'");
+    commitDeleteFile(deletedRows.replace("$FILE", firstFile), deleteCount);
+
+    JobStatus status = writeResult(QUERY);
+
+    assertThat(isRefuted(status)).isEqualTo(isRefuted);
+    assertThat(warehouse.readRows("SELECT id, url FROM t"))
+        .hasSize(20_001 - deleteCount)
+        .isEqualTo(warehouse.readRows("SELECT id, url FROM clicks GROUP BY ALL HAVING count(*) > 0"));
+  }
+
+  @Test
+  void fileNamesTellDuplicatesApart() {
+    addCopies("id = 13", "url");
+
+    writeResult("SELECT DISTINCT *, input_file_name() AS file FROM clicks");
+
+    assertThat(warehouse.readRows("SELECT count(*), count(DISTINCT file) FROM t WHERE id = 13"))
+        .containsExactly("2|2");
+  }
+
+  /** Commits equality deletes if {@code query} selects {@code url}, and else position deletes. */
+  private void commitDeleteFile(String query, int deleteCount) throws SQLException {
+    boolean isEquality = query.endsWith("url");
+    Path file = directory.resolve("deletes.parquet");
+    try (ReferenceDatabase database = new ReferenceDatabase()) {
+      database.execute(
+          "COPY (%s) TO '%s' (FIELD_IDS {%s})"
+              .formatted(query, file, isEquality ? "url: 4" : "file_path: 2147483546, pos: 2147483545"));
+    }
+    String uri = Uris.convertToUri(file);
+    FileMetadata.Builder deletes =
+        FileMetadata.deleteFileBuilder(PartitionSpec.unpartitioned())
+            .withPath(uri)
+            .withFileSizeInBytes(file.toFile().length())
+            .withRecordCount(
+                deleteCount);
+    DeleteFile deleteFile =
+        (isEquality ? deletes.ofEqualityDeletes(4) : deletes.ofPositionDeletes()).build();
+    FileStore store = new FileStore(new StoreMetrics());
+    TableResolver resolver = new TableResolver(store, Map.of(), warehouse.getUri());
+    new ForeignMaintenance(store, resolver.getCatalog("clicks"), "clicks", warehouse.getUri())
+        .commitSnapshot(table -> table.newRowDelta().addDeletes(deleteFile).apply());
   }
 
   private void addCopies(String condition, String url) {
