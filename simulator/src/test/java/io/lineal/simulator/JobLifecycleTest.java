@@ -168,7 +168,7 @@ class JobLifecycleTest {
       cluster.handleEvent(new Event.CancelJob(1, ManualCluster.JOB_ID));
     }
 
-    for (long delayMillis : List.of(timeoutSeconds * 1000L - 1000, 5000L, 0L)) {
+    for (long delayMillis : List.of(timeoutSeconds * 1000L - 1000, 1000L, 0L)) {
       assertThat(cluster.getStatus().state()).isEqualTo(JobState.COMMITTING);
       cluster.interruptTransaction();
       cluster.advanceTime(delayMillis);

@@ -43,10 +43,12 @@ class RandomScheduleTest {
         .isEmpty();
   }
 
-  @Test
-  void jobEndsOnceItsFaultsHaveStopped() {
+  /** Without the fix, only the last two seeds still reach the deadlock. */
+  @ParameterizedTest
+  @ValueSource(longs = {52_163_367, 52_095_114, 52_993_506})
+  void jobEndsOnceItsFaultsHaveStopped(long seed) {
     assertThat(
-            ScheduleSummary.runSchedules(52_163_367, 1, 1, RemovedProtection.NONE, true)
+            ScheduleSummary.runSchedules(seed, 1, 1, RemovedProtection.NONE, true)
                 .getFailures())
         .isEmpty();
   }
