@@ -47,9 +47,7 @@ class RandomScheduleTest {
   @ParameterizedTest
   @ValueSource(longs = {52_163_367, 52_095_114, 52_993_506})
   void jobEndsOnceItsFaultsHaveStopped(long seed) {
-    assertThat(
-            ScheduleSummary.runSchedules(seed, 1, 1, RemovedProtection.NONE, true)
-                .getFailures())
+    assertThat(ScheduleSummary.runSchedules(seed, 1, 1, RemovedProtection.NONE, true).getFailures())
         .isEmpty();
   }
 

@@ -54,6 +54,14 @@ class SlowServerTest {
   }
 
   @Test
+  void batchOfTheOnlyThrottledWorkerIsReplaced() {
+    waitForServer(3000, true, originals.getFirst()::equals);
+
+    assertThat(cluster.getStage(1).speculativeBatchCount()).isOne();
+    assertThat(cluster.assignments).doesNotContain(originals.getFirst());
+  }
+
+  @Test
   void throttledJobWritesItsTableInFewerBatches() {
     assertThat(countWriteBatches(true)).isLessThan(countWriteBatches(false) / 2);
   }

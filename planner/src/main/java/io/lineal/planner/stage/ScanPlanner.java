@@ -164,8 +164,7 @@ final class ScanPlanner {
     // An ExceptionMerge emits every row that is no exception, so its scan must apply the deletes.
     PlanNode.Scan secondScan =
         new PlanNode.Scan(
-            exceptions == null ? second.skipDeletes() : second,
-            Fragment.getTypes(scanned));
+            exceptions == null ? second.skipDeletes() : second, Fragment.getTypes(scanned));
     List<ColumnReference> columns = Lists.concat(input.columns(), scanned);
     List<DataType> types = Fragment.getTypes(columns);
     int rowIdIndex = Fragment.getIndex(lookup.rowId(), input.columns());

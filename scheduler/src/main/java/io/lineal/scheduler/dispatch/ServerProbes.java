@@ -1,6 +1,7 @@
 package io.lineal.scheduler.dispatch;
 
 import io.lineal.core.message.BatchProgress.StoreWait;
+import io.lineal.scheduler.jobs.StoreThrottling;
 import io.lineal.scheduler.jobs.TaskClaims;
 import io.lineal.scheduler.policy.BreakEvenRule;
 import io.lineal.scheduler.workers.Execution;
@@ -51,12 +52,16 @@ final class ServerProbes {
         : null;
   }
 
-  /** Returns which alternative an execution may get, given the result of {@link #findCause}. */
-  Admission getAdmission(@Nullable StoreWait cause) {
+  /**
+   * Returns which alternative an execution may get, given the result of {@link #findCause}. A limit
+   * that only one worker has met may be its own, so it gets a probe like a slow link.
+   */
+  Admission getAdmission(@Nullable StoreWait cause, StoreThrottling throttling) {
     if (cause == null) {
       return Admission.ANY;
     }
-    if (cause.throttled() || probes.containsKey(cause.server())) {
+    if ((cause.throttled() && throttling.affectsSeveralWorkers())
+        || probes.containsKey(cause.server())) {
       return Admission.NONE;
     }
     Verdict verdict = verdicts.get(cause.server());

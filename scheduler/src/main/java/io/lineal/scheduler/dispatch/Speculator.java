@@ -90,7 +90,7 @@ public final class Speculator {
       }
       double delayMillis = getDelayMillis(run, execution);
       BatchProgress.StoreWait cause = ServerProbes.findCause(execution, delayMillis);
-      ServerProbes.Admission admission = probes.getAdmission(cause);
+      ServerProbes.Admission admission = probes.getAdmission(cause, run.job.throttling);
       if (admission == ServerProbes.Admission.NONE) {
         continue;
       }

@@ -124,7 +124,8 @@ public final class StageRun {
     stepCost.addProgress(
         progress.cpuNanos() - execution.getCpuNanos(),
         progress.stepCount() - execution.getStepCount());
-    job.throttling.recordWait(execution.findStoreWait(), progress.storeWait());
+    job.throttling.recordWait(
+        execution.getWorker().getId(), execution.findStoreWait(), progress.storeWait());
     execution.recordProgress(progress);
     if (progress.stepCount() > 0) {
       recordAdvance(execution.getBatch().tasks(), progress.stepCount());

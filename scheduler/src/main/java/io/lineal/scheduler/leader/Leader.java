@@ -164,7 +164,16 @@ public final class Leader {
             trials);
     failures =
         new BatchFailures(
-            timers, workers, jobs, replicas, reports, slowSources, lifecycle, rollbacks, membership, backoffs);
+            timers,
+            workers,
+            jobs,
+            replicas,
+            reports,
+            slowSources,
+            lifecycle,
+            rollbacks,
+            membership,
+            backoffs);
     reviewTimeMillis = nowMillis;
     retention.resumeRetention();
     cleanup.resumeCleanup();

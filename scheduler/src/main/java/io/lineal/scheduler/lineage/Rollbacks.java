@@ -104,7 +104,8 @@ public final class Rollbacks {
 
   /**
    * Repeats the speculative deduplications below {@code failedRun}, and returns whether it has any.
-   * They may have dropped distinct rows, which can make a divisor such as {@code count(*) - 1} zero.
+   * They may have dropped distinct rows, which can make a divisor such as {@code count(*) - 1}
+   * zero.
    */
   public boolean tryRollBackBeforeError(StageRun failedRun, ErrorCode code) {
     return tryRestartSpeculation(

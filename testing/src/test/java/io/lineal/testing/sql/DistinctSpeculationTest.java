@@ -4,24 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.client.JobRequest;
+import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.JobPlan;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.FileStore;
 import io.lineal.table.TableResolver;
 import io.lineal.testing.faults.commit.ForeignMaintenance;
-import java.sql.SQLException;
-import org.apache.iceberg.DeleteFile;
-import org.apache.iceberg.FileMetadata;
-import org.apache.iceberg.PartitionSpec;
-
-import io.lineal.client.JobStatus;
-import io.lineal.core.plan.JobPlan;
 import io.lineal.testing.tables.LinealWarehouse;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.Map;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.PartitionSpec;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -151,7 +150,8 @@ class DistinctSpeculationTest {
       """)
   void deletedRowsNeitherSurviveNorRefute(boolean isRefuted, int deleteCount, String deletedRows)
       throws SQLException {
-    String firstFile = warehouse.readRows("SELECT input_file_name() FROM clicks WHERE id = 0").getFirst();
+    String firstFile =
+        warehouse.readRows("SELECT input_file_name() FROM clicks WHERE id = 0").getFirst();
     addCopies("id = 13", "'other'");
     commitDeleteFile(deletedRows.replace("$FILE", firstFile), deleteCount);
 
@@ -160,7 +160,8 @@ class DistinctSpeculationTest {
     assertThat(isRefuted(status)).isEqualTo(isRefuted);
     assertThat(warehouse.readRows("SELECT id, url FROM t"))
         .hasSize(20_001 - deleteCount)
-        .isEqualTo(warehouse.readRows("SELECT id, url FROM clicks GROUP BY ALL HAVING count(*) > 0"));
+        .isEqualTo(
+            warehouse.readRows("SELECT id, url FROM clicks GROUP BY ALL HAVING count(*) > 0"));
   }
 
   @Test
@@ -180,15 +181,15 @@ class DistinctSpeculationTest {
     try (ReferenceDatabase database = new ReferenceDatabase()) {
       database.execute(
           "COPY (%s) TO '%s' (FIELD_IDS {%s})"
-              .formatted(query, file, isEquality ? "url: 4" : "file_path: 2147483546, pos: 2147483545"));
+              .formatted(
+                  query, file, isEquality ? "url: 4" : "file_path: 2147483546, pos: 2147483545"));
     }
     String uri = Uris.convertToUri(file);
     FileMetadata.Builder deletes =
         FileMetadata.deleteFileBuilder(PartitionSpec.unpartitioned())
             .withPath(uri)
             .withFileSizeInBytes(file.toFile().length())
-            .withRecordCount(
-                deleteCount);
+            .withRecordCount(deleteCount);
     DeleteFile deleteFile =
         (isEquality ? deletes.ofEqualityDeletes(4) : deletes.ofPositionDeletes()).build();
     FileStore store = new FileStore(new StoreMetrics());
