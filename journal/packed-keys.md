@@ -44,7 +44,28 @@ For that reason TopN still stores text.
 | --- | --- |
 | Packed columns from the reader to the next writer; a join leaves its probe keys' hashes in the column | Find-exceptions stage 4.43 to 3.47; draw and join stages 3.06 to 2.31 |
 | One bit per key hash before a join's table; two bits per hash before the deduplication's; conditions on flags in vectorized loops, and before a join's pairs | Find-exceptions stage 4.58 to 3.49, and with `BIGINT` ids 2.55 to 1.93. Not measured separately |
-| The scan reuses its string buffers below a broadcast join and a shuffle | First scan 5.11 to 4.53 |
+| The scan reuses its string buffers below a broadcast join and a shuffle | First scan 5.11 to 4.53, which the totals below did not confirm |
+| The shuffle writer joins pages of up to 192 rows; fewer streams per task | With 20,000 partitions, the stages after the first scan 6.46 to 5.93 |
+| Spill files keep the packed form and the hashes | With 4 partitions of 2 million rows, the find-exceptions stage 5.53 to 4.09 |
+
+These are the totals, before (`c6f74c25`) and after (`1311c1eb`): medians of the last two of five rounds, with the new build's output verified. The second commit also has the
+verified deduplication and changes to the reader, which affect the first scan and add a step to the find-exceptions stage.
+
+| Identifiers | First scan | Find exceptions | Draw and joins |
+| --- | --- | --- | --- |
+| Prefixed hexadecimal | 4.92, 5.02 | 4.22, 2.66 | 2.16, 1.91 |
+| Hexadecimal and base 64, with 0.5 and 1% in another format | 5.07, 4.89 | 3.80, 2.78 | 2.35, 2.19 |
+| UUIDs and `GA1.2.N.N`, at an earlier commit, four rounds | 5.02, 4.85 | 4.23, 2.59 | 2.40, 1.90 |
+| `BIGINT` | 2.38, 2.48 | 2.10, 1.55 | 1.11, 1.18 |
+
+On 12 million simple clicks, all stages but the last took 13.8, 13.1, 12.0 and 11.0 before, and 13.6, 12.2, 11.8 and 10.7 after.
+
+**The gap is not closed.** In the profile of the first row, the path fell from 8.1 to 6.4 s, a fifth, where the hand-written plan needs under a third.
+
+| What remains | Evidence |
+| --- | --- |
+| The shuffle writer | 2.8 s, as before: patterns 0.4, file writes 0.45, and the rest in two passes over each of 11 words per row, packing and copies |
+| A partition beyond a slot's memory | With 1.4 million rows and 256 MiB per core, the find-exceptions stage takes 13.2 s (17.4 before). The mark, the buffer and each join spill the same rows separately. Dividing the task's input once by its partitioning key would replace them all |
 
 ## What did not help
 
