@@ -78,8 +78,11 @@ final class OtherMarkers {
                 later ->
                     String.valueOf(later.findUuid()).compareTo(String.valueOf(table.findUuid())) > 0
                         && later.findMarker(marker.transactionId()) == null
-                        && later.findMarker(record.getId()) instanceof Marker own
-                        && own.state() == Marker.State.PREPARED);
+                        && isPrepared(later.findMarker(record.getId())));
+  }
+
+  private static boolean isPrepared(@Nullable Marker marker) {
+    return marker != null && marker.state() == Marker.State.PREPARED;
   }
 
   private void finishTransaction(TableTarget target, Marker marker) {
