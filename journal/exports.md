@@ -22,3 +22,8 @@ and a publisher deletes only what it has listed before that check.
 
 - A publisher whose attempt the next leader had discarded created it again with only `_SUCCESS`, and installed that. It had checked only that no later export existed, not that its own was finished.
 - A delayed deletion removed the `_SUCCESS` of the finished export. No condition on a deletion is portable, so a publisher that has deleted it now writes it again once the current export is published.
+
+## Comparison with Spark
+
+`bin/table-differential --exports` compared 132 exports of random columns with Spark 4.1.4: the lines of 71 as CSV and 34 as JSON, and the rows of 27 as Parquet. None differed.
+Its first run found that `escape`, a keyword, was refused as an option's name.

@@ -24,3 +24,8 @@ or as the job's earlier commit has left them. That keeps `fast_forward` from pub
 - An expiry's intent omits the snapshots of its own attempt. Another expiry would take one that is not committed yet for an expired one, and delete the job's staged files.
 - After `USE n`, `t.snapshots` and `t.branch_b` were not resolved in `n`. With branch writes, that would have created a table `branch_b` in a namespace `t`.
 - Iceberg opens the table's metadata file to compute `snapshots` and `partitions`, only for its name. A REST catalog need not share that file.
+
+## Comparison with Spark
+
+`bin/table-differential --procedures` ran 45 sequences of 30 steps against Spark 4.1.4 with Iceberg 1.12.0, 14 of them in a REST catalog and 10 with Spark's position deletes. No rows or references differed.
+One failed with a false conflict: after `set_current_snapshot; COMMIT`, the first write of a `spark.wap.branch` expected `main` as it was at submit, not as the job had left it. It passes since the fix.
