@@ -33,7 +33,7 @@ A key from the group's values was rejected, because the first scan would have to
 
 A row key has 64 bits, too few for `uuid()`: among 700 million rows two are equal with a probability of 1.3%. A seeded UUID therefore also hashes the row's columns.
 
-MEASUREMENT
+
 
 ## What failed
 
@@ -53,6 +53,6 @@ MEASUREMENT
 | --- | --- |
 | The translation, and about 40 added functions | 452 |
 | Spark's names for unnamed columns, such as `SQRT(x)` and `round(x, 0)`; sketches, bitmaps and AES | 560 |
-| Exports, the CSV functions and `spark_partition_id` | PASSED |
+| Exports, the CSV functions and `spark_partition_id` | 581 |
 
 The others need variants, XML, Python functions, streaming, Spark's random generator or plan text, other output formats, or a database named `default`.

@@ -153,6 +153,9 @@ class ColumnTest(SessionTest):
             "id", "other", F.col("id") + 1, F.coalesce("other", F.lit(0)), F.rank().over(Window.orderBy("id")))
         self.assertEqual([field.nullable for field in frame.schema], [False, True, False, False, False])
 
+    def test_numbers_the_partitions(self):
+        self.assertEqual(read_rows(self.spark.range(0, 6, 1, 3).groupBy(F.spark_partition_id()).count()), [(0, 2), (1, 2), (2, 2)])
+
     def test_runs_a_chain_of_500_columns(self):
         sys.setrecursionlimit(10000)
         frame = self.spark.range(0, 50, 1, 3).orderBy(F.desc("id")).withColumn("x", F.col("id"))
@@ -204,10 +207,17 @@ class ReaderTest(SessionTest):
             self.write_file(f"t/{index:02}.json", '{"z": 1, "a": 2%s}\n' % (', "rare": 3' if index == 1 else ""))
         self.assertRaisesRegex(errors.PySparkException, "rare", self.spark.read.json(str(self.directory / "t")).collect)
 
+    def test_tolerates_malformed_rows_only_on_request(self):
+        path = self.write_file("a.csv", "1,a\nx,b\n")
+        self.assertRaisesRegex(errors.PySparkException, "CORRUPT_INPUT", self.spark.read.csv(path, "n int, s string").collect)
+        self.assertEqual(read_rows(self.spark.read.csv(path, "n int, s string", mode="DROPMALFORMED")), [(1, "a")])
+        kept = self.spark.read.csv(path, "n int, s string, bad string", mode="PERMISSIVE", columnNameOfCorruptRecord="bad")
+        self.assertEqual(read_rows(kept), [(1, "a", None), (None, "b", "x,b")])
+
     def test_refuses_what_it_would_otherwise_ignore(self):
         path = self.write_file("a.csv", "1\n")
         self.assert_refused("comment", self.spark.read.csv(path, comment="#").collect)
-        self.assert_refused("DROPMALFORMED", self.spark.read.csv(path, mode="DROPMALFORMED").collect)
+        self.assert_refused("inferSchema", self.spark.read.csv(path, mode="DROPMALFORMED", inferSchema=True).collect)
         self.assert_refused("format orc", self.spark.read.orc(path).collect)
         self.assert_refused("mergeSchema", lambda: self.spark.range(1).write.option("mergeSchema", True).saveAsTable("t"))
         self.assert_refused("no data file", self.spark.read.parquet(path + "x").collect)

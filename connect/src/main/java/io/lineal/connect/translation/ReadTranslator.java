@@ -3,6 +3,7 @@ package io.lineal.connect.translation;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.planner.logical.Lists;
+import io.lineal.planner.parser.PathTables;
 import io.lineal.planner.parser.SqlText;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,19 +25,6 @@ import org.jspecify.annotations.Nullable;
  * because Lineal would otherwise detect the layout and the types of text files.
  */
 final class ReadTranslator {
-  /** Reads CSV as one column. A line with the control character U+0001 fails the job. */
-  private static final Map<String, String> WHOLE_LINES =
-      new TreeMap<>(
-          Map.of(
-              "delimiter",
-              "\u0001",
-              "quote",
-              "none",
-              "escape",
-              "none",
-              "skip_empty_rows",
-              "false"));
-
   private final RelationTranslator relations;
   private final Options options;
   private final String paths;
@@ -58,7 +46,8 @@ final class ReadTranslator {
     Read.DataSource source = read.getDataSource();
     String format =
         source.getFormat().isEmpty() ? "parquet" : source.getFormat().toLowerCase(Locale.ROOT);
-    Refusals.refuseIf(!format.matches("parquet|csv|json|text|iceberg"), "The format " + format);
+    Refusals.refuseIf(
+        !format.matches("parquet|avro|csv|json|text|iceberg"), "The format " + format);
     Options options = new Options(source.getOptionsMap(), "the " + format + " reader");
     List<String> paths =
         Lists.concat(source.getPathsList(), Stream.ofNullable(options.takeValue("path")).toList());
@@ -69,9 +58,7 @@ final class ReadTranslator {
       return readTable(paths.getFirst(), options);
     }
     return new ReadTranslator(
-            relations,
-            options,
-            String.join(",", Lists.map(paths, ReadTranslator::translatePattern)))
+            relations, options, String.join(",", Lists.map(paths, PathTables::translatePattern)))
         .readFiles(
             format,
             source.getSchema().isEmpty() ? null : Types.parseType(source.getSchema()).children());
@@ -79,11 +66,6 @@ final class ReadTranslator {
 
   static String translatePath(String path) {
     return path.replaceFirst("^s3[an]://", "s3://").replaceFirst("^file:/+", "/");
-  }
-
-  /** A comma outside braces would separate two paths. */
-  private static String translatePattern(String path) {
-    return translatePath(path).replaceAll(",(?![^{]*})", "\\\\,");
   }
 
   private static Step readTable(String name, Options options) {
@@ -108,7 +90,7 @@ final class ReadTranslator {
   }
 
   private Step readFiles(String format, @Nullable List<Field> declared) {
-    tableOptions.put("format", format.equals("text") ? "csv" : format);
+    tableOptions.put("format", format);
     if (options.takeFlag("recursiveFileLookup")) {
       tableOptions.put("partitions", "ignore");
     }
@@ -122,7 +104,10 @@ final class ReadTranslator {
             options.requireValue("multiLine", "false");
             yield declared;
           }
-          case "text" -> prepareText();
+          case "text" -> {
+            options.requireValue("wholetext", "false");
+            yield declared;
+          }
           case "iceberg" -> {
             copyOption("snapshot", "snapshot-id");
             yield declared;
@@ -139,12 +124,7 @@ final class ReadTranslator {
       tableOptions.put("schema", Types.formatFields(schema));
     }
     Step files = createStep(tableOptions);
-    if (format.equals("json") && schema == null) {
-      return sortJsonFields(files);
-    }
-    return format.equals("text")
-        ? new Step("with_columns", relations.addStep(files)).addList("coalesce(value, '') AS value")
-        : files;
+    return format.equals("json") && schema == null ? sortJsonFields(files) : files;
   }
 
   private void copyOption(String tableOption, String... sparkNames) {
@@ -155,28 +135,18 @@ final class ReadTranslator {
   }
 
   private void copyTextOptions() {
-    options.requireValue("mode", "FAILFAST");
+    copyOption("mode", "mode");
+    copyOption("corrupt_record_column", "columnNameOfCorruptRecord");
+    copyOption("max_malformed_rows", "max_malformed_rows");
     copyOption("encoding", "encoding", "charset");
     copyOption("date_format", "dateFormat");
     copyOption("timestamp_format", "timestampFormat");
     copyOption("time_zone", "timeZone");
   }
 
-  private void disableDetection() {
-    tableOptions.put("skip_rows", "0");
-    List.of("trim", "trailing_delimiter", "check_rows", "header")
-        .forEach(name -> tableOptions.put(name, "false"));
-  }
-
-  private List<Field> prepareText() {
-    options.requireValue("wholetext", "false");
-    disableDetection();
-    tableOptions.putAll(WHOLE_LINES);
-    return List.of(new Field("value", DataType.STRING));
-  }
-
-  private List<Field> prepareCsv(@Nullable List<Field> declared) {
-    disableDetection();
+  private @Nullable List<Field> prepareCsv(@Nullable List<Field> declared) {
+    tableOptions.putAll(new TreeMap<>(PathTables.SPARK_CSV_DEFAULTS));
+    tableOptions.remove("infer_types");
     copyTextOptions();
     String delimiter = Objects.requireNonNullElse(options.takeValue("sep", "delimiter"), ",");
     tableOptions.put(
@@ -186,15 +156,18 @@ final class ReadTranslator {
     tableOptions.put("quote", quote.isEmpty() || quote.equals("\0") ? "none" : quote);
     String escape = Objects.requireNonNullElse(options.takeValue("escape"), "\\");
     tableOptions.put("escape", escape.equals(quote) ? "none" : escape);
-    tableOptions.put("decimal_separator", ".");
+
     copyOption("null_value", "nullValue");
     boolean trims = options.takeFlag("ignoreLeadingWhiteSpace");
     Refusals.refuseIf(
         trims != options.takeFlag("ignoreTrailingWhiteSpace"),
         "Only one of ignoreLeadingWhiteSpace and ignoreTrailingWhiteSpace");
     tableOptions.put("trim", String.valueOf(trims));
-    // A quoted line break is read with either value.
-    var _ = options.takeFlag("multiLine");
+    // Only FAILFAST reads a quoted line break, with either value of multiLine.
+    boolean isTolerant =
+        !tableOptions.getOrDefault("mode", "FAILFAST").equalsIgnoreCase("FAILFAST");
+    Refusals.refuseIf(
+        options.takeFlag("multiLine") && isTolerant, "multiLine with a mode other than FAILFAST");
     options.requireValue("enforceSchema", "true");
     boolean hasHeader = options.takeFlag("header");
     boolean infersTypes = options.takeFlag("inferSchema");
@@ -205,18 +178,24 @@ final class ReadTranslator {
     }
     tableOptions.put("header", String.valueOf(hasHeader));
     options.checkAllTaken();
+    if (!infersTypes) {
+      tableOptions.put("infer_types", "false");
+      return null;
+    }
+    // A valid value that the sample's type cannot hold would count as malformed.
+    Refusals.refuseIf(
+        isTolerant, "inferSchema with a mode other than FAILFAST, unlike a declared schema,");
     Map<String, String> sampling = createSamplingOptions();
     sampling.putIfAbsent("date_format", "yyyy-MM-dd");
-    List<Field> fields = describeFiles(sampling);
-    return infersTypes
-        ? narrowIntegers(fields)
-        : Lists.map(fields, field -> new Field(field.name(), DataType.STRING));
+    return narrowIntegers(describeFiles(sampling));
   }
 
   /** A partition column takes no field of a row. The table adds those that a schema omits. */
   private List<Field> movePartitionsLast(List<Field> declared) {
     Map<String, String> probe = new LinkedHashMap<>(tableOptions);
-    probe.putAll(WHOLE_LINES);
+    probe.keySet().retainAll(Set.of("encoding", "partitions"));
+    probe.put("format", "text");
+    probe.put("mode", "PERMISSIVE");
     probe.put("schema", "`(line)` STRING");
     Set<String> partitionNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     describeFiles(probe).forEach(field -> partitionNames.add(field.name()));

@@ -71,7 +71,7 @@ final class RepeatableRows {
               .map(call -> "the order of the rows in " + call.signature().name())
               .findFirst()
               .orElse(null);
-      case LogicalNode.Window window ->
+      case LogicalNode.Window window when needsIdentity || !hasNeededKeys(window, needed) ->
           window.functions().stream()
                   .anyMatch(call -> needed.contains(call.column()) && call.dependsOnTieOrder())
               ? "the order of tied rows in a window or in dropDuplicates"
@@ -97,5 +97,11 @@ final class RepeatableRows {
   private static boolean isOrderedByNeededColumns(LogicalNode limit, Set<ColumnReference> needed) {
     return Ordering.getColumns(Plans.findOrderings(limit))
         .containsAll(Lists.filter(limit.getColumns(), needed::contains));
+  }
+
+  private static boolean hasNeededKeys(LogicalNode.Window window, Set<ColumnReference> needed) {
+    return Lists.<ColumnReference>concat(
+            window.partitionKeys(), Ordering.getColumns(window.orderings()))
+        .containsAll(Lists.filter(window.input().getColumns(), needed::contains));
   }
 }

@@ -22,7 +22,7 @@ public final class PathTables {
       Pattern.compile("\\?(?=(?:[A-Za-z_]+|format\\.[^/=]+)=)");
 
   /** Lineal would otherwise detect these. */
-  private static final Map<String, String> SPARK_CSV_DEFAULTS =
+  public static final Map<String, String> SPARK_CSV_DEFAULTS =
       Map.of(
           "header",
           "false",
@@ -88,7 +88,7 @@ public final class PathTables {
   }
 
   /** Translates Hadoop's schemes, and escapes the commas that would separate two paths. */
-  private static String translatePattern(String path) {
+  public static String translatePattern(String path) {
     return path.replaceFirst("^s3[an]://", "s3://")
         .replaceFirst("^file:/+", "/")
         .replaceAll(",(?![^{]*})", Matcher.quoteReplacement("\\,"));
