@@ -1,5 +1,6 @@
 package io.lineal.worker;
 
+import io.lineal.table.iceberg.VendedCredentials;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.plan.JobPlan;
@@ -44,6 +45,7 @@ final class JobState {
   JobState(CoordinatorMessage.StartJob message, WorkerResources resources, JobExchange exchange) {
     this.resources = resources;
     plan = message.plan();
+    VendedCredentials.registerPlan(plan);
     JobLayout.listJobDataRoots(message.rootUri()).forEach(resources.store()::restrictToOwner);
     mountCheck = new MountCheck(resources.store(), message.rootUri(), resources.mountHistory());
     tableReaders =

@@ -1,5 +1,7 @@
 package io.lineal.coordinator.leader;
 
+import io.lineal.table.iceberg.VendedCredentials;
+import io.lineal.core.table.TableTarget;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.JobStatus;
 import io.lineal.coordinator.common.Futures;
@@ -288,7 +290,18 @@ public final class Leader implements AutoCloseable {
     term.executeBlockingTask(loopExecutor, loop);
   }
 
+  /** An earlier leader may have planned the job, and so loaded its tables. */
+  private static List<TableTarget> listTargets(Command command) {
+    return switch (command) {
+      case Command.RunTransaction run -> run.job().listTargets();
+      case Command.UpdateCatalog update -> update.job().listTargets();
+      case Command.CleanJob clean -> clean.job().targets();
+      default -> List.of();
+    };
+  }
+
   private void executeCommand(Command command) {
+    listTargets(command).forEach(VendedCredentials::registerTarget);
     switch (command) {
       case Command.SendMessage send -> connections.sendMessage(send);
       case Command.CloseConnection close -> connections.closeConnection(close.connectionId());

@@ -1,5 +1,7 @@
 package io.lineal.storage.s3;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -45,6 +47,7 @@ final class PooledHttpClient implements SdkHttpClient {
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().name("s3-write-timeout").daemon().factory());
   private final Duration socketTimeout;
+  private final Set<String> transcodingHosts = ConcurrentHashMap.newKeySet();
   private volatile CloseableHttpClient client;
 
   PooledHttpClient(Duration socketTimeout) {
@@ -78,6 +81,10 @@ final class PooledHttpClient implements SdkHttpClient {
     SdkHttpRequest source = execution.httpRequest();
     HttpUriRequestBase request = new HttpUriRequestBase(source.method().name(), source.getUri());
     source.forEachHeader((name, values) -> values.forEach(value -> request.addHeader(name, value)));
+    if (transcodingHosts.contains(source.host())) {
+      // Google's front end rewrites this header, so it must not be signed.
+      request.setHeader(HttpHeaders.ACCEPT_ENCODING, "gzip");
+    }
     // HttpClient derives this header from the entity.
     request.removeHeaders(HttpHeaders.CONTENT_LENGTH);
     long length =
@@ -96,8 +103,13 @@ final class PooledHttpClient implements SdkHttpClient {
       @Override
       public HttpExecuteResponse call() throws IOException {
         try {
-          return convertResponse(
-              request, client.executeOpen(HttpHost.create(source.getUri()), request, null));
+          ClassicHttpResponse response = client.executeOpen(HttpHost.create(source.getUri()), request, null);
+          if (isDecompressed(response) && !request.containsHeader(HttpHeaders.ACCEPT_ENCODING)) {
+            transcodingHosts.add(source.host());
+            request.abort();
+            throw new IOException("the server has decompressed the object");
+          }
+          return convertResponse(request, response);
         } catch (Error e) {
           // HttpClient closes its pool after any Error, which would fail all later requests.
           client = createClient(socketTimeout);
@@ -110,6 +122,12 @@ final class PooledHttpClient implements SdkHttpClient {
         request.abort();
       }
     };
+  }
+
+  /** Google Cloud Storage decompresses an object, and ignores Range, unless gzip is accepted. */
+  private static boolean isDecompressed(ClassicHttpResponse response) {
+    var storedEncoding = response.getFirstHeader("x-goog-stored-content-encoding");
+    return storedEncoding != null && storedEncoding.getValue().equals("gzip") && !response.containsHeader(HttpHeaders.CONTENT_ENCODING);
   }
 
   @Override

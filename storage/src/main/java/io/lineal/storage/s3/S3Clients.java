@@ -24,14 +24,13 @@ final class S3Clients implements AutoCloseable {
   private final Map<URI, S3Client> clients = new ConcurrentHashMap<>();
   private final AwsCredentialsProvider credentials;
   private final Region region;
+  private final EncryptionInterceptor encryption;
   private final SdkHttpClient httpClient;
 
   S3Clients(Map<String, String> environment, Duration socketTimeout) {
-    credentials = createCredentials(environment);
-    region =
-        Region.of(
-            Objects.requireNonNullElse(
-                Variables.findValue(environment, "AWS_REGION", "AWS_DEFAULT_REGION"), "us-east-1"));
+    credentials = S3Credentials.create(environment);
+    region = Region.of(Variables.getRegion(environment));
+    encryption = new EncryptionInterceptor(environment);
     httpClient = new PooledHttpClient(socketTimeout);
   }
 
@@ -59,22 +58,9 @@ final class S3Clients implements AutoCloseable {
                 configuration ->
                     configuration
                         .retryStrategy(AwsRetryStrategy.doNotRetry())
-                        .addExecutionInterceptor(new GatewayPageInterceptor()));
+                        .addExecutionInterceptor(encryption).addExecutionInterceptor(new GatewayPageInterceptor()));
     return endpoint.equals(S3Endpoints.AMAZON)
         ? builder.crossRegionAccessEnabled(true).build()
         : builder.endpointOverride(endpoint).forcePathStyle(true).build();
-  }
-
-  private static AwsCredentialsProvider createCredentials(Map<String, String> environment) {
-    String keyId = Variables.findValue(environment, "AWS_ACCESS_KEY_ID");
-    String secret = Variables.findValue(environment, "AWS_SECRET_ACCESS_KEY");
-    String token = Variables.findValue(environment, "AWS_SESSION_TOKEN");
-    if (keyId == null || secret == null) {
-      return DefaultCredentialsProvider.builder().build();
-    }
-    return StaticCredentialsProvider.create(
-        token == null
-            ? AwsBasicCredentials.create(keyId, secret)
-            : AwsSessionCredentials.create(keyId, secret, token));
   }
 }

@@ -1,5 +1,6 @@
 package io.lineal.storage.s3;
 
+import io.lineal.storage.DelegatedAccess;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.ObjectArchivedException;
@@ -52,7 +53,11 @@ final class S3Retrier {
   private final Duration retryTimeout;
   private final RateLimiters limiters;
 
-  S3Retrier(S3Endpoints endpoints, StoreMetrics metrics, Duration retryTimeout) {
+  /** Whether the environment has a session token, which nothing renews. */
+  private final boolean hasFixedToken;
+
+  S3Retrier(S3Endpoints endpoints, StoreMetrics metrics, Duration retryTimeout, boolean hasFixedToken) {
+    this.hasFixedToken = hasFixedToken;
     this.limiters = new RateLimiters(endpoints);
     this.metrics = metrics;
     this.retryTimeout = retryTimeout;
@@ -60,15 +65,18 @@ final class S3Retrier {
 
   <T> T runRequest(Operation operation, S3Location location, Request<T> request) {
     RateLimiter limiter = limiters.getLimiter(operation, location);
+    DelegatedAccess.Source source = DelegatedAccess.findSource(location.toString());
     long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
+    boolean hasRenewed = false;
     for (long delayMillis = FIRST_DELAY_MILLIS;
         ;
         delayMillis = Math.min(2 * delayMillis, MAX_DELAY_MILLIS)) {
       awaitPermit(limiter, deadlineNanos, location);
       boolean isPaced = limiter.isLimited();
       metrics.recordRequest(operation);
+      DelegatedAccess.Credentials vended = source == null ? null : source.findCredentials(location.toString());
       try {
-        T result = request.sendRequest();
+        T result = vended == null ? request.sendRequest() : ScopedValue.where(S3Credentials.VENDED, vended).call(request::sendRequest);
         limiter.recordAcceptance();
         return result;
       } catch (LagException e) {
@@ -90,6 +98,23 @@ final class S3Retrier {
           delayMillis = limiter.isLimited() ? FIRST_DELAY_MILLIS : delayMillis;
         }
         ErrorCode code = classifyFailure(e);
+        boolean isExpired = e instanceof S3Exception response && getErrorCode(response).equals("ExpiredToken");
+        if (source != null && vended != null && (isExpired || code == ErrorCode.ACCESS_DENIED)) {
+          if (!hasRenewed) {
+            source.discardCredentials(vended);
+            hasRenewed = true;
+            continue;
+          }
+          throw new LinealException(
+              ErrorCode.ACCESS_DENIED,
+              "S3 %s of %s was refused (%s) with the credentials from the catalog; check the catalog's grants for the table"
+                  .formatted(operation, location, e instanceof S3Exception response ? getErrorCode(response) : ""));
+        }
+        if (isExpired && hasFixedToken) {
+          throw new LinealException(
+              ErrorCode.ACCESS_DENIED,
+              "S3 %s of %s failed: AWS_SESSION_TOKEN has expired; restart with a new one, or use a profile or role, which is renewed".formatted(operation, location), e);
+        }
         if (code != ErrorCode.STORE_UNAVAILABLE
             || System.nanoTime() - deadlineNanos > 0
             || !sleepWithJitter(delayMillis)) {
@@ -120,7 +145,7 @@ final class S3Retrier {
         : Objects.toString(response.awsErrorDetails().errorCode(), "");
   }
 
-  private static ErrorCode classifyFailure(Exception failure) {
+  static ErrorCode classifyFailure(Exception failure) {
     if (!(failure instanceof S3Exception response)) {
       return String.valueOf(failure.getMessage()).startsWith("Unable to load credentials")
           ? ErrorCode.ACCESS_DENIED

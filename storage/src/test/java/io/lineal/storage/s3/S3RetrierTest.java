@@ -18,7 +18,7 @@ class S3RetrierTest {
     AtomicInteger requestCount = new AtomicInteger();
 
     String result =
-        new S3Retrier(new S3Endpoints(Map.of()), new StoreMetrics(), Duration.ofMinutes(1))
+        new S3Retrier(new S3Endpoints(Map.of()), new StoreMetrics(), Duration.ofMinutes(1), false)
             .runRequest(
                 StoreMetrics.Operation.READ,
                 new S3Location("bucket", "key"),

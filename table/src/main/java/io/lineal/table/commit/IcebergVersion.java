@@ -170,7 +170,7 @@ final class IcebergVersion implements LoadedTable {
                   case TableUpdate.MetadataChange _ -> writer.changeDefinition(catalog, base);
                 });
     if (base == null) {
-      announceCreation(record, change.table());
+      announceCreation(record);
     } else if (target.change() != null && target.change().discardsHistory()) {
       // Running jobs may still read the dropped table's files, so the next expiry deletes them.
       ExpiryIntents.writeIntent(store, base, base.snapshots());
@@ -201,10 +201,7 @@ final class IcebergVersion implements LoadedTable {
   /**
    * Of two jobs that create one name in two letter cases, at least one finds the other's marker.
    */
-  private void announceCreation(TransactionRecord record, TableMetadata table) {
-    if (catalog instanceof RestCatalog restCatalog) {
-      restCatalog.checkDefinitionAccepted(table);
-    }
+  private void announceCreation(TransactionRecord record) {
     PendingCreations.writeMarker(store, record, target);
     if (catalog instanceof DirectoryCatalog && target.warehouse() != null) {
       String other =

@@ -1,5 +1,6 @@
 package io.lineal.table.commit;
 
+import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.OutputManifest;
 import io.lineal.core.table.TableCommit;
@@ -59,7 +60,7 @@ public final class SnapshotWriter {
   Change changeDefinition(MetadataCatalog catalog, @Nullable TableMetadata base) {
     checkPreconditions(catalog, base);
     CommitOperations operations = new CommitOperations(store, target, base, metadataDirectory);
-    TableMetadata table = operations.finishTable(operations.prepareTable());
+    TableMetadata table = operations.finishTable(stageNewTable(catalog, base, operations.prepareTable()));
     long snapshotId = table.currentSnapshot() == null ? 0 : table.currentSnapshot().snapshotId();
     TableCommit commit =
         new TableCommit(
@@ -88,7 +89,7 @@ public final class SnapshotWriter {
           target, "it has the job's snapshot %d already".formatted(snapshotId));
     }
     CommitOperations operations = new CommitOperations(store, target, base, metadataDirectory);
-    TableMetadata table = operations.prepareBranch(operations.prepareTable());
+    TableMetadata table = operations.prepareBranch(stageNewTable(catalog, base, operations.prepareTable()));
     // Another writer can take the ids that were planned for a new partition spec.
     List<OutputManifest> manifests =
         StagedFiles.readManifests(
@@ -141,6 +142,10 @@ public final class SnapshotWriter {
             snapshot.sequenceNumber(),
             false);
     return new Change(operations.addEffects(commit, updated), updated);
+  }
+
+  private static TableMetadata stageNewTable(MetadataCatalog catalog, @Nullable TableMetadata base, TableMetadata table) {
+    return base == null && catalog instanceof RestCatalog rest ? rest.stageTable(table) : table;
   }
 
   private void checkPreconditions(MetadataCatalog catalog, @Nullable TableMetadata base) {

@@ -95,7 +95,7 @@ public final class IcebergTable implements Catalog.Table {
                 .toList());
     this.schema = IcebergSchemas.convertSchema(name, visibleSchema);
     this.fieldIds = IcebergSchemas.getFieldIds(visibleSchema);
-    this.scanOptions = createScanOptions(visibleSchema);
+    this.scanOptions = VendedCredentials.addScanOptions(createScanOptions(visibleSchema), metadata);
     this.manifests = new Manifests(store, metadata, fullSchema, true);
     this.liveManifests = manifests.listLiveManifests(snapshot, ManifestContent.DATA);
     this.deleteManifests = manifests.listLiveManifests(snapshot, ManifestContent.DELETES);

@@ -1,5 +1,7 @@
 package io.lineal.table.iceberg;
 
+import java.util.Map;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
@@ -55,14 +57,34 @@ public final class RestCatalog implements MetadataCatalog {
     return response.isCatalogError(404) ? null : parseMetadata(response);
   }
 
+  /**
+   * Returns the catalog's reply with the credentials for {@code location}. A table that does not
+   * exist yet has them only in the reply to a staged creation.
+   */
+  JsonNode requestAccess(String location, Map<String, String> headers) {
+    Response response = RestClient.sendRepeatable("GET", tableUrl, null, headers);
+    if (response.isCatalogError(404)) {
+      response = stageCreation(createEmptyDefinition().put("location", location), headers);
+      if (response.isCatalogError(409)) {
+        response = RestClient.sendRepeatable("GET", tableUrl, null, headers);
+      }
+    }
+    var _ = response.getSuccessBody();
+    return response.parseBody();
+  }
+
+  private static ObjectNode createEmptyDefinition() {
+    ObjectNode request = Serialization.JSON.createObjectNode();
+    request.putObject("schema").put("type", "struct").putArray("fields");
+    return request;
+  }
+
   /** Both requests change nothing, and fail at submit if the token may not write. */
   @Override
   public String resolveWriteLocation(@Nullable TableMetadata base) {
     Response response;
     if (base == null) {
-      ObjectNode request = Serialization.JSON.createObjectNode();
-      request.putObject("schema").put("type", "struct").putArray("fields");
-      response = stageCreation(request);
+      response = stageCreation(createEmptyDefinition(), Map.of());
       // If another writer has just created the table, the commit decides whether they conflict.
       TableMetadata created = response.isCatalogError(409) ? loadMetadata() : null;
       if (created != null) {
@@ -70,10 +92,10 @@ public final class RestCatalog implements MetadataCatalog {
       }
     } else {
       response =
-          RestClient.postRequest(
-              tableUrl,
+          RestClient.sendRepeatable(
+              "POST", tableUrl,
               new RestCommit(UpdateRequirements.forUpdateTable(base, List.of()), List.of())
-                  .encodeRequest());
+                  .encodeRequest(), Map.of());
     }
     return Uris.normalizeUri(parseMetadata(response).location());
   }
@@ -81,28 +103,32 @@ public final class RestCatalog implements MetadataCatalog {
   /**
    * Lets the catalog refuse a new table before its commit is sent. The refusal of that commit would
    * decide nothing, because a gateway may still forward it, and it cannot be revoked.
+   *
+   * @return the table with the staged UUID; Lakekeeper refuses another UUID or location
    */
-  public void checkDefinitionAccepted(TableMetadata table) {
-    ObjectNode request = Serialization.JSON.createObjectNode();
+  public TableMetadata stageTable(TableMetadata table) {
+    ObjectNode request = Serialization.JSON.createObjectNode().put("location", table.location());
     request.set("schema", JsonUtil.parse(SchemaParser.toJson(table.schema()), node -> node));
     request.set(
         "partition-spec", JsonUtil.parse(PartitionSpecParser.toJson(table.spec()), node -> node));
     table.properties().forEach(request.putObject("properties")::put);
-    Response response = stageCreation(request);
+    Response response = stageCreation(request, Map.of());
     // After a 409 the commit decides whether it conflicts with the holder of the name.
     if (!response.isSuccess() && !response.isCatalogError(409)) {
       throw CommitBlockedException.translateReadFailure(response.createException());
     }
+    String uuid = response.findText("/metadata/table-uuid");
+    return uuid == null ? table : TableMetadata.buildFrom(table).assignUUID(uuid).build();
   }
 
   /** Sends the definition in {@code request} as a staged creation, which creates no table. */
-  private Response stageCreation(ObjectNode request) {
+  private Response stageCreation(ObjectNode request, Map<String, String> headers) {
     checkNamespaceExists();
     request
         .put("name", TableDefinition.decodePercentEscapes(Uris.getFileName(tableUrl)))
         .put("stage-create", true);
-    return RestClient.postRequest(
-        getNamespaceUrl() + "/tables", request.toString().getBytes(StandardCharsets.UTF_8));
+    return RestClient.sendRepeatable(
+        "POST", getNamespaceUrl() + "/tables", request.toString().getBytes(StandardCharsets.UTF_8), headers);
   }
 
   @Override
@@ -247,7 +273,7 @@ public final class RestCatalog implements MetadataCatalog {
   }
 
   /** A gateway can answer 200 with a page of its own. */
-  private static @Nullable TableMetadata findMetadata(Response response) {
+  private @Nullable TableMetadata findMetadata(Response response) {
     try {
       return parseMetadata(response);
     } catch (LinealException e) {
@@ -262,9 +288,13 @@ public final class RestCatalog implements MetadataCatalog {
     }
   }
 
-  private static TableMetadata parseMetadata(Response response) {
-    String body = response.getSuccessBody();
-    return IcebergErrors.translateErrors(
+  private TableMetadata parseMetadata(Response response) {
+    var _ = response.getSuccessBody();
+    // The parser's errors quote their input, and the other fields can have credentials.
+    JsonNode body = response.parseBody() instanceof ObjectNode reply ? reply.retain("metadata", "metadata-location") : Serialization.JSON.createObjectNode();
+    TableMetadata table = IcebergErrors.translateErrors(
         response.url(), () -> LoadTableResponseParser.fromJson(body).tableMetadata());
+    VendedCredentials.registerTable(tableUrl, table);
+    return table;
   }
 }

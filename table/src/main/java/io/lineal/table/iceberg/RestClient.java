@@ -1,5 +1,7 @@
 package io.lineal.table.iceberg;
 
+import java.util.HashMap;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -26,9 +28,30 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Sends requests to a REST catalog. It never repeats a POST, so callers see each outcome (F31). */
+/** Sends requests to a REST catalog. It never repeats a change, so callers see each outcome (F31). */
 public final class RestClient {
-  public record Response(String url, int status, String body, String date) {
+  public record Response(String url, int status, String body, String date, String retryAfter) {
+    /** The body can have credentials. */
+    @Override
+    public String toString() {
+      return describeReply();
+    }
+
+    /** Retry-After has a number of seconds or a date. */
+    long getRetryDelayMillis() {
+      try {
+        return retryAfter.matches("\\d{1,9}")
+            ? 1000 * Long.parseLong(retryAfter)
+            : DateTimeFormatter.RFC_1123_DATE_TIME.parse(retryAfter, Instant::from).toEpochMilli() - System.currentTimeMillis();
+      } catch (DateTimeParseException e) {
+        return 0;
+      }
+    }
+
+    boolean isTokenRefusal() {
+      return status == 401 || status == 419;
+    }
+
     /**
      * Returns an upper bound of the server's time at its reply; the Date header has whole seconds.
      */
@@ -88,8 +111,7 @@ public final class RestClient {
               };
       String remedy =
           code == ErrorCode.ACCESS_DENIED
-              ? "; set %s and %s, or renew the token in %s"
-                  .formatted(URL_VARIABLE, TOKEN_VARIABLE, TOKEN_FILE_VARIABLE)
+              ? AUTHENTICATOR.describeRemedy()
               : "";
       return new LinealException(code, describeReply() + remedy);
     }
@@ -105,19 +127,22 @@ public final class RestClient {
     }
 
     @Nullable String findText(String jsonPointer) {
+      return parseBody().at(jsonPointer).textValue();
+    }
+
+    /** Returns a missing node unless the body is JSON. A parser's error could quote a secret. */
+    JsonNode parseBody() {
       try {
-        return Serialization.JSON.readTree(body).at(jsonPointer).textValue();
+        return Serialization.JSON.readTree(body);
       } catch (IOException e) {
-        return null;
+        return Serialization.JSON.missingNode();
       }
     }
   }
 
-  private static final String URL_VARIABLE = "LINEAL_CATALOG_URL";
-  private static final String TOKEN_VARIABLE = "LINEAL_CATALOG_TOKEN";
-  private static final String TOKEN_FILE_VARIABLE = "LINEAL_CATALOG_TOKEN_FILE";
-  private static final Duration TIMEOUT = Duration.ofSeconds(30);
-  private static final Set<Integer> RETRIED_STATUSES = Set.of(429, 502, 503, 504);
+  static final CatalogAuthenticator AUTHENTICATOR = new CatalogAuthenticator(System.getenv());
+  static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Set<Integer> RETRIED_STATUSES = Set.of(408, 429, 500, 502, 503, 504);
   private static final long FIRST_DELAY_MILLIS = 100;
   private static final long MAX_DELAY_MILLIS = 2000;
   private static final LazyClient CLIENT =
@@ -127,11 +152,27 @@ public final class RestClient {
 
   private RestClient() {}
 
-  /** Sends a GET, and repeats it with backoff while the catalog is throttled or unavailable. */
+  /** Sends a GET, and repeats it while the catalog is throttled or unavailable. */
   public static Response fetchResource(String url) {
-    for (long delayMillis = FIRST_DELAY_MILLIS; ; delayMillis *= 2) {
-      Response response = sendRequest("GET", url, null, TIMEOUT);
-      if (!RETRIED_STATUSES.contains(response.status()) || delayMillis > MAX_DELAY_MILLIS) {
+    return sendRepeatable("GET", url, null, Map.of());
+  }
+
+  /**
+   * Sends a request that changes nothing. It is repeated with backoff for about 3 s, or for as long
+   * as Retry-After asks, up to the timeout, and once with a renewed token.
+   */
+  static Response sendRepeatable(String method, String url, byte @Nullable [] body, Map<String, String> headers) {
+    long totalMillis = 0;
+    boolean mayRenew = true;
+    for (long backoffMillis = FIRST_DELAY_MILLIS; ; backoffMillis *= 2) {
+      Response response = sendRequest(method, url, body, headers, TIMEOUT);
+      if (mayRenew && response.isTokenRefusal() && AUTHENTICATOR.renewsToken(url)) {
+        mayRenew = false;
+        continue;
+      }
+      long delayMillis = Math.max(backoffMillis, response.getRetryDelayMillis());
+      totalMillis += delayMillis;
+      if (!RETRIED_STATUSES.contains(response.status()) || backoffMillis > MAX_DELAY_MILLIS || totalMillis > TIMEOUT.toMillis()) {
         return response;
       }
       try {
@@ -144,27 +185,33 @@ public final class RestClient {
   }
 
   public static Response postRequest(String url, byte[] body) {
-    return sendRequest("POST", url, body, TIMEOUT);
+    return sendRequest("POST", url, body, Map.of(), TIMEOUT);
   }
 
   public static Response deleteResource(String url) {
-    return sendRequest("DELETE", url, null, TIMEOUT);
+    return sendRequest("DELETE", url, null, Map.of(), TIMEOUT);
   }
 
-  static Response sendRequest(String method, String url, byte @Nullable [] body, Duration timeout) {
+  static Response sendRequest(String method, String url, byte @Nullable [] body, Map<String, String> extraHeaders, Duration timeout) {
+    Map<String, String> headers = new HashMap<>(extraHeaders);
+    if (body != null) {
+      headers.put("Content-Type", "application/json");
+    }
+    String token = AUTHENTICATOR.findToken(url);
+    Response response = exchangeBytes(method, url, body, AUTHENTICATOR.addCredentials(method, url, body, headers, token), timeout);
+    if (token != null && response.isTokenRefusal()) {
+      AUTHENTICATOR.discardToken(token);
+    }
+    return response;
+  }
+
+  /** Sends exactly {@code headers}, and so no credential of the catalog. */
+  static Response exchangeBytes(String method, String url, byte @Nullable [] body, Map<String, String> headers, Duration timeout) {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create(url)).header("Accept", "application/json");
-    if (body == null) {
-      request.method(method, HttpRequest.BodyPublishers.noBody());
-    } else {
-      request
-          .header("Content-Type", "application/json")
-          .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
-    }
-    String token = findToken(url, System.getenv());
-    if (token != null) {
-      request.header("Authorization", "Bearer " + token);
-    }
+        HttpRequest.newBuilder(URI.create(url))
+            .header("Accept", "application/json")
+            .method(method, body == null ? HttpRequest.BodyPublishers.noBody() : HttpRequest.BodyPublishers.ofByteArray(body));
+    headers.forEach(request::header);
     // A request's own timeout ends when the headers arrive, so it would not cover a stalled body.
     Future<HttpResponse<String>> pending =
         CLIENT.getClient().sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
@@ -174,7 +221,7 @@ public final class RestClient {
           url,
           response.statusCode(),
           response.body(),
-          response.headers().firstValue("Date").orElse(""));
+          response.headers().firstValue("Date").orElse(""), response.headers().firstValue("Retry-After").orElse(""));
     } catch (ExecutionException | TimeoutException | InterruptedException e) {
       pending.cancel(true);
       if (e instanceof InterruptedException) {
@@ -185,34 +232,6 @@ public final class RestClient {
           "Catalog request %s failed: %s"
               .formatted(url, Objects.requireNonNullElse(e.getCause(), e)),
           e);
-    }
-  }
-
-  /** A job chooses its URLs, so the token goes only to the catalog that the operator named. */
-  static @Nullable String findToken(String url, Map<String, String> environment) {
-    String trustedUrl = environment.get(URL_VARIABLE);
-    if (trustedUrl == null || !url.startsWith(Uris.resolveUri(trustedUrl, "v1/"))) {
-      return null;
-    }
-    String file = environment.getOrDefault(TOKEN_FILE_VARIABLE, "");
-    String token =
-        (file.isEmpty() ? environment.getOrDefault(TOKEN_VARIABLE, "") : readTokenFile(file))
-            .strip();
-    // The HTTP client's own error would quote the token.
-    if (!token.chars().allMatch(character -> character >= ' ' && character < 127)) {
-      throw new UnusableTokenException(
-          "The token in %s must be one line of printable ASCII characters"
-              .formatted(file.isEmpty() ? TOKEN_VARIABLE : file));
-    }
-    return token.isEmpty() ? null : token;
-  }
-
-  /** The file is read for each request, so a new token applies without a restart. */
-  private static String readTokenFile(String file) {
-    try {
-      return Files.readString(Path.of(file));
-    } catch (IOException e) {
-      throw new UnusableTokenException("Cannot read %s: %s".formatted(TOKEN_FILE_VARIABLE, e));
     }
   }
 

@@ -22,9 +22,9 @@ class RestClientTest {
     Map<String, String> environment =
         Map.of("LINEAL_CATALOG_URL", "http://127.0.0.1:81", "LINEAL_CATALOG_TOKEN", "token");
 
-    assertThat(RestClient.findToken("http://127.0.0.1:81/v1/config", environment))
+    assertThat(new CatalogAuthenticator(environment).findToken("http://127.0.0.1:81/v1/config"))
         .isEqualTo("token");
-    assertThat(RestClient.findToken("http://127.0.0.1:818/v1/config", environment)).isNull();
+    assertThat(new CatalogAuthenticator(environment).findToken("http://127.0.0.1:818/v1/config")).isNull();
   }
 
   @Test
@@ -40,7 +40,7 @@ class RestClientTest {
     server.start();
     try {
       String url = "http://127.0.0.1:" + server.getAddress().getPort() + "/v1/config";
-      assertThatThrownBy(() -> RestClient.sendRequest("GET", url, null, Duration.ofSeconds(1)))
+      assertThatThrownBy(() -> RestClient.sendRequest("GET", url, null, Map.of(), Duration.ofSeconds(1)))
           .isInstanceOf(LinealException.class)
           .hasMessageContaining("TimeoutException");
     } finally {

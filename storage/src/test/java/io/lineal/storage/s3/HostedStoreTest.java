@@ -1,0 +1,148 @@
+package io.lineal.storage.s3;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.HashMap;
+import java.net.InetAddress;
+import io.lineal.storage.StoreMetrics;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.nio.charset.StandardCharsets;
+import java.nio.ByteBuffer;
+import org.junit.jupiter.api.AfterEach;
+import java.io.OutputStream;
+import java.io.IOException;
+import io.lineal.core.error.ErrorCode;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.CopyOnWriteArrayList;
+import io.lineal.core.error.LinealException;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.core.exception.SdkClientException;
+import static org.assertj.core.api.Assertions.catchException;
+
+/** The documented behaviour of Amazon S3 and Google Cloud Storage that MinIO does not have. */
+class HostedStoreTest {
+  private final List<String> requests = new CopyOnWriteArrayList<>();
+  private HttpServer server;
+  private S3Store store;
+
+  @AfterEach
+  void stopServer() {
+    if (server != null) {
+      store.close();
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void expiredTokenOfTheEnvironmentIsDeniedAtOnce() throws IOException {
+    startServer(Map.of("AWS_SESSION_TOKEN", "old"), exchange -> sendError(exchange, 400, "ExpiredToken"));
+
+    assertThatThrownBy(() -> store.readObject("s3://bucket/a"))
+        .isInstanceOfSatisfying(LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.ACCESS_DENIED))
+        .hasMessageContaining("AWS_SESSION_TOKEN has expired");
+    assertThat(requests).containsExactly("GET /bucket/a");
+  }
+
+  @Test
+  void writesRequestEncryption() throws IOException {
+    startServer(Map.of("LINEAL_S3_ENCRYPTION", "aws:kms", "LINEAL_S3_KMS_KEY_ID", "key"), exchange -> {
+      var headers = exchange.getRequestHeaders();
+      if ("aws:kms".equals(headers.getFirst("x-amz-server-side-encryption")) && "key".equals(headers.getFirst("x-amz-server-side-encryption-aws-kms-key-id"))) {
+        sendReply(exchange, 200, headers.containsKey("x-amz-copy-source") ? "<CopyObjectResult/>" : "");
+      } else {
+        sendError(exchange, 403, "AccessDenied");
+      }
+    });
+
+    assertThat(store.putIfAbsent("s3://bucket/a", new byte[1])).isTrue();
+    store.copyObject("s3://bucket/a", "s3://bucket/b");
+    assertThat(requests).containsExactly("PUT /bucket/a", "PUT /bucket/b");
+  }
+
+  @Test
+  void objectsAreDeletedSinglyWithoutDeleteObjects() throws IOException {
+    startServer(Map.of(), exchange -> {
+      switch (exchange.getRequestURI().getPath()) {
+        case "/bucket/a" -> sendError(exchange, 404, "NoSuchKey");
+        case "/bucket/b" -> sendReply(exchange, 204, "");
+        default -> sendError(exchange, 400, "NotImplemented");
+      }
+    });
+
+    store.deleteObjects(List.of("s3://bucket/a", "s3://bucket/b"));
+
+    assertThat(requests).endsWith("DELETE /bucket/a", "DELETE /bucket/b");
+  }
+
+  @Test
+  void objectWithGzipEncodingIsReadAsStored() throws IOException {
+    startServer(Map.of(), exchange -> {
+      exchange.getResponseHeaders().set("x-goog-stored-content-encoding", "gzip");
+      var headers = exchange.getRequestHeaders();
+      if (!"gzip".equals(headers.getFirst("Accept-Encoding")) || headers.getFirst("Authorization").contains("accept-encoding")) {
+        sendReply(exchange, 200, "decompressed");
+        return;
+      }
+      exchange.getResponseHeaders().set("Content-Encoding", "gzip");
+      exchange.getResponseHeaders().set("Content-Range", "bytes 1-3/6");
+      sendReply(exchange, 206, "tor");
+    });
+    ByteBuffer bytes = ByteBuffer.allocate(3);
+
+    store.readRange("s3://bucket/a.gz", null, 1, bytes);
+
+    assertThat(bytes.array()).asString(StandardCharsets.UTF_8).isEqualTo("tor");
+  }
+
+  @Test
+  void failureOfAProviderIsTransientOnceItHasWorked() {
+    AtomicInteger callCount = new AtomicInteger();
+    S3Credentials credentials = new S3Credentials(() -> {
+      if (callCount.incrementAndGet() != 2) {
+        throw SdkClientException.create("Unable to load credentials from any of the providers");
+      }
+      return AwsBasicCredentials.create("id", "secret");
+    });
+
+    assertThat(S3Retrier.classifyFailure(catchException(credentials::resolveCredentials))).isEqualTo(ErrorCode.ACCESS_DENIED);
+    assertThat(credentials.resolveCredentials().accessKeyId()).isEqualTo("id");
+    assertThat(S3Retrier.classifyFailure(catchException(credentials::resolveCredentials))).isEqualTo(ErrorCode.STORE_UNAVAILABLE);
+  }
+
+  private void startServer(Map<String, String> variables, HttpHandler handler) throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", exchange -> {
+      exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+      if (exchange.getRequestURI().getPath().contains("/_lineal")) {
+        sendError(exchange, 404, "NoSuchKey");
+        return;
+      }
+      requests.add(exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath());
+      handler.handle(exchange);
+    });
+    server.start();
+    Map<String, String> environment = new HashMap<>(variables);
+    environment.putAll(Map.of("AWS_ENDPOINT_URL", "http://127.0.0.1:" + server.getAddress().getPort(), "AWS_REGION", "us-east-1",
+        "AWS_ACCESS_KEY_ID", "test", "AWS_SECRET_ACCESS_KEY", "test", "AWS_EC2_METADATA_DISABLED", "true"));
+    store = new S3Store(environment, new StoreMetrics(), S3Store.Timeouts.DEFAULT);
+  }
+
+  private static void sendError(HttpExchange exchange, int status, String code) throws IOException {
+    sendReply(exchange, status, "<Error><Code>%s</Code></Error>".formatted(code));
+  }
+
+  private static void sendReply(HttpExchange exchange, int status, String body) throws IOException {
+    try (exchange) {
+      exchange.getResponseHeaders().set("x-amz-request-id", "1");
+      exchange.getResponseHeaders().set("ETag", "\"v1\"");
+      exchange.sendResponseHeaders(status, body.isEmpty() ? -1 : body.length());
+      exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+    }
+  }
+}
