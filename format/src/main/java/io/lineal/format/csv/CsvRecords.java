@@ -163,7 +163,7 @@ final class CsvRecords implements RecordSource {
                     columnCount == 1
                         ? "a blank line in a file of one column"
                         : "a line of bare delimiters"));
-      } else if (isSkipped(bytes, first)) {
+      } else if (isSkipped(bytes, first) && !(isTolerant && isTruncatedNullRow(first))) {
         tokenizer.truncateFields(first);
       } else if (isTolerant
           && (tokenizer.hasQuoteError()
@@ -190,6 +190,11 @@ final class CsvRecords implements RecordSource {
   private boolean isSkipped(byte[] bytes, int firstField) {
     return tokenizer.areBlank(bytes, firstField)
         && !(Boolean.FALSE.equals(skipsEmptyRows) && mayBeNullRow(bytes, firstField));
+  }
+
+  /** Too few bare delimiters are malformed where enough of them are a row. */
+  private boolean isTruncatedNullRow(int firstField) {
+    return Boolean.FALSE.equals(skipsEmptyRows) && tokenizer.getFieldCount() - firstField > 1;
   }
 
   private boolean mayBeNullRow(byte[] bytes, int firstField) {

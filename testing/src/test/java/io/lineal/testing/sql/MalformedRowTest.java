@@ -74,6 +74,7 @@ class MalformedRowTest {
           """
       2,b;                   2|b|null
       2;                     2|null|null
+      ,;                     null|null|null
       2,b,2026-01-02,extra;  2|b|2026-01-02
       two,b,2026-01-02;      null|b|2026-01-02
       2,b,2026-0;            2|b|null
