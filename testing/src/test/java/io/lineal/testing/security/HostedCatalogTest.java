@@ -30,18 +30,18 @@ class HostedCatalogTest {
   @TempDir static Path directory;
   private static MinioServer minio;
   private static RestCatalogServer catalog;
-  private static CatalogGateway gateway;
+  private static HostedCatalog gateway;
 
   @BeforeAll
   static void startServers() throws Exception {
     minio = MinioServer.startServer(directory.resolve("minio"), "lake");
     catalog = new RestCatalogServer("s3://lake");
-    gateway = new CatalogGateway(catalog.getUrl(), minio);
+    gateway = new HostedCatalog(catalog.getUrl(), minio);
   }
 
   @AfterAll
   static void stopServers() throws Exception {
-    try (MinioServer _ = minio; RestCatalogServer _ = catalog; CatalogGateway _ = gateway) {
+    try (MinioServer _ = minio; RestCatalogServer _ = catalog; HostedCatalog _ = gateway) {
       // Closes whichever were started.
     }
   }
@@ -52,12 +52,12 @@ class HostedCatalogTest {
     gateway.throttlesNextPost.set(true);
     gateway.vendsInvalidSecret.set(true);
     Path script = Files.writeString(directory.resolve("job.sql"), "CREATE TABLE source AS SELECT id FROM range(100)");
-    signing.runCommand("run", script.toString(), "--cores=1", "--warehouse", getWarehouse()).getCheckedOutput();
+    signing.runCommand("run", script.toString(), "--worker-cores=1", "--warehouse", getWarehouse()).getCheckedOutput();
     assertThat(gateway.throttlesNextPost).isFalse();
     assertThat(gateway.vendsInvalidSecret).isFalse();
 
     Path clusterDirectory = directory.resolve("cluster");
-    LinealCommand oauth = createCommand(Map.of("LINEAL_CATALOG_CREDENTIAL", "lineal:" + CatalogGateway.CLIENT_SECRET));
+    LinealCommand oauth = createCommand(Map.of("LINEAL_CATALOG_CREDENTIAL", "lineal:" + HostedCatalog.CLIENT_SECRET));
     try (ProcessCluster cluster = new ProcessCluster(oauth, clusterDirectory, "--coordinators=2", "--workers=1", "--worker-cores=1")) {
       JobService client = cluster.createClient();
       runJob(client, "CREATE TABLE copy AS SELECT id FROM source");
@@ -78,7 +78,7 @@ class HostedCatalogTest {
       List<Path> files = paths.filter(Files::isRegularFile).toList();
       assertThat(files).anyMatch(file -> file.toString().contains("/log/"));
       for (Path file : files) {
-        assertThat(Files.readString(file, StandardCharsets.ISO_8859_1)).as(file.toString()).doesNotContain(gateway.issuedSecrets).doesNotContain(CatalogGateway.CLIENT_SECRET);
+        assertThat(Files.readString(file, StandardCharsets.ISO_8859_1)).as(file.toString()).doesNotContain(gateway.issuedSecrets).doesNotContain(HostedCatalog.CLIENT_SECRET);
       }
     }
   }
@@ -94,7 +94,7 @@ class HostedCatalogTest {
   private static LinealCommand createCommand(Map<String, String> authentication) {
     Map<String, String> environment = minio.getEnvironment();
     environment.putAll(authentication);
-    environment.put("AWS_SECRET_ACCESS_KEY", CatalogGateway.SIGNING_SECRET);
+    environment.put("AWS_SECRET_ACCESS_KEY", HostedCatalog.SIGNING_SECRET);
     environment.put("LINEAL_CATALOG_URL", gateway.getUrl());
     environment.put("LINEAL_CATALOG_ACCESS_DELEGATION", "vended-credentials");
     return new LinealCommand(environment);

@@ -74,7 +74,6 @@ class MalformedRowTest {
           """
       2,b;                   2|b|null
       2;                     2|null|null
-      ,;                     null|null|null
       2,b,2026-01-02,extra;  2|b|2026-01-02
       two,b,2026-01-02;      null|b|2026-01-02
       2,b,2026-0;            2|b|null
@@ -113,6 +112,14 @@ class MalformedRowTest {
     assertThat(readRows("TABLE t", definition + "&mode=DROPMALFORMED")).containsExactly("ok");
     assertThatThrownBy(() -> readRows("TABLE t", definition))
         .hasMessageContaining("not valid UTF-8");
+  }
+
+  @Test
+  void bareDelimitersAreNullsUnlessTheyAreTooFew() throws IOException {
+    writeFile("a.csv", "n,s,d\n,,\n,\n");
+
+    assertThat(readRows("SELECT n, _corrupt_record FROM t", "mode=PERMISSIVE&" + CSV_SCHEMA))
+        .containsExactlyInAnyOrder("null|null", "null|,");
   }
 
   @Test

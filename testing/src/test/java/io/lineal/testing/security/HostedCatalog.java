@@ -39,11 +39,11 @@ import javax.crypto.spec.SecretKeySpec;
  * Adds to Iceberg's reference server what hosted catalogs do: OAuth2, SigV4, credentials for each
  * table's directory from MinIO's STS, and Lakekeeper's rules for staged tables.
  */
-final class CatalogGateway implements AutoCloseable {
+final class HostedCatalog implements AutoCloseable {
   static final String CLIENT_SECRET = "client+secret&1";
   static final String SIGNING_SECRET = "signing-secret";
 
-  private static final Pattern SIGNATURE = Pattern.compile("AWS4-HMAC-SHA256 Credential=\\w+/(\\d+/eu-west-1/glue/aws4_request), SignedHeaders=(\\S+), Signature=(\\w+)");
+  private static final Pattern SIGNATURE = Pattern.compile("AWS4-HMAC-SHA256 Credential=[^/]+/(\\d+/eu-west-1/glue/aws4_request), SignedHeaders=(\\S+), Signature=(\\w+)");
 
   final Set<String> validTokens = ConcurrentHashMap.newKeySet();
   final List<String> issuedSecrets = new CopyOnWriteArrayList<>();
@@ -62,7 +62,7 @@ final class CatalogGateway implements AutoCloseable {
   private final String catalogUrl;
   private final MinioServer minio;
 
-  CatalogGateway(String catalogUrl, MinioServer minio) throws IOException {
+  HostedCatalog(String catalogUrl, MinioServer minio) throws IOException {
     this.catalogUrl = catalogUrl;
     this.minio = minio;
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
