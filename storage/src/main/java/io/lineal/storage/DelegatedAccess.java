@@ -1,8 +1,9 @@
 package io.lineal.storage;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The directories for which this process gets S3 credentials from a catalog instead of its
  * environment. Each process asks the catalog itself, so no message or log record has a credential.
@@ -40,7 +41,9 @@ public final class DelegatedAccess {
 
   /** Returns the source of the innermost directory that is or contains {@code uri}. */
   public static @Nullable Source findSource(String uri) {
-    for (int end = uri.length(); end > 0 && !SOURCES_BY_DIRECTORY.isEmpty(); end = uri.lastIndexOf('/', end - 1)) {
+    for (int end = uri.length();
+        end > 0 && !SOURCES_BY_DIRECTORY.isEmpty();
+        end = uri.lastIndexOf('/', end - 1)) {
       Source source = SOURCES_BY_DIRECTORY.get(uri.substring(0, end));
       if (source != null) {
         return source;

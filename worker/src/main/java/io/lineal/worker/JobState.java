@@ -1,6 +1,5 @@
 package io.lineal.worker;
 
-import io.lineal.table.iceberg.VendedCredentials;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.plan.JobPlan;
@@ -13,6 +12,7 @@ import io.lineal.functions.Functions;
 import io.lineal.shuffle.api.JobExchange;
 import io.lineal.storage.PinnedObjects;
 import io.lineal.storage.file.Deletions;
+import io.lineal.table.iceberg.VendedCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,12 +1,11 @@
 package io.lineal.coordinator.leader;
 
-import io.lineal.table.iceberg.VendedCredentials;
-import io.lineal.core.table.TableTarget;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.JobStatus;
 import io.lineal.coordinator.common.Futures;
 import io.lineal.coordinator.history.JobHistory;
 import io.lineal.coordinator.history.JobRecord;
+import io.lineal.core.table.TableTarget;
 import io.lineal.scheduler.Scheduler;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.EndedJob;
@@ -14,6 +13,7 @@ import io.lineal.scheduler.api.Event;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.log.FencedLog;
 import io.lineal.storage.log.ReservedRecord;
+import io.lineal.table.iceberg.VendedCredentials;
 import io.lineal.transaction.JobIdentity;
 import java.time.Duration;
 import java.util.HashMap;

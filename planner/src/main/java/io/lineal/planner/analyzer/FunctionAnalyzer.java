@@ -107,7 +107,7 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
     return switch (call.name()) {
       case "grouping" -> analyzeIndicator(DataType.TINYINT);
       case "grouping_id" -> analyzeIndicator(DataType.BIGINT);
-      case TimeWindow.NAME -> TimeWindow.resolveCall(this);
+      case TimeWindow.NAME, SessionWindow.NAME -> TimeWindow.resolveCall(this);
       case FileNameTable.FUNCTION_NAME -> FileNameTable.resolveCall(this);
       case "current_catalog", "current_database", "current_schema" -> analyzeCurrentName();
       case "decode" -> call.arguments().size() > 2 ? analyzeDecode() : analyzeScalar();

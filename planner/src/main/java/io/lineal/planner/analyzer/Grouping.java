@@ -207,6 +207,10 @@ final class Grouping {
     if (keys.stream().anyMatch(builder::usesWindow)) {
       throw SqlErrors.createInvalid(group, "A window function is not allowed in GROUP BY");
     }
+    TimeWindow window = builder.findTimeWindow();
+    if (window != null && window.session() != null) {
+      window.session().addColumn(keySets);
+    }
   }
 
   /** Equal maps can differ in the order of their entries, and would then form different groups. */

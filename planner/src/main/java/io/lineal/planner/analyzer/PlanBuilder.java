@@ -353,6 +353,11 @@ final class PlanBuilder {
     plan = WindowOperators.addWindows(plan, Lists.map(calls, call -> call.breakTies(inputOrder)));
   }
 
+  void addWindowCall(WindowOperators.BoundCall call) {
+    isReordered = true;
+    plan = WindowOperators.addWindows(plan, List.of(call));
+  }
+
   private void addOperator(Deferred operator, SqlNode node) {
     operator.getOutputColumns().forEach(deferred::remove);
     switch (operator) {

@@ -156,7 +156,7 @@ final class SelectAnalyzer {
     return window == null
         ? input
         : new Scope(
-            Lists.append(input.columns(), new NamedColumn(null, TimeWindow.NAME, window.column())),
+            Lists.append(input.columns(), new NamedColumn(null, window.getName(), window.column())),
             input.outer());
   }
 

@@ -87,8 +87,9 @@ final class SelectList {
     if (expression instanceof SqlIdentifier identifier) {
       return identifier.names.getLast();
     }
-    if (TimeWindow.isCall(expression)) {
-      return TimeWindow.NAME;
+    String windowName = TimeWindow.findName(expression);
+    if (windowName != null) {
+      return windowName;
     }
     // Spark names a cast after its operand.
     if (Syntax.unwrap(expression) instanceof Syntax.Cast cast

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
@@ -39,7 +40,8 @@ record SparkNames(Scope scope, SourceText source) {
     if (operand instanceof SqlIdentifier column) {
       return column.names.getLast();
     }
-    return TimeWindow.isCall(node) ? TimeWindow.NAME : new Printer(this, Set.of()).format(node);
+    return Objects.requireNonNullElseGet(
+        TimeWindow.findName(node), () -> new Printer(this, Set.of()).format(node));
   }
 
   /** {@code parameters} are those of the enclosing lambdas. */

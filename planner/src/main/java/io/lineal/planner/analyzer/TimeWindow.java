@@ -25,8 +25,13 @@ import org.jspecify.annotations.Nullable;
  * column {@code window}, and repeats each row once for every window that contains its time.
  *
  * @param condition removes the rows without a time, and the windows that end too early
+ * @param session null unless the key is {@code session_window(time, gap)}, the name of its column
  */
-record TimeWindow(List<Expression> arguments, ColumnReference column, Expression condition) {
+record TimeWindow(
+    List<Expression> arguments,
+    ColumnReference column,
+    Expression condition,
+    @Nullable SessionWindow session) {
   static final String NAME = "window";
 
   private static final int MAX_OVERLAP_COUNT = 100_000;
@@ -34,8 +39,16 @@ record TimeWindow(List<Expression> arguments, ColumnReference column, Expression
       Pattern.compile(
           "\\G(?:^\\s*interval\\s)?\\s*([-+]?\\d{1,18})\\s+(week|day|hour|minute|second|millisecond|microsecond)s?(?:\\s+|$)");
 
-  static boolean isCall(SqlNode node) {
-    return Syntax.unwrap(node) instanceof Syntax.FunctionCall call && call.name().equals(NAME);
+  /** Returns the name of the column that a call of either function adds; null for other nodes. */
+  static @Nullable String findName(SqlNode node) {
+    return Syntax.unwrap(node) instanceof Syntax.FunctionCall call
+            && (call.name().equals(NAME) || call.name().equals(SessionWindow.NAME))
+        ? call.name()
+        : null;
+  }
+
+  String getName() {
+    return session == null ? NAME : SessionWindow.NAME;
   }
 
   /** Returns null unless a key of the query's GROUP BY is a time window. */
@@ -43,7 +56,7 @@ record TimeWindow(List<Expression> arguments, ColumnReference column, Expression
     List<SqlNode> keys =
         select.getGroup() == null
             ? List.of()
-            : Lists.filter(GroupingSets.listKeys(select.getGroup()), TimeWindow::isCall);
+            : Lists.filter(GroupingSets.listKeys(select.getGroup()), key -> findName(key) != null);
     if (keys.isEmpty()) {
       return null;
     }
@@ -52,7 +65,8 @@ record TimeWindow(List<Expression> arguments, ColumnReference column, Expression
           && selected.expression() instanceof SqlIdentifier name
           && name.isStar()
           && name.names.size() == 1) {
-        throw SqlErrors.createUnsupported(item, "SELECT * beside window()");
+        throw SqlErrors.createUnsupported(
+            item, "SELECT * beside " + findName(keys.getFirst()) + "()");
       }
     }
     return analyzeKey(keys.getFirst(), analyzer);
@@ -61,10 +75,13 @@ record TimeWindow(List<Expression> arguments, ColumnReference column, Expression
   /** Returns the column of the key that {@code call} repeats. */
   static Expression resolveCall(FunctionAnalyzer call) {
     TimeWindow window = call.analyzer().builder().findTimeWindow();
-    if (window == null || !window.arguments.equals(call.analyzeArguments(call.analyzer()))) {
+    if (window == null
+        || !window.getName().equals(call.call().name())
+        || !window.arguments.equals(call.analyzeArguments(call.analyzer()))) {
       throw SqlErrors.createUnsupported(
           call.node(),
-          "window() anywhere but as one key of GROUP BY, which the select list may repeat");
+          call.call().name()
+              + "() anywhere but as one key of GROUP BY, which the select list may repeat");
     }
     return window.column;
   }
@@ -72,6 +89,9 @@ record TimeWindow(List<Expression> arguments, ColumnReference column, Expression
   private static TimeWindow analyzeKey(SqlNode node, ExpressionAnalyzer analyzer) {
     Syntax.FunctionCall call = (Syntax.FunctionCall) Objects.requireNonNull(Syntax.unwrap(node));
     List<Expression> arguments = Lists.map(call.arguments(), analyzer::analyzeExpression);
+    if (call.name().equals(SessionWindow.NAME)) {
+      return SessionWindow.analyzeKey(arguments, node, analyzer);
+    }
     if (arguments.size() < 2 || arguments.size() > 4) {
       throw SqlErrors.createInvalid(
           node,
@@ -103,17 +123,14 @@ record TimeWindow(List<Expression> arguments, ColumnReference column, Expression
       start = math.createCall("-", start, math.createCall("*", index, slide));
     }
     Expression end = math.createCall("+", start, duration);
-    Expression bounds =
-        analyzer.createStruct(
-            node,
-            List.of(
-                new NamedValue("start", math.toTime(start)),
-                new NamedValue("end", math.toTime(end))));
     return new TimeWindow(
-        arguments, analyzer.builder().deferColumn(bounds), math.createCall("<", time, end));
+        arguments,
+        analyzer.builder().deferColumn(math.createBounds(start, end)),
+        math.createCall("<", time, end),
+        null);
   }
 
-  private static DataType getTimeType(Expression time, SqlNode node) {
+  static DataType getTimeType(Expression time, SqlNode node) {
     return switch (time.type().kind()) {
       case TIMESTAMP_NTZ -> DataType.TIMESTAMP_NTZ;
       case TIMESTAMP, DATE, STRING, NULL -> DataType.TIMESTAMP;
@@ -122,7 +139,7 @@ record TimeWindow(List<Expression> arguments, ColumnReference column, Expression
     };
   }
 
-  private static long parseMicros(Expression argument, SqlNode node) {
+  static long parseMicros(Expression argument, SqlNode node) {
     if (argument instanceof Literal(String text, DataType type)
         && text != null
         && type.equals(DataType.STRING)) {
@@ -154,7 +171,7 @@ record TimeWindow(List<Expression> arguments, ColumnReference column, Expression
   }
 
   /** Windows are aligned to 1970-01-01 00:00 in UTC, whatever the session's time zone. */
-  private record Arithmetic(ExpressionAnalyzer analyzer, SqlNode node, DataType timeType) {
+  record Arithmetic(ExpressionAnalyzer analyzer, SqlNode node, DataType timeType) {
     private static final Literal UNIT = new Literal("MICROSECOND", DataType.STRING);
     private static final Literal LOCAL_EPOCH = new Literal("0", DataType.TIMESTAMP_NTZ);
     private static final Literal ONE_MICROSECOND = new Literal("1", DataType.INTERVAL_DAY_TIME);
@@ -164,6 +181,14 @@ record TimeWindow(List<Expression> arguments, ColumnReference column, Expression
       return timeType.equals(DataType.TIMESTAMP)
           ? createCall("unix_micros", analyzer.context().factory().createCast(time, timeType))
           : createCall("div", createCall("-", time, LOCAL_EPOCH), ONE_MICROSECOND);
+    }
+
+    Expression createBounds(Expression startMicros, Expression endMicros) {
+      return analyzer.createStruct(
+          node,
+          List.of(
+              new NamedValue("start", toTime(startMicros)),
+              new NamedValue("end", toTime(endMicros))));
     }
 
     Expression toTime(Expression micros) {

@@ -1,10 +1,10 @@
 package io.lineal.storage.s3;
 
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import io.lineal.core.error.LinealException;
-import io.lineal.core.error.ErrorCode;
 import software.amazon.awssdk.core.SdkRequest;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
@@ -20,10 +20,12 @@ final class EncryptionInterceptor implements ExecutionInterceptor {
   EncryptionInterceptor(Map<String, String> environment) {
     algorithm = Variables.findValue(environment, "LINEAL_S3_ENCRYPTION");
     keyId = Variables.findValue(environment, "LINEAL_S3_KMS_KEY_ID");
-    if (!Objects.toString(algorithm, "").matches(keyId == null ? "|AES256|aws:kms(:dsse)?" : "aws:kms(:dsse)?")) {
+    if (!Objects.toString(algorithm, "")
+        .matches(keyId == null ? "|AES256|aws:kms(:dsse)?" : "aws:kms(:dsse)?")) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT,
-          "LINEAL_S3_ENCRYPTION is '%s'; expected aws:kms, aws:kms:dsse or, without LINEAL_S3_KMS_KEY_ID, AES256".formatted(Objects.toString(algorithm, "")));
+          "LINEAL_S3_ENCRYPTION is '%s'; expected aws:kms, aws:kms:dsse or, without LINEAL_S3_KMS_KEY_ID, AES256"
+              .formatted(Objects.toString(algorithm, "")));
     }
   }
 
@@ -33,8 +35,10 @@ final class EncryptionInterceptor implements ExecutionInterceptor {
       return context.request();
     }
     return switch (context.request()) {
-      case PutObjectRequest put -> put.toBuilder().serverSideEncryption(algorithm).ssekmsKeyId(keyId).build();
-      case CopyObjectRequest copy -> copy.toBuilder().serverSideEncryption(algorithm).ssekmsKeyId(keyId).build();
+      case PutObjectRequest put ->
+          put.toBuilder().serverSideEncryption(algorithm).ssekmsKeyId(keyId).build();
+      case CopyObjectRequest copy ->
+          copy.toBuilder().serverSideEncryption(algorithm).ssekmsKeyId(keyId).build();
       case SdkRequest other -> other;
     };
   }

@@ -1,11 +1,11 @@
 package io.lineal.storage.s3;
 
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -103,7 +103,8 @@ final class PooledHttpClient implements SdkHttpClient {
       @Override
       public HttpExecuteResponse call() throws IOException {
         try {
-          ClassicHttpResponse response = client.executeOpen(HttpHost.create(source.getUri()), request, null);
+          ClassicHttpResponse response =
+              client.executeOpen(HttpHost.create(source.getUri()), request, null);
           if (isDecompressed(response) && !request.containsHeader(HttpHeaders.ACCEPT_ENCODING)) {
             transcodingHosts.add(source.host());
             request.abort();
@@ -127,7 +128,9 @@ final class PooledHttpClient implements SdkHttpClient {
   /** Google Cloud Storage decompresses an object, and ignores Range, unless gzip is accepted. */
   private static boolean isDecompressed(ClassicHttpResponse response) {
     var storedEncoding = response.getFirstHeader("x-goog-stored-content-encoding");
-    return storedEncoding != null && storedEncoding.getValue().equals("gzip") && !response.containsHeader(HttpHeaders.CONTENT_ENCODING);
+    return storedEncoding != null
+        && storedEncoding.getValue().equals("gzip")
+        && !response.containsHeader(HttpHeaders.CONTENT_ENCODING);
   }
 
   @Override

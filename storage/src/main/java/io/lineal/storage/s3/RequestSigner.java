@@ -1,10 +1,10 @@
 package io.lineal.storage.s3;
 
+import io.lineal.core.error.LinealException;
+import java.net.URI;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.net.URI;
-import io.lineal.core.error.LinealException;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.ContentStreamProvider;
@@ -26,16 +26,22 @@ public final class RequestSigner {
   }
 
   /** Returns {@code headers} with the signature's, except Host, which an HTTP client sets. */
-  public Map<String, String> signRequest(String method, String url, Map<String, String> headers, byte[] body) {
-    SdkHttpRequest.Builder request = SdkHttpRequest.builder().method(SdkHttpMethod.fromValue(method)).uri(URI.create(url));
+  public Map<String, String> signRequest(
+      String method, String url, Map<String, String> headers, byte[] body) {
+    SdkHttpRequest.Builder request =
+        SdkHttpRequest.builder().method(SdkHttpMethod.fromValue(method)).uri(URI.create(url));
     headers.forEach(request::putHeader);
     AwsCredentials credentials = loadCredentials();
     Map<String, String> signed = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     AwsV4HttpSigner.create()
-        .sign(signing -> signing.identity(credentials).request(request.build())
-            .payload(ContentStreamProvider.fromByteArrayUnsafe(body))
-            .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, service)
-            .putProperty(AwsV4HttpSigner.REGION_NAME, region))
+        .sign(
+            signing ->
+                signing
+                    .identity(credentials)
+                    .request(request.build())
+                    .payload(ContentStreamProvider.fromByteArrayUnsafe(body))
+                    .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, service)
+                    .putProperty(AwsV4HttpSigner.REGION_NAME, region))
         .request()
         .forEachHeader((name, values) -> signed.put(name, values.getFirst()));
     signed.remove("Host");
@@ -46,7 +52,10 @@ public final class RequestSigner {
     try {
       return provider.resolveCredentials();
     } catch (SdkException e) {
-      throw new LinealException(S3Retrier.classifyFailure(e), "Cannot sign a request to %s: %s".formatted(service, e.getMessage()), e);
+      throw new LinealException(
+          S3Retrier.classifyFailure(e),
+          "Cannot sign a request to %s: %s".formatted(service, e.getMessage()),
+          e);
     }
   }
 }

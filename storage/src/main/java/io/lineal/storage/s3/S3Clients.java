@@ -3,13 +3,8 @@ package io.lineal.storage.s3;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
-import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
@@ -58,7 +53,8 @@ final class S3Clients implements AutoCloseable {
                 configuration ->
                     configuration
                         .retryStrategy(AwsRetryStrategy.doNotRetry())
-                        .addExecutionInterceptor(encryption).addExecutionInterceptor(new GatewayPageInterceptor()));
+                        .addExecutionInterceptor(encryption)
+                        .addExecutionInterceptor(new GatewayPageInterceptor()));
     return endpoint.equals(S3Endpoints.AMAZON)
         ? builder.crossRegionAccessEnabled(true).build()
         : builder.endpointOverride(endpoint).forcePathStyle(true).build();

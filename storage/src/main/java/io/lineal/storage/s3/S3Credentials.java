@@ -1,8 +1,8 @@
 package io.lineal.storage.s3;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
 import io.lineal.storage.DelegatedAccess;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -29,7 +29,8 @@ final class S3Credentials implements AwsCredentialsProvider {
     return new S3Credentials(
         keyId == null || secret == null
             ? DefaultCredentialsProvider.builder().build()
-            : StaticCredentialsProvider.create(convertKeys(keyId, secret, Variables.findValue(environment, "AWS_SESSION_TOKEN"))));
+            : StaticCredentialsProvider.create(
+                convertKeys(keyId, secret, Variables.findValue(environment, "AWS_SESSION_TOKEN"))));
   }
 
   @Override
@@ -43,11 +44,15 @@ final class S3Credentials implements AwsCredentialsProvider {
       return credentials;
     } catch (SdkClientException e) {
       // The SDK has one message for a missing configuration and for a provider's timeout.
-      throw hasLoaded ? SdkClientException.create("Cannot renew the credentials: " + e.getMessage(), e) : e;
+      throw hasLoaded
+          ? SdkClientException.create("Cannot renew the credentials: " + e.getMessage(), e)
+          : e;
     }
   }
 
   private static AwsCredentials convertKeys(String keyId, String secret, @Nullable String token) {
-    return token == null ? AwsBasicCredentials.create(keyId, secret) : AwsSessionCredentials.create(keyId, secret, token);
+    return token == null
+        ? AwsBasicCredentials.create(keyId, secret)
+        : AwsSessionCredentials.create(keyId, secret, token);
   }
 }

@@ -1,8 +1,8 @@
 package io.lineal.storage.s3;
 
-import io.lineal.storage.DelegatedAccess;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.storage.DelegatedAccess;
 import io.lineal.storage.ObjectArchivedException;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.StoreMetrics.Operation;
@@ -56,7 +56,8 @@ final class S3Retrier {
   /** Whether the environment has a session token, which nothing renews. */
   private final boolean hasFixedToken;
 
-  S3Retrier(S3Endpoints endpoints, StoreMetrics metrics, Duration retryTimeout, boolean hasFixedToken) {
+  S3Retrier(
+      S3Endpoints endpoints, StoreMetrics metrics, Duration retryTimeout, boolean hasFixedToken) {
     this.hasFixedToken = hasFixedToken;
     this.limiters = new RateLimiters(endpoints);
     this.metrics = metrics;
@@ -74,9 +75,13 @@ final class S3Retrier {
       awaitPermit(limiter, deadlineNanos, location);
       boolean isPaced = limiter.isLimited();
       metrics.recordRequest(operation);
-      DelegatedAccess.Credentials vended = source == null ? null : source.findCredentials(location.toString());
+      DelegatedAccess.Credentials vended =
+          source == null ? null : source.findCredentials(location.toString());
       try {
-        T result = vended == null ? request.sendRequest() : ScopedValue.where(S3Credentials.VENDED, vended).call(request::sendRequest);
+        T result =
+            vended == null
+                ? request.sendRequest()
+                : ScopedValue.where(S3Credentials.VENDED, vended).call(request::sendRequest);
         limiter.recordAcceptance();
         return result;
       } catch (LagException e) {
@@ -98,7 +103,8 @@ final class S3Retrier {
           delayMillis = limiter.isLimited() ? FIRST_DELAY_MILLIS : delayMillis;
         }
         ErrorCode code = classifyFailure(e);
-        boolean isExpired = e instanceof S3Exception response && getErrorCode(response).equals("ExpiredToken");
+        boolean isExpired =
+            e instanceof S3Exception response && getErrorCode(response).equals("ExpiredToken");
         if (source != null && vended != null && (isExpired || code == ErrorCode.ACCESS_DENIED)) {
           if (!hasRenewed) {
             source.discardCredentials(vended);
@@ -108,12 +114,17 @@ final class S3Retrier {
           throw new LinealException(
               ErrorCode.ACCESS_DENIED,
               "S3 %s of %s was refused (%s) with the credentials from the catalog; check the catalog's grants for the table"
-                  .formatted(operation, location, e instanceof S3Exception response ? getErrorCode(response) : ""));
+                  .formatted(
+                      operation,
+                      location,
+                      e instanceof S3Exception response ? getErrorCode(response) : ""));
         }
         if (isExpired && hasFixedToken) {
           throw new LinealException(
               ErrorCode.ACCESS_DENIED,
-              "S3 %s of %s failed: AWS_SESSION_TOKEN has expired; restart with a new one, or use a profile or role, which is renewed".formatted(operation, location), e);
+              "S3 %s of %s failed: AWS_SESSION_TOKEN has expired; restart with a new one, or use a profile or role, which is renewed"
+                  .formatted(operation, location),
+              e);
         }
         if (code != ErrorCode.STORE_UNAVAILABLE
             || System.nanoTime() - deadlineNanos > 0

@@ -1,7 +1,6 @@
 package io.lineal.storage.s3;
 
 import io.lineal.storage.DelegatedAccess;
-import java.util.Arrays;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.StoreMetrics.Operation;
@@ -11,6 +10,7 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +63,12 @@ public final class S3Store implements Store, AutoCloseable {
   public S3Store(Map<String, String> environment, StoreMetrics metrics, Timeouts timeouts) {
     this.endpoints = new S3Endpoints(environment);
     this.clients = new S3Clients(environment, timeouts.socketTimeout());
-    this.retrier = new S3Retrier(endpoints, metrics, timeouts.retryTimeout(), Variables.findValue(environment, "AWS_SESSION_TOKEN") != null);
+    this.retrier =
+        new S3Retrier(
+            endpoints,
+            metrics,
+            timeouts.retryTimeout(),
+            Variables.findValue(environment, "AWS_SESSION_TOKEN") != null);
     this.transfers = new S3Transfers(endpoints, clients, retrier, metrics);
     this.markers = new ShardMarkers(endpoints, clients, retrier);
   }
@@ -229,7 +234,11 @@ public final class S3Store implements Store, AutoCloseable {
         .map(this::locateObject)
         .collect(
             Collectors.groupingBy(
-                location -> Arrays.<@Nullable Object>asList(location.bucket(), endpoints.selectEndpoint(location), DelegatedAccess.findSource(location.toString()))))
+                location ->
+                    Arrays.<@Nullable Object>asList(
+                        location.bucket(),
+                        endpoints.selectEndpoint(location),
+                        DelegatedAccess.findSource(location.toString()))))
         .values()
         .stream()
         .flatMap(locations -> locations.stream().gather(Gatherers.windowFixed(MAX_DELETE_COUNT)))
@@ -324,7 +333,10 @@ public final class S3Store implements Store, AutoCloseable {
         Operation.LIST, prefix, () -> clients.getClient(endpoint).listObjectsV2(request));
   }
 
-  /** The locations share a bucket, an endpoint and credentials. HTTP 200 can carry an error for each key. */
+  /**
+   * The locations share a bucket, an endpoint and credentials. HTTP 200 can carry an error for each
+   * key.
+   */
   private DeleteObjectsResponse deleteBatch(List<S3Location> locations) {
     S3Location first = locations.getFirst();
     List<ObjectIdentifier> keys =
@@ -363,17 +375,22 @@ public final class S3Store implements Store, AutoCloseable {
 
   /** Google Cloud Storage may lack DeleteObjects, and answers 404 for a missing object. */
   private void deleteObject(S3Location location) {
-    var _ = retrier.runRequest(Operation.DELETE, location, () -> {
-      try {
-        getClient(location).deleteObject(request -> request.bucket(location.bucket()).key(location.key()));
-        return true;
-      } catch (S3Exception e) {
-        if (!S3Retrier.getErrorCode(e).equals("NoSuchKey")) {
-          throw e;
-        }
-        return false;
-      }
-    });
+    var _ =
+        retrier.runRequest(
+            Operation.DELETE,
+            location,
+            () -> {
+              try {
+                getClient(location)
+                    .deleteObject(request -> request.bucket(location.bucket()).key(location.key()));
+                return true;
+              } catch (S3Exception e) {
+                if (!S3Retrier.getErrorCode(e).equals("NoSuchKey")) {
+                  throw e;
+                }
+                return false;
+              }
+            });
   }
 
   private S3Location locateObject(String uri) {

@@ -1,8 +1,8 @@
 package io.lineal.storage.s3;
 
-import java.util.Objects;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Environment variables. A container template often leaves one empty, which means unset. */
@@ -10,7 +10,8 @@ final class Variables {
   private Variables() {}
 
   static String getRegion(Map<String, String> environment) {
-    return Objects.requireNonNullElse(findValue(environment, "AWS_REGION", "AWS_DEFAULT_REGION"), "us-east-1");
+    return Objects.requireNonNullElse(
+        findValue(environment, "AWS_REGION", "AWS_DEFAULT_REGION"), "us-east-1");
   }
 
   /** Returns the value of the first of {@code names} that has one. */

@@ -1,29 +1,30 @@
 package io.lineal.storage.s3;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.HashMap;
-import java.net.InetAddress;
-import io.lineal.storage.StoreMetrics;
-import java.net.InetSocketAddress;
-import java.util.List;
-import java.util.Map;
-import java.nio.charset.StandardCharsets;
-import java.nio.ByteBuffer;
-import org.junit.jupiter.api.AfterEach;
-import java.io.OutputStream;
-import java.io.IOException;
-import io.lineal.core.error.ErrorCode;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.CopyOnWriteArrayList;
-import io.lineal.core.error.LinealException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchException;
+
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.storage.StoreMetrics;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.core.exception.SdkClientException;
-import static org.assertj.core.api.Assertions.catchException;
 
 /** The documented behaviour of Amazon S3 and Google Cloud Storage that MinIO does not have. */
 class HostedStoreTest {
@@ -41,24 +42,32 @@ class HostedStoreTest {
 
   @Test
   void expiredTokenOfTheEnvironmentIsDeniedAtOnce() throws IOException {
-    startServer(Map.of("AWS_SESSION_TOKEN", "old"), exchange -> sendError(exchange, 400, "ExpiredToken"));
+    startServer(
+        Map.of("AWS_SESSION_TOKEN", "old"), exchange -> sendError(exchange, 400, "ExpiredToken"));
 
     assertThatThrownBy(() -> store.readObject("s3://bucket/a"))
-        .isInstanceOfSatisfying(LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.ACCESS_DENIED))
+        .isInstanceOfSatisfying(
+            LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.ACCESS_DENIED))
         .hasMessageContaining("AWS_SESSION_TOKEN has expired");
     assertThat(requests).containsExactly("GET /bucket/a");
   }
 
   @Test
   void writesRequestEncryption() throws IOException {
-    startServer(Map.of("LINEAL_S3_ENCRYPTION", "aws:kms", "LINEAL_S3_KMS_KEY_ID", "key"), exchange -> {
-      var headers = exchange.getRequestHeaders();
-      if ("aws:kms".equals(headers.getFirst("x-amz-server-side-encryption")) && "key".equals(headers.getFirst("x-amz-server-side-encryption-aws-kms-key-id"))) {
-        sendReply(exchange, 200, headers.containsKey("x-amz-copy-source") ? "<CopyObjectResult/>" : "");
-      } else {
-        sendError(exchange, 403, "AccessDenied");
-      }
-    });
+    startServer(
+        Map.of("LINEAL_S3_ENCRYPTION", "aws:kms", "LINEAL_S3_KMS_KEY_ID", "key"),
+        exchange -> {
+          var headers = exchange.getRequestHeaders();
+          if ("aws:kms".equals(headers.getFirst("x-amz-server-side-encryption"))
+              && "key".equals(headers.getFirst("x-amz-server-side-encryption-aws-kms-key-id"))) {
+            sendReply(
+                exchange,
+                200,
+                headers.containsKey("x-amz-copy-source") ? "<CopyObjectResult/>" : "");
+          } else {
+            sendError(exchange, 403, "AccessDenied");
+          }
+        });
 
     assertThat(store.putIfAbsent("s3://bucket/a", new byte[1])).isTrue();
     store.copyObject("s3://bucket/a", "s3://bucket/b");
@@ -67,13 +76,15 @@ class HostedStoreTest {
 
   @Test
   void objectsAreDeletedSinglyWithoutDeleteObjects() throws IOException {
-    startServer(Map.of(), exchange -> {
-      switch (exchange.getRequestURI().getPath()) {
-        case "/bucket/a" -> sendError(exchange, 404, "NoSuchKey");
-        case "/bucket/b" -> sendReply(exchange, 204, "");
-        default -> sendError(exchange, 400, "NotImplemented");
-      }
-    });
+    startServer(
+        Map.of(),
+        exchange -> {
+          switch (exchange.getRequestURI().getPath()) {
+            case "/bucket/a" -> sendError(exchange, 404, "NoSuchKey");
+            case "/bucket/b" -> sendReply(exchange, 204, "");
+            default -> sendError(exchange, 400, "NotImplemented");
+          }
+        });
 
     store.deleteObjects(List.of("s3://bucket/a", "s3://bucket/b"));
 
@@ -82,17 +93,20 @@ class HostedStoreTest {
 
   @Test
   void objectWithGzipEncodingIsReadAsStored() throws IOException {
-    startServer(Map.of(), exchange -> {
-      exchange.getResponseHeaders().set("x-goog-stored-content-encoding", "gzip");
-      var headers = exchange.getRequestHeaders();
-      if (!"gzip".equals(headers.getFirst("Accept-Encoding")) || headers.getFirst("Authorization").contains("accept-encoding")) {
-        sendReply(exchange, 200, "decompressed");
-        return;
-      }
-      exchange.getResponseHeaders().set("Content-Encoding", "gzip");
-      exchange.getResponseHeaders().set("Content-Range", "bytes 1-3/6");
-      sendReply(exchange, 206, "tor");
-    });
+    startServer(
+        Map.of(),
+        exchange -> {
+          exchange.getResponseHeaders().set("x-goog-stored-content-encoding", "gzip");
+          var headers = exchange.getRequestHeaders();
+          if (!"gzip".equals(headers.getFirst("Accept-Encoding"))
+              || headers.getFirst("Authorization").contains("accept-encoding")) {
+            sendReply(exchange, 200, "decompressed");
+            return;
+          }
+          exchange.getResponseHeaders().set("Content-Encoding", "gzip");
+          exchange.getResponseHeaders().set("Content-Range", "bytes 1-3/6");
+          sendReply(exchange, 206, "tor");
+        });
     ByteBuffer bytes = ByteBuffer.allocate(3);
 
     store.readRange("s3://bucket/a.gz", null, 1, bytes);
@@ -103,33 +117,50 @@ class HostedStoreTest {
   @Test
   void failureOfAProviderIsTransientOnceItHasWorked() {
     AtomicInteger callCount = new AtomicInteger();
-    S3Credentials credentials = new S3Credentials(() -> {
-      if (callCount.incrementAndGet() != 2) {
-        throw SdkClientException.create("Unable to load credentials from any of the providers");
-      }
-      return AwsBasicCredentials.create("id", "secret");
-    });
+    S3Credentials credentials =
+        new S3Credentials(
+            () -> {
+              if (callCount.incrementAndGet() != 2) {
+                throw SdkClientException.create(
+                    "Unable to load credentials from any of the providers");
+              }
+              return AwsBasicCredentials.create("id", "secret");
+            });
 
-    assertThat(S3Retrier.classifyFailure(catchException(credentials::resolveCredentials))).isEqualTo(ErrorCode.ACCESS_DENIED);
+    assertThat(S3Retrier.classifyFailure(catchException(credentials::resolveCredentials)))
+        .isEqualTo(ErrorCode.ACCESS_DENIED);
     assertThat(credentials.resolveCredentials().accessKeyId()).isEqualTo("id");
-    assertThat(S3Retrier.classifyFailure(catchException(credentials::resolveCredentials))).isEqualTo(ErrorCode.STORE_UNAVAILABLE);
+    assertThat(S3Retrier.classifyFailure(catchException(credentials::resolveCredentials)))
+        .isEqualTo(ErrorCode.STORE_UNAVAILABLE);
   }
 
   private void startServer(Map<String, String> variables, HttpHandler handler) throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext("/", exchange -> {
-      exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
-      if (exchange.getRequestURI().getPath().contains("/_lineal")) {
-        sendError(exchange, 404, "NoSuchKey");
-        return;
-      }
-      requests.add(exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath());
-      handler.handle(exchange);
-    });
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+          if (exchange.getRequestURI().getPath().contains("/_lineal")) {
+            sendError(exchange, 404, "NoSuchKey");
+            return;
+          }
+          requests.add(exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath());
+          handler.handle(exchange);
+        });
     server.start();
     Map<String, String> environment = new HashMap<>(variables);
-    environment.putAll(Map.of("AWS_ENDPOINT_URL", "http://127.0.0.1:" + server.getAddress().getPort(), "AWS_REGION", "us-east-1",
-        "AWS_ACCESS_KEY_ID", "test", "AWS_SECRET_ACCESS_KEY", "test", "AWS_EC2_METADATA_DISABLED", "true"));
+    environment.putAll(
+        Map.of(
+            "AWS_ENDPOINT_URL",
+            "http://127.0.0.1:" + server.getAddress().getPort(),
+            "AWS_REGION",
+            "us-east-1",
+            "AWS_ACCESS_KEY_ID",
+            "test",
+            "AWS_SECRET_ACCESS_KEY",
+            "test",
+            "AWS_EC2_METADATA_DISABLED",
+            "true"));
     store = new S3Store(environment, new StoreMetrics(), S3Store.Timeouts.DEFAULT);
   }
 

@@ -1,6 +1,5 @@
 package io.lineal.table.commit;
 
-import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.OutputManifest;
 import io.lineal.core.table.TableCommit;
@@ -16,6 +15,7 @@ import io.lineal.table.TableResolver;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.table.manifest.OutputManifests;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
@@ -60,7 +60,8 @@ public final class SnapshotWriter {
   Change changeDefinition(MetadataCatalog catalog, @Nullable TableMetadata base) {
     checkPreconditions(catalog, base);
     CommitOperations operations = new CommitOperations(store, target, base, metadataDirectory);
-    TableMetadata table = operations.finishTable(stageNewTable(catalog, base, operations.prepareTable()));
+    TableMetadata table =
+        operations.finishTable(stageNewTable(catalog, base, operations.prepareTable()));
     long snapshotId = table.currentSnapshot() == null ? 0 : table.currentSnapshot().snapshotId();
     TableCommit commit =
         new TableCommit(
@@ -89,7 +90,8 @@ public final class SnapshotWriter {
           target, "it has the job's snapshot %d already".formatted(snapshotId));
     }
     CommitOperations operations = new CommitOperations(store, target, base, metadataDirectory);
-    TableMetadata table = operations.prepareBranch(stageNewTable(catalog, base, operations.prepareTable()));
+    TableMetadata table =
+        operations.prepareBranch(stageNewTable(catalog, base, operations.prepareTable()));
     // Another writer can take the ids that were planned for a new partition spec.
     List<OutputManifest> manifests =
         StagedFiles.readManifests(
@@ -144,7 +146,8 @@ public final class SnapshotWriter {
     return new Change(operations.addEffects(commit, updated), updated);
   }
 
-  private static TableMetadata stageNewTable(MetadataCatalog catalog, @Nullable TableMetadata base, TableMetadata table) {
+  private static TableMetadata stageNewTable(
+      MetadataCatalog catalog, @Nullable TableMetadata base, TableMetadata table) {
     return base == null && catalog instanceof RestCatalog rest ? rest.stageTable(table) : table;
   }
 

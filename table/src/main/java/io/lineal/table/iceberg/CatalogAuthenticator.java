@@ -1,19 +1,19 @@
 package io.lineal.table.iceberg;
 
-import java.nio.file.Files;
 import io.lineal.storage.Uris;
 import io.lineal.storage.s3.RequestSigner;
-import java.util.HashMap;
+import io.lineal.table.iceberg.RestClient.UnusableTokenException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import io.lineal.table.iceberg.RestClient.UnusableTokenException;
 
 /**
- * The credentials of the REST catalog in the environment. A job chooses its URLs, so they go only to
- * the catalog that the operator named.
+ * The credentials of the REST catalog in the environment. A job chooses its URLs, so they go only
+ * to the catalog that the operator named.
  */
 final class CatalogAuthenticator {
   private static final String URL_VARIABLE = "LINEAL_CATALOG_URL";
@@ -36,7 +36,9 @@ final class CatalogAuthenticator {
         credential == null || !environment.containsKey(URL_VARIABLE)
             ? null
             : new OAuthSession(
-                environment.getOrDefault(OAuthSession.SERVER_VARIABLE, Uris.resolveUri(environment.get(URL_VARIABLE), "v1/oauth/tokens")),
+                environment.getOrDefault(
+                    OAuthSession.SERVER_VARIABLE,
+                    Uris.resolveUri(environment.get(URL_VARIABLE), "v1/oauth/tokens")),
                 credential.strip(),
                 environment.getOrDefault("LINEAL_CATALOG_SCOPE", "catalog"),
                 System::nanoTime);
@@ -61,16 +63,24 @@ final class CatalogAuthenticator {
     }
     String delegation = environment.getOrDefault(DELEGATION_VARIABLE, VendedCredentials.DELEGATION);
     if (!delegation.equals(VendedCredentials.DELEGATION)) {
-      throw new UnusableTokenException("%s is '%s'; expected %s".formatted(DELEGATION_VARIABLE, delegation, VendedCredentials.DELEGATION));
+      throw new UnusableTokenException(
+          "%s is '%s'; expected %s"
+              .formatted(DELEGATION_VARIABLE, delegation, VendedCredentials.DELEGATION));
     }
     String file = environment.get(TOKEN_FILE_VARIABLE);
     String token =
-        (session != null ? session.getToken() : file != null ? readTokenFile(file) : environment.getOrDefault(TOKEN_VARIABLE, "")).strip();
+        (session != null
+                ? session.getToken()
+                : file != null ? readTokenFile(file) : environment.getOrDefault(TOKEN_VARIABLE, ""))
+            .strip();
     // The HTTP client's own error would quote the token.
     if (!token.chars().allMatch(character -> character >= ' ' && character < 127)) {
       throw new UnusableTokenException(
           "The token in %s must be one line of printable ASCII characters"
-              .formatted(session != null ? "the OAuth2 reply" : Objects.requireNonNullElse(file, TOKEN_VARIABLE)));
+              .formatted(
+                  session != null
+                      ? "the OAuth2 reply"
+                      : Objects.requireNonNullElse(file, TOKEN_VARIABLE)));
     }
     return token.isEmpty() ? null : token;
   }
@@ -82,28 +92,40 @@ final class CatalogAuthenticator {
   }
 
   /** Returns {@code headers} with the token and the signature. */
-  Map<String, String> addCredentials(String method, String url, byte @Nullable [] body, Map<String, String> headers, @Nullable String token) {
+  Map<String, String> addCredentials(
+      String method,
+      String url,
+      byte @Nullable [] body,
+      Map<String, String> headers,
+      @Nullable String token) {
     String service = isTrusted(url) ? environment.get(SIGNING_NAME_VARIABLE) : null;
     Map<String, String> result = new HashMap<>(headers);
     if (token != null) {
       // Iceberg's client moves the token to this header, because the signature takes its own.
       result.put(service == null ? "Authorization" : "Original-Authorization", "Bearer " + token);
     }
-    return service == null ? result : getSigner(service).signRequest(method, url, result, body == null ? new byte[0] : body);
+    return service == null
+        ? result
+        : getSigner(service).signRequest(method, url, result, body == null ? new byte[0] : body);
   }
 
   String describeRemedy() {
     if (session != null) {
-      return "; check the privileges of " + OAuthSession.CREDENTIAL_VARIABLE + " and LINEAL_CATALOG_SCOPE";
+      return "; check the privileges of "
+          + OAuthSession.CREDENTIAL_VARIABLE
+          + " and LINEAL_CATALOG_SCOPE";
     }
     return environment.containsKey(SIGNING_NAME_VARIABLE)
-        ? "; check %s, %s, the region and the AWS credentials".formatted(URL_VARIABLE, SIGNING_NAME_VARIABLE)
-        : "; set %s and %s, or renew the token in %s".formatted(URL_VARIABLE, TOKEN_VARIABLE, TOKEN_FILE_VARIABLE);
+        ? "; check %s, %s, the region and the AWS credentials"
+            .formatted(URL_VARIABLE, SIGNING_NAME_VARIABLE)
+        : "; set %s and %s, or renew the token in %s"
+            .formatted(URL_VARIABLE, TOKEN_VARIABLE, TOKEN_FILE_VARIABLE);
   }
 
   private synchronized RequestSigner getSigner(String service) {
     if (signer == null) {
-      signer = new RequestSigner(environment, service, environment.get("LINEAL_CATALOG_SIGNING_REGION"));
+      signer =
+          new RequestSigner(environment, service, environment.get("LINEAL_CATALOG_SIGNING_REGION"));
     }
     return signer;
   }

@@ -1,13 +1,13 @@
 package io.lineal.table.iceberg;
 
-import java.util.function.Predicate;
-import java.util.function.LongSupplier;
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 import io.lineal.core.error.LinealException;
-import java.util.function.Supplier;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A credential that is renewed after half of its lifetime. Until it expires, one caller at a time
@@ -21,7 +21,8 @@ final class RenewedValue<T> {
 
     Lease(T value, Duration lifetime) {
       this.value = value;
-      lifetimeNanos = Math.clamp(lifetime.toSeconds(), 1, Duration.ofDays(1).toSeconds()) * 1_000_000_000;
+      lifetimeNanos =
+          Math.clamp(lifetime.toSeconds(), 1, Duration.ofDays(1).toSeconds()) * 1_000_000_000;
     }
   }
 
@@ -66,7 +67,9 @@ final class RenewedValue<T> {
     }
     try {
       Lease<T> lease = loader.get();
-      state.set(new State<>(lease, startNanos + lease.lifetimeNanos / 2, startNanos + lease.lifetimeNanos));
+      state.set(
+          new State<>(
+              lease, startNanos + lease.lifetimeNanos / 2, startNanos + lease.lifetimeNanos));
       return lease.value;
     } catch (LinealException e) {
       if (current == null) {

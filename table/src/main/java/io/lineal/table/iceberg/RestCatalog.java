@@ -1,6 +1,5 @@
 package io.lineal.table.iceberg;
 
-import java.util.Map;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lineal.core.Serialization;
@@ -15,6 +14,7 @@ import io.lineal.transaction.CommitRejectedException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -93,9 +93,11 @@ public final class RestCatalog implements MetadataCatalog {
     } else {
       response =
           RestClient.sendRepeatable(
-              "POST", tableUrl,
+              "POST",
+              tableUrl,
               new RestCommit(UpdateRequirements.forUpdateTable(base, List.of()), List.of())
-                  .encodeRequest(), Map.of());
+                  .encodeRequest(),
+              Map.of());
     }
     return Uris.normalizeUri(parseMetadata(response).location());
   }
@@ -128,7 +130,10 @@ public final class RestCatalog implements MetadataCatalog {
         .put("name", TableDefinition.decodePercentEscapes(Uris.getFileName(tableUrl)))
         .put("stage-create", true);
     return RestClient.sendRepeatable(
-        "POST", getNamespaceUrl() + "/tables", request.toString().getBytes(StandardCharsets.UTF_8), headers);
+        "POST",
+        getNamespaceUrl() + "/tables",
+        request.toString().getBytes(StandardCharsets.UTF_8),
+        headers);
   }
 
   @Override
@@ -291,9 +296,13 @@ public final class RestCatalog implements MetadataCatalog {
   private TableMetadata parseMetadata(Response response) {
     var _ = response.getSuccessBody();
     // The parser's errors quote their input, and the other fields can have credentials.
-    JsonNode body = response.parseBody() instanceof ObjectNode reply ? reply.retain("metadata", "metadata-location") : Serialization.JSON.createObjectNode();
-    TableMetadata table = IcebergErrors.translateErrors(
-        response.url(), () -> LoadTableResponseParser.fromJson(body).tableMetadata());
+    JsonNode body =
+        response.parseBody() instanceof ObjectNode reply
+            ? reply.retain("metadata", "metadata-location")
+            : Serialization.JSON.createObjectNode();
+    TableMetadata table =
+        IcebergErrors.translateErrors(
+            response.url(), () -> LoadTableResponseParser.fromJson(body).tableMetadata());
     VendedCredentials.registerTable(tableUrl, table);
     return table;
   }

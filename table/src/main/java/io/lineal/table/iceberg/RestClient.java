@@ -1,23 +1,20 @@
 package io.lineal.table.iceberg;
 
-import java.util.HashMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.storage.Uris;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -28,7 +25,9 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Sends requests to a REST catalog. It never repeats a change, so callers see each outcome (F31). */
+/**
+ * Sends requests to a REST catalog. It never repeats a change, so callers see each outcome (F31).
+ */
 public final class RestClient {
   public record Response(String url, int status, String body, String date, String retryAfter) {
     /** The body can have credentials. */
@@ -42,7 +41,8 @@ public final class RestClient {
       try {
         return retryAfter.matches("\\d{1,9}")
             ? 1000 * Long.parseLong(retryAfter)
-            : DateTimeFormatter.RFC_1123_DATE_TIME.parse(retryAfter, Instant::from).toEpochMilli() - System.currentTimeMillis();
+            : DateTimeFormatter.RFC_1123_DATE_TIME.parse(retryAfter, Instant::from).toEpochMilli()
+                - System.currentTimeMillis();
       } catch (DateTimeParseException e) {
         return 0;
       }
@@ -109,10 +109,7 @@ public final class RestClient {
                 default ->
                     status >= 500 ? ErrorCode.STORE_UNAVAILABLE : ErrorCode.TABLE_UNSUPPORTED;
               };
-      String remedy =
-          code == ErrorCode.ACCESS_DENIED
-              ? AUTHENTICATOR.describeRemedy()
-              : "";
+      String remedy = code == ErrorCode.ACCESS_DENIED ? AUTHENTICATOR.describeRemedy() : "";
       return new LinealException(code, describeReply() + remedy);
     }
 
@@ -161,7 +158,8 @@ public final class RestClient {
    * Sends a request that changes nothing. It is repeated with backoff for about 3 s, or for as long
    * as Retry-After asks, up to the timeout, and once with a renewed token.
    */
-  static Response sendRepeatable(String method, String url, byte @Nullable [] body, Map<String, String> headers) {
+  static Response sendRepeatable(
+      String method, String url, byte @Nullable [] body, Map<String, String> headers) {
     long totalMillis = 0;
     boolean mayRenew = true;
     for (long backoffMillis = FIRST_DELAY_MILLIS; ; backoffMillis *= 2) {
@@ -172,7 +170,9 @@ public final class RestClient {
       }
       long delayMillis = Math.max(backoffMillis, response.getRetryDelayMillis());
       totalMillis += delayMillis;
-      if (!RETRIED_STATUSES.contains(response.status()) || backoffMillis > MAX_DELAY_MILLIS || totalMillis > TIMEOUT.toMillis()) {
+      if (!RETRIED_STATUSES.contains(response.status())
+          || backoffMillis > MAX_DELAY_MILLIS
+          || totalMillis > TIMEOUT.toMillis()) {
         return response;
       }
       try {
@@ -192,13 +192,24 @@ public final class RestClient {
     return sendRequest("DELETE", url, null, Map.of(), TIMEOUT);
   }
 
-  static Response sendRequest(String method, String url, byte @Nullable [] body, Map<String, String> extraHeaders, Duration timeout) {
+  static Response sendRequest(
+      String method,
+      String url,
+      byte @Nullable [] body,
+      Map<String, String> extraHeaders,
+      Duration timeout) {
     Map<String, String> headers = new HashMap<>(extraHeaders);
     if (body != null) {
       headers.put("Content-Type", "application/json");
     }
     String token = AUTHENTICATOR.findToken(url);
-    Response response = exchangeBytes(method, url, body, AUTHENTICATOR.addCredentials(method, url, body, headers, token), timeout);
+    Response response =
+        exchangeBytes(
+            method,
+            url,
+            body,
+            AUTHENTICATOR.addCredentials(method, url, body, headers, token),
+            timeout);
     if (token != null && response.isTokenRefusal()) {
       AUTHENTICATOR.discardToken(token);
     }
@@ -206,11 +217,20 @@ public final class RestClient {
   }
 
   /** Sends exactly {@code headers}, and so no credential of the catalog. */
-  static Response exchangeBytes(String method, String url, byte @Nullable [] body, Map<String, String> headers, Duration timeout) {
+  static Response exchangeBytes(
+      String method,
+      String url,
+      byte @Nullable [] body,
+      Map<String, String> headers,
+      Duration timeout) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(url))
             .header("Accept", "application/json")
-            .method(method, body == null ? HttpRequest.BodyPublishers.noBody() : HttpRequest.BodyPublishers.ofByteArray(body));
+            .method(
+                method,
+                body == null
+                    ? HttpRequest.BodyPublishers.noBody()
+                    : HttpRequest.BodyPublishers.ofByteArray(body));
     headers.forEach(request::header);
     // A request's own timeout ends when the headers arrive, so it would not cover a stalled body.
     Future<HttpResponse<String>> pending =
@@ -221,7 +241,8 @@ public final class RestClient {
           url,
           response.statusCode(),
           response.body(),
-          response.headers().firstValue("Date").orElse(""), response.headers().firstValue("Retry-After").orElse(""));
+          response.headers().firstValue("Date").orElse(""),
+          response.headers().firstValue("Retry-After").orElse(""));
     } catch (ExecutionException | TimeoutException | InterruptedException e) {
       pending.cancel(true);
       if (e instanceof InterruptedException) {

@@ -1,23 +1,23 @@
 package io.lineal.table.iceberg;
 
-import io.lineal.core.plan.JobPlan;
-import java.time.Duration;
-import io.lineal.storage.Uris;
-import java.util.HashMap;
-import io.lineal.core.plan.PlanScans;
-import io.lineal.core.table.TableScan;
-import java.util.NavigableMap;
-import io.lineal.core.plan.StagePlan;
-import io.lineal.storage.DelegatedAccess;
-import java.util.TreeMap;
-import io.lineal.core.plan.StageOutput;
-import io.lineal.core.table.TableTarget;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.PlanScans;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.plan.StagePlan;
+import io.lineal.core.table.TableScan;
+import io.lineal.core.table.TableTarget;
+import io.lineal.storage.DelegatedAccess;
 import io.lineal.storage.DelegatedAccess.Credentials;
+import io.lineal.storage.Uris;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
+import org.jspecify.annotations.Nullable;
 
 /** The S3 credentials that a REST catalog gives this process for one table. */
 public final class VendedCredentials implements DelegatedAccess.Source {
@@ -25,6 +25,7 @@ public final class VendedCredentials implements DelegatedAccess.Source {
 
   /** The options by which a scan tells a worker where to ask. */
   private static final String URL_OPTION = "catalog_url";
+
   private static final String DATA_OPTION = "catalog_data_location";
 
   /** For credentials that state no expiry. A refusal by the store also renews them. */
@@ -43,7 +44,8 @@ public final class VendedCredentials implements DelegatedAccess.Source {
   /** Registers the tables of a job that another process has planned. It sends no request. */
   public static void registerPlan(JobPlan plan) {
     for (TableScan scan : PlanScans.listScans(plan)) {
-      registerTable(scan.options().get(URL_OPTION), scan.location(), scan.options().get(DATA_OPTION));
+      registerTable(
+          scan.options().get(URL_OPTION), scan.location(), scan.options().get(DATA_OPTION));
     }
     for (StagePlan stage : plan.stages()) {
       if (stage.output() instanceof StageOutput.TableWrite(TableTarget target)) {
@@ -57,16 +59,22 @@ public final class VendedCredentials implements DelegatedAccess.Source {
   }
 
   static void registerTable(String tableUrl, TableMetadata table) {
-    registerTable(tableUrl, table.location(), table.properties().get(TableProperties.WRITE_DATA_LOCATION));
+    registerTable(
+        tableUrl, table.location(), table.properties().get(TableProperties.WRITE_DATA_LOCATION));
   }
 
-  private static void registerTable(@Nullable String tableUrl, String location, @Nullable String dataLocation) {
-    if (tableUrl == null || !RestClient.AUTHENTICATOR.usesVendedCredentials(tableUrl) || !isInS3(location)) {
+  private static void registerTable(
+      @Nullable String tableUrl, String location, @Nullable String dataLocation) {
+    if (tableUrl == null
+        || !RestClient.AUTHENTICATOR.usesVendedCredentials(tableUrl)
+        || !isInS3(location)) {
       return;
     }
     String uri = Uris.normalizeUri(location);
     VendedCredentials source =
-        DelegatedAccess.findSource(uri) instanceof VendedCredentials known && known.tableUrl.equals(tableUrl) && known.location.equals(uri)
+        DelegatedAccess.findSource(uri) instanceof VendedCredentials known
+                && known.tableUrl.equals(tableUrl)
+                && known.location.equals(uri)
             ? known
             : new VendedCredentials(tableUrl, uri);
     DelegatedAccess.setSource(uri, source);
@@ -79,9 +87,13 @@ public final class VendedCredentials implements DelegatedAccess.Source {
     return location.matches("s3[an]?://.*");
   }
 
-  /** Returns {@code options} with those that {@link #registerPlan} needs for a scan of the table. */
+  /**
+   * Returns {@code options} with those that {@link #registerPlan} needs for a scan of the table.
+   */
   static Map<String, String> addScanOptions(Map<String, String> options, TableMetadata table) {
-    if (!isInS3(table.location()) || !(DelegatedAccess.findSource(Uris.normalizeUri(table.location())) instanceof VendedCredentials source)) {
+    if (!isInS3(table.location())
+        || !(DelegatedAccess.findSource(Uris.normalizeUri(table.location()))
+            instanceof VendedCredentials source)) {
       return options;
     }
     Map<String, String> result = new TreeMap<>(options);
@@ -106,10 +118,13 @@ public final class VendedCredentials implements DelegatedAccess.Source {
   }
 
   private RenewedValue.Lease<NavigableMap<String, Credentials>> requestCredentials() {
-    JsonNode reply = new RestCatalog(tableUrl).requestAccess(location, Map.of("X-Iceberg-Access-Delegation", DELEGATION));
+    JsonNode reply =
+        new RestCatalog(tableUrl)
+            .requestAccess(location, Map.of("X-Iceberg-Access-Delegation", DELEGATION));
     Map<String, JsonNode> configsByPrefix = new HashMap<>(Map.of("", reply.path("config")));
     for (JsonNode entry : reply.path("storage-credentials")) {
-      configsByPrefix.put(entry.path("prefix").asText().replaceFirst("^s3[an]:", "s3:"), entry.path("config"));
+      configsByPrefix.put(
+          entry.path("prefix").asText().replaceFirst("^s3[an]:", "s3:"), entry.path("config"));
     }
     NavigableMap<String, Credentials> credentials = new TreeMap<>();
     long nowMillis = System.currentTimeMillis();
@@ -119,8 +134,12 @@ public final class VendedCredentials implements DelegatedAccess.Source {
       String keyId = config.path("s3.access-key-id").textValue();
       String secret = config.path("s3.secret-access-key").textValue();
       if (keyId != null && secret != null) {
-        credentials.put(entry.getKey(), new Credentials(keyId, secret, config.path("s3.session-token").textValue()));
-        expiryMillis = Math.min(expiryMillis, config.path("s3.session-token-expires-at-ms").asLong(expiryMillis));
+        credentials.put(
+            entry.getKey(),
+            new Credentials(keyId, secret, config.path("s3.session-token").textValue()));
+        expiryMillis =
+            Math.min(
+                expiryMillis, config.path("s3.session-token-expires-at-ms").asLong(expiryMillis));
       }
     }
     return new RenewedValue.Lease<>(credentials, Duration.ofMillis(expiryMillis - nowMillis));

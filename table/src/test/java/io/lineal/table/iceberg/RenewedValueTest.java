@@ -1,17 +1,20 @@
 package io.lineal.table.iceberg;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.lineal.core.error.ErrorCode;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import io.lineal.core.error.LinealException;
 import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
 class RenewedValueTest {
   private long nowSeconds;
   private int requestCount;
   private boolean isServerDown;
-  private final RenewedValue<Integer> value = new RenewedValue<>(this::loadLease, () -> nowSeconds * 1_000_000_000);
+  private final RenewedValue<Integer> value =
+      new RenewedValue<>(this::loadLease, () -> nowSeconds * 1_000_000_000);
 
   @Test
   void renewsAtHalfOfTheLifetime() {

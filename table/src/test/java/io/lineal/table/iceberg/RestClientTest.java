@@ -24,7 +24,8 @@ class RestClientTest {
 
     assertThat(new CatalogAuthenticator(environment).findToken("http://127.0.0.1:81/v1/config"))
         .isEqualTo("token");
-    assertThat(new CatalogAuthenticator(environment).findToken("http://127.0.0.1:818/v1/config")).isNull();
+    assertThat(new CatalogAuthenticator(environment).findToken("http://127.0.0.1:818/v1/config"))
+        .isNull();
   }
 
   @Test
@@ -40,7 +41,8 @@ class RestClientTest {
     server.start();
     try {
       String url = "http://127.0.0.1:" + server.getAddress().getPort() + "/v1/config";
-      assertThatThrownBy(() -> RestClient.sendRequest("GET", url, null, Map.of(), Duration.ofSeconds(1)))
+      assertThatThrownBy(
+              () -> RestClient.sendRequest("GET", url, null, Map.of(), Duration.ofSeconds(1)))
           .isInstanceOf(LinealException.class)
           .hasMessageContaining("TimeoutException");
     } finally {

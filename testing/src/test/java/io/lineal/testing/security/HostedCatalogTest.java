@@ -1,28 +1,29 @@
 package io.lineal.testing.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Files;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.Map;
-import java.time.Duration;
-import java.nio.charset.StandardCharsets;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.io.TempDir;
+
+import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
+import io.lineal.client.JobState;
+import io.lineal.client.JobStatus;
 import io.lineal.fixtures.MinioServer;
 import io.lineal.fixtures.RestCatalogServer;
-import io.lineal.client.JobStatus;
+import io.lineal.testing.process.LinealCommand;
+import io.lineal.testing.process.ProcessCluster;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import io.lineal.testing.process.ProcessCluster;
-import io.lineal.testing.process.LinealCommand;
-import io.lineal.client.JobRequest;
-import io.lineal.client.JobState;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** No process has an S3 key of its own that the store accepts. */
 @Timeout(300)
@@ -41,31 +42,49 @@ class HostedCatalogTest {
 
   @AfterAll
   static void stopServers() throws Exception {
-    try (MinioServer _ = minio; RestCatalogServer _ = catalog; HostedCatalog _ = gateway) {
+    try (MinioServer _ = minio;
+        RestCatalogServer _ = catalog;
+        HostedCatalog _ = gateway) {
       // Closes whichever were started.
     }
   }
 
   @Test
   void clusterUsesOAuthAndVendedCredentialsAndStoresNeither() throws Exception {
-    LinealCommand signing = createCommand(Map.of("LINEAL_CATALOG_SIGNING_NAME", "glue", "LINEAL_CATALOG_SIGNING_REGION", "eu-west-1"));
+    LinealCommand signing =
+        createCommand(
+            Map.of(
+                "LINEAL_CATALOG_SIGNING_NAME",
+                "glue",
+                "LINEAL_CATALOG_SIGNING_REGION",
+                "eu-west-1"));
     gateway.throttlesNextPost.set(true);
     gateway.vendsInvalidSecret.set(true);
-    Path script = Files.writeString(directory.resolve("job.sql"), "CREATE TABLE source AS SELECT id FROM range(100)");
-    signing.runCommand("run", script.toString(), "--worker-cores=1", "--warehouse", getWarehouse()).getCheckedOutput();
+    Path script =
+        Files.writeString(
+            directory.resolve("job.sql"), "CREATE TABLE source AS SELECT id FROM range(100)");
+    signing
+        .runCommand("run", script.toString(), "--worker-cores=1", "--warehouse", getWarehouse())
+        .getCheckedOutput();
     assertThat(gateway.throttlesNextPost).isFalse();
     assertThat(gateway.vendsInvalidSecret).isFalse();
 
     Path clusterDirectory = directory.resolve("cluster");
-    LinealCommand oauth = createCommand(Map.of("LINEAL_CATALOG_CREDENTIAL", "lineal:" + HostedCatalog.CLIENT_SECRET));
-    try (ProcessCluster cluster = new ProcessCluster(oauth, clusterDirectory, "--coordinators=2", "--workers=1", "--worker-cores=1")) {
+    LinealCommand oauth =
+        createCommand(Map.of("LINEAL_CATALOG_CREDENTIAL", "lineal:" + HostedCatalog.CLIENT_SECRET));
+    try (ProcessCluster cluster =
+        new ProcessCluster(
+            oauth, clusterDirectory, "--coordinators=2", "--workers=1", "--worker-cores=1")) {
       JobService client = cluster.createClient();
       runJob(client, "CREATE TABLE copy AS SELECT id FROM source");
       gateway.validTokens.clear();
       // The successor finishes a commit to a table that it has never loaded.
       ProcessHandle leader =
-          cluster.getStatus().coordinators().stream().filter(entry -> entry.role().equalsIgnoreCase("leader"))
-              .flatMap(entry -> ProcessHandle.of(entry.pid()).stream()).findFirst().orElseThrow();
+          cluster.getStatus().coordinators().stream()
+              .filter(entry -> entry.role().equalsIgnoreCase("leader"))
+              .flatMap(entry -> ProcessHandle.of(entry.pid()).stream())
+              .findFirst()
+              .orElseThrow();
       gateway.commitListener = leader::destroyForcibly;
       runJob(client, "DELETE FROM copy WHERE id % 2 = 1");
       assertThat(leader.isAlive()).isFalse();
@@ -78,7 +97,10 @@ class HostedCatalogTest {
       List<Path> files = paths.filter(Files::isRegularFile).toList();
       assertThat(files).anyMatch(file -> file.toString().contains("/log/"));
       for (Path file : files) {
-        assertThat(Files.readString(file, StandardCharsets.ISO_8859_1)).as(file.toString()).doesNotContain(gateway.issuedSecrets).doesNotContain(HostedCatalog.CLIENT_SECRET);
+        assertThat(Files.readString(file, StandardCharsets.ISO_8859_1))
+            .as(file.toString())
+            .doesNotContain(gateway.issuedSecrets)
+            .doesNotContain(HostedCatalog.CLIENT_SECRET);
       }
     }
   }
@@ -86,9 +108,12 @@ class HostedCatalogTest {
   @Test
   void refusedClientSecretIsNotShown() {
     LinealCommand.Result result =
-        createCommand(Map.of("LINEAL_CATALOG_CREDENTIAL", "lineal:mistyped")).runCommand("query", "TABLE source", "--warehouse", getWarehouse());
+        createCommand(Map.of("LINEAL_CATALOG_CREDENTIAL", "lineal:mistyped"))
+            .runCommand("query", "TABLE source", "--warehouse", getWarehouse());
 
-    assertThat(result.errorOutput()).contains("ACCESS_DENIED", "invalid_client").doesNotContain("mistyped");
+    assertThat(result.errorOutput())
+        .contains("ACCESS_DENIED", "invalid_client")
+        .doesNotContain("mistyped");
   }
 
   private static LinealCommand createCommand(Map<String, String> authentication) {
@@ -105,7 +130,11 @@ class HostedCatalogTest {
   }
 
   private static String runJob(JobService client, String sql) {
-    JobStatus status = client.followJob(client.submitJob(new JobRequest(sql, Map.of(), getWarehouse())).jobId(), Duration.ofSeconds(1), _ -> {});
+    JobStatus status =
+        client.followJob(
+            client.submitJob(new JobRequest(sql, Map.of(), getWarehouse())).jobId(),
+            Duration.ofSeconds(1),
+            _ -> {});
     assertThat(status.state()).as(status.errorMessage()).isEqualTo(JobState.SUCCEEDED);
     return status.jobId();
   }
