@@ -76,6 +76,13 @@ A scripted test shows the order. Its gain was not measured alone; with default c
 No run rolled back, every output was verified, and no file of a failed attempt remained 1 s after a job. No loss after the exceptions recomputed an accepted task.
 A replacement registered 0.9 to 2.1 s after its start. Most of the added CPU time is its compilation: the cluster's first job, with five new workers, took 63 CPU s.
 
+A second series had the new exchange and the faster operators, at a similar load. A shorter job makes the same compilation weigh more, and **two runs miss the target of 2.0**. Again none rolled back or left a file.
+
+| Ratio of wall time (CPU s) | First scan | Find exceptions | Random stage | Last stage |
+| --- | --- | --- | --- | --- |
+| SIGSTOP of 40%; base 8.3 s (32) | 1.40 (41) | 1.92 (57) | 1.54 (45) | 1.42 (41) |
+| SIGKILL of 60%; base 9.4 s (36) | 1.54 (48) | **2.23** (73) | **2.02** (63) | 1.85 (59) |
+
 ## 30 TB and 300 TB
 
 Simulated: 400 workers of 16 cores, 5% lost per 10 minutes, replaced after 60 s. Cells are multiples of the default run without faults, and have **one seed** each, because a run takes 2 to 7 CPU minutes.
