@@ -35,6 +35,10 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [log-upgrade](log-upgrade.md) | Pending jobs in an earlier release's log |
 | [progress-timeout](progress-timeout.md) | A timeout that each leader counts from zero |
 | [ddl](ddl.md) | DDL in a job that commits at its end |
+| [snapshot-operations](snapshot-operations.md) | Branches and procedures in a job that commits at its end |
+| [compaction](compaction.md) | Compaction as a distributed job |
+| [exports](exports.md) | Publishing a directory of plain files |
+| [mass-loss](mass-loss.md) | A loss that delays only its own work |
 
 ## Planning and execution
 
@@ -62,6 +66,11 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [as-of-join](as-of-join.md) | A range join below a rank bound, without enumerating pairs |
 | [split-manifests](split-manifests.md) | Keeping input files out of the plan |
 | [split-planning](split-planning.md) | Listing and sampling by partition |
+| [distinct-speculation](distinct-speculation.md) | Deduplication without the wide columns, verified before the commit |
+| [packed-keys](packed-keys.md) | Packed identifiers and key filters |
+| [last-stage](last-stage.md) | The main job's lookup and write |
+| [dataframes](dataframes.md) | One analyzer for DataFrames and SQL |
+| [spark-connect-server](spark-connect-server.md) | A Spark Connect server that survives its leader |
 
 ## Shuffle and I/O
 
@@ -93,6 +102,9 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [portable-parquet-encodings](portable-parquet-encodings.md) | Encodings that older readers accept |
 | [request-limits](request-limits.md) | Pacing requests to a throttling store |
 | [segment-directory](segment-directory.md) | Versioned segment lists |
+| [one-exchange](one-exchange.md) | Prefetch and relays at every size |
+| [slow-servers](slow-servers.md) | No second execution on a saturated server |
+| [malformed-rows](malformed-rows.md) | Keeping or dropping malformed rows, with an exact count |
 
 ## Start-up
 
@@ -122,3 +134,5 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [checkpoint-policy](checkpoint-policy.md), [batch-size](batch-size.md), [recovery-tuning](recovery-tuning.md) | The scheduler's trade-offs |
 | [cluster-scale](cluster-scale.md) | From 10 to 1,000 machines |
 | [test-runner](test-runner.md) | Running the tests of all modules from one queue |
+| [checks-of-commit-faults](checks-of-commit-faults.md) | Commit faults and progress in the checkers |
+| [promises-stated-more-narrowly](promises-stated-more-narrowly.md) | Five statements about tables that changed in release 0.3.0 |

@@ -64,11 +64,15 @@ and because it reads the input twice instead of three times.
 A quieter series at `a516f02b` ([figures](../docs/performance.md#comparison-with-release-030)) shows a loss against 0.3.0: 133 CPU s against 110 on a running cluster.
 It includes the portable encodings and the wider row clustering, and was not divided among the three changes.
 
+## A wrong result
+
+An independent test found that the lookup ignored Iceberg's delete files. That was harmless while it emitted only the row ids that it was given; as default rows, deleted rows came back.
+The differential test had used only plain Parquet files.
+
 ## What remains
 
 | Idea | Evidence |
 | --- | --- |
-| Keep identifiers packed from the scan to the exceptions | String decoding is half of that stage's shuffle reading. Hashing strings is half of each probe |
 | Fewer tasks after the exceptions | The joins inherit 1,072 partitions from the shuffle of all keys, for a seventh of the rows |
 | `ROW_NUMBER` as a deduplication; jobs that end in an aggregation; several outputs of one view | The rule does not apply to them |
 | Delete the masking form of the [shared filter](shared-plan-reduction.md) | It still serves the plans without exceptions |

@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -89,7 +90,10 @@ record Sketch(
         merger,
         () ->
             Objects.requireNonNull(holder.get()).getResult(TgtHllType.HLL_8).toUpdatableByteArray(),
-        () -> holder.get() instanceof HllUnion union ? union.getUpdatableSerializationBytes() : 0);
+        () ->
+            Optional.ofNullable(holder.get())
+                .map(HllUnion::getUpdatableSerializationBytes)
+                .orElse(0));
   }
 
   static ThetaSketch decodeTheta(byte[] bytes) {
