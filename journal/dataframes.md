@@ -33,7 +33,14 @@ A key from the group's values was rejected, because the first scan would have to
 
 A row key has 64 bits, too few for `uuid()`: among 700 million rows two are equal with a probability of 1.3%. A seeded UUID therefore also hashes the row's columns.
 
+The attribution job on 8 million realistic clicks (seed 90417), one worker of 3 cores, medians of 5 alternating runs after 2 warm-up runs.
+The machine's load average was about 75, so the wall times do not establish the target of 1.05 times the SQL's time.
 
+| Program | CPU seconds | Ratio | Wall seconds (range) |
+| --- | --- | --- | --- |
+| SQL | 27.7 | | 16.2 (11.2 to 27.7) |
+| `F.expr("rand()")` | 28.0 | 1.01 | 16.5 (10.2 to 25.2) |
+| `F.rand()` | 30.3 | 1.09 | 19.7 (11.1 to 30.7) |
 
 ## What failed
 
