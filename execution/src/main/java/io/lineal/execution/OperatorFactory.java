@@ -35,13 +35,18 @@ import io.lineal.execution.streaming.RangeOperator;
 import io.lineal.execution.streaming.TaskBuffer;
 import io.lineal.execution.streaming.TaskIndexOperator;
 import io.lineal.execution.streaming.ValuesOperator;
+import io.lineal.execution.subpartition.SubpartitionKeys;
+import io.lineal.execution.subpartition.SubpartitionOperator;
 import io.lineal.execution.topn.TopNOperator;
 import io.lineal.execution.topn.TopNTable;
 import io.lineal.execution.window.EncodedWindowOperator;
 import io.lineal.execution.window.WindowEvaluator;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the operator tree of one batch. */
 final class OperatorFactory {
@@ -52,6 +57,12 @@ final class OperatorFactory {
   private final TransientColumns transientColumns;
   private final ScanPruning scanPruning = new ScanPruning();
   private final Deque<TaskBuffer> enclosingBuffers = new ArrayDeque<>();
+
+  /** Not null while the tree of a {@link SubpartitionOperator} is built. */
+  private @Nullable SubpartitionScope subpartitionScope;
+
+  private record SubpartitionScope(
+      SubpartitionOperator.LeafFactory leafFactory, List<JoinOperator> joins) {}
 
   OperatorFactory(
       BatchResources resources,
@@ -73,10 +84,38 @@ final class OperatorFactory {
   }
 
   Operator createOperator(PlanNode plan) {
+    if (subpartitionScope == null && materializesInput(plan)) {
+      Map<PlanNode.ShuffleRead, List<Integer>> keyColumns = SubpartitionKeys.findKeyColumns(plan);
+      if (!keyColumns.isEmpty()) {
+        return createSubpartitioned(plan, keyColumns);
+      }
+    }
     Operator operator = createUnsplitOperator(plan);
     return mayRepeatValues(plan)
         ? new PageSplitOperator(operator, plan.outputTypes().size())
         : operator;
+  }
+
+  /** Other trees stream their largest input, which a division would copy or spill needlessly. */
+  private static boolean materializesInput(PlanNode plan) {
+    return plan instanceof PlanNode.FirstRowMark
+        || plan instanceof PlanNode.Buffer
+        || plan.getInputs().stream().anyMatch(OperatorFactory::materializesInput);
+  }
+
+  private Operator createSubpartitioned(
+      PlanNode plan, Map<PlanNode.ShuffleRead, List<Integer>> keyColumns) {
+    List<JoinOperator> joins = new ArrayList<>();
+    return new SubpartitionOperator(
+        resources,
+        keyColumns,
+        leafFactory -> {
+          subpartitionScope = new SubpartitionScope(leafFactory, joins);
+          Operator tree = createOperator(plan);
+          subpartitionScope = null;
+          return tree;
+        },
+        () -> joins.stream().noneMatch(JoinOperator::streamsBroadcast));
   }
 
   /** Returns whether many rows of an output page may share one stored value of any size. */
@@ -100,7 +139,7 @@ final class OperatorFactory {
     }
     return switch (plan) {
       case PlanNode.Scan node -> resources.createLeaf(context -> openScan(context, node));
-      case PlanNode.ShuffleRead node -> resources.createLeaf(context -> context.openShuffle(node));
+      case PlanNode.ShuffleRead node -> createShuffleRead(node);
       case PlanNode.BroadcastRead node -> _ -> resources.readBroadcast(node);
       case PlanNode.Values node -> new ValuesOperator(resources, node);
       case PlanNode.Range node -> new RangeOperator(resources, node, taskCount);
@@ -110,14 +149,7 @@ final class OperatorFactory {
       case PlanNode.Aggregate node when node.calls().isEmpty() && !node.groupColumns().isEmpty() ->
           new DistinctOperator(resources, createInput(node), node);
       case PlanNode.Aggregate node -> new AggregateOperator(resources, createInput(node), node);
-      case PlanNode.Join node ->
-          new JoinOperator(
-              resources,
-              createOperator(node.probe()),
-              createOperator(node.build()),
-              node,
-              broadcastTables,
-              scanPruning);
+      case PlanNode.Join node -> createJoin(node);
       case PlanNode.RowLookup node ->
           new RowLookupOperator(
               resources,
@@ -168,6 +200,28 @@ final class OperatorFactory {
             ? new AggregateTable(resources, aggregate)
             : new TopNTable((PlanNode.TopN) node);
     return new PartialOperator(resources, input, reducer, bypassPolicy);
+  }
+
+  private Operator createShuffleRead(PlanNode.ShuffleRead node) {
+    Operator input = resources.createLeaf(context -> context.openShuffle(node));
+    return subpartitionScope == null
+        ? input
+        : subpartitionScope.leafFactory().createLeaf(node, input);
+  }
+
+  private Operator createJoin(PlanNode.Join node) {
+    JoinOperator join =
+        new JoinOperator(
+            resources,
+            createOperator(node.probe()),
+            createOperator(node.build()),
+            node,
+            broadcastTables,
+            scanPruning);
+    if (subpartitionScope != null) {
+      subpartitionScope.joins().add(join);
+    }
+    return join;
   }
 
   private TaskInput openScan(BatchContext context, PlanNode.Scan node) {

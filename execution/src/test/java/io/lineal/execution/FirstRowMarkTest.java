@@ -52,6 +52,7 @@ class FirstRowMarkTest {
         new PlanNode.FirstRowMark(
             stage.addShuffle(random, types, rowsByTask),
             keyColumns,
+            List.of(),
             keyCount,
             keyCount,
             appendBigint(types));

@@ -149,10 +149,15 @@ public sealed interface PlanNode {
       PlanNode input, PlanNode pairs, List<Expression> digest, List<DataType> outputTypes)
       implements PlanNode {}
 
-  /** Appends a BIGINT: among the rows with equal keys, the id of the least by order and then id. */
+  /**
+   * Appends a BIGINT: among the rows with equal keys, the id of the least by order and then id.
+   *
+   * @param dependentColumns are equal in rows with equal keys, like the source of a digest
+   */
   record FirstRowMark(
       PlanNode input,
       List<Integer> keyColumns,
+      List<Integer> dependentColumns,
       int orderColumn,
       int rowIdColumn,
       List<DataType> outputTypes)

@@ -51,6 +51,12 @@ public final class JoinOperator implements Operator {
     return oversizedJoin.openTask(taskIndex);
   }
 
+  /** Returns whether each task reads the whole broadcast, whose table exceeds the budget. */
+  public boolean streamsBroadcast() {
+    return node.build() instanceof PlanNode.BroadcastRead
+        && broadcastTables.getTable(node, () -> build.openTask(0)) == null;
+  }
+
   private PageSource joinInputs(int taskIndex) {
     return join.joinSources(build.openTask(taskIndex), () -> probe.openTask(taskIndex));
   }

@@ -7,7 +7,8 @@ package io.lineal.execution.runtime;
 public interface Operator {
   /**
    * Returns the output of a task; a blocking operator reads its input in this call. Task indexes
-   * rise and may skip. The previous task's source becomes invalid, even if it has unread pages.
+   * rise and may skip, and repeat for the subpartitions of a task. The previous task's source
+   * becomes invalid, even if it has unread pages.
    */
   PageSource openTask(int taskIndex);
 }

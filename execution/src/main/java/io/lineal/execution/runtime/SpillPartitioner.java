@@ -25,6 +25,13 @@ public final class SpillPartitioner {
   /** With this many columns, even empty buffers would exceed their limit, so rows bypass them. */
   private static final int MIN_UNBUFFERED_COLUMN_COUNT = 1024;
 
+  /** Keeps pages in memory instead of in their partition's file. */
+  public interface PageRetainer {
+    /** Returns whether it has stored a copy of {@code page}, whose arrays are reused. */
+    boolean tryRetainPage(Page page, int partition);
+  }
+
+  private final PageRetainer retainer;
   private final List<DataType> types;
   private final List<Integer> keyColumns;
   private final int level;
@@ -38,6 +45,16 @@ public final class SpillPartitioner {
 
   public SpillPartitioner(
       BatchResources resources, List<DataType> types, List<Integer> keyColumns, int level) {
+    this(resources, types, keyColumns, level, (_, _) -> false);
+  }
+
+  public SpillPartitioner(
+      BatchResources resources,
+      List<DataType> types,
+      List<Integer> keyColumns,
+      int level,
+      PageRetainer retainer) {
+    this.retainer = retainer;
     this.types = types;
     this.keyColumns = keyColumns;
     this.level = level;
@@ -93,7 +110,7 @@ public final class SpillPartitioner {
 
   private void flushBuffer(int partition) {
     Page page = buffers[partition].build();
-    if (page.rowCount() > 0) {
+    if (page.rowCount() > 0 && !retainer.tryRetainPage(page, partition)) {
       files[partition].appendPage(page);
     }
     if (page.getRetainedBytes() <= bufferBytes) {

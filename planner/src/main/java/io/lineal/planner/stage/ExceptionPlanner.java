@@ -172,6 +172,7 @@ final class ExceptionPlanner {
             new PlanNode.FirstRowMark(
                 input.root(),
                 input.getIndexes(keys),
+                input.getIndexes(List.copyOf(Expressions.getColumns(criteria.partitionKeys()))),
                 Fragment.getIndex(criteria.survivorOrder(), input.columns()),
                 Fragment.getIndex(rowId, input.columns()),
                 Fragment.getTypes(columns)),
