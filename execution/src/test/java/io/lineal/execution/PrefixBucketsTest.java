@@ -1,5 +1,10 @@
 package io.lineal.execution;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.io.TempDir;
+import io.lineal.execution.support.TestStage;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.column.Column;
@@ -31,6 +36,18 @@ class PrefixBucketsTest {
     assertThat(countRuns(new MemoryBudget(2 << 20))).isBetween(30_000, 50_000);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 30000, 50000", "true, 1000, 3000"})
+  void aStageClustersAcrossPagesOnlyIfTheStoreLimitsIt(
+      boolean isStoreLimiting, int minRunCount, int maxRunCount, @TempDir Path directory) {
+    TestStage stage = new TestStage(directory).setFileSink(isStoreLimiting);
+
+    List<List<Object>> rows = stage.run(stage.addShuffle(TYPES, List.of(createPages()))).rows();
+
+    assertThat(countRuns(rows.stream().map(row -> (Long) row.getFirst()).toList()))
+        .isBetween(minRunCount, maxRunCount);
+  }
+
   /**
    * Also checks that each row is emitted once with its string, and that no memory stays reserved.
    */
@@ -48,9 +65,27 @@ class PrefixBucketsTest {
                     .isEqualTo(createUrl(ids.getLast()));
               }
             });
+    createPages().forEach(buckets::addPage);
+    buckets.flushBuckets();
+
+    assertThat(budget.getReservedBytes()).isZero();
+    return countRuns(ids);
+  }
+
+  private static int countRuns(List<Long> ids) {
+    assertThat(ids.stream().sorted().toList())
+        .isEqualTo(LongStream.range(0, ROW_COUNT).boxed().toList());
+    return (int)
+        IntStream.range(1, ROW_COUNT)
+            .filter(i -> ids.get(i) % 1000 != ids.get(i - 1) % 1000)
+            .count();
+  }
+
+  private static List<Page> createPages() {
+    List<Page> pages = new ArrayList<>();
     for (long start = 0; start < ROW_COUNT; start += PAGE_ROW_COUNT) {
       List<Long> pageIds = LongStream.range(start, start + PAGE_ROW_COUNT).boxed().toList();
-      buckets.addPage(
+      pages.add(
           new Page(
               PAGE_ROW_COUNT,
               new Column[] {
@@ -59,15 +94,7 @@ class PrefixBucketsTest {
                     DataType.STRING, pageIds.stream().map(PrefixBucketsTest::createUrl).toList())
               }));
     }
-    buckets.flushBuckets();
-
-    assertThat(budget.getReservedBytes()).isZero();
-    assertThat(ids.stream().sorted().toList())
-        .isEqualTo(LongStream.range(0, ROW_COUNT).boxed().toList());
-    return (int)
-        IntStream.range(1, ROW_COUNT)
-            .filter(i -> ids.get(i) % 1000 != ids.get(i - 1) % 1000)
-            .count();
+    return pages;
   }
 
   private static String createUrl(long id) {

@@ -50,6 +50,8 @@ public final class TestStage {
   private int taskCount = 1;
   private Partitioning partitioning;
   private Determinism determinism = Determinism.DETERMINISTIC;
+  private boolean writesFiles;
+  private boolean isStoreLimiting;
   private Runnable onCancellationCheck = () -> {};
 
   /** The output of a batch. Row {@code i} went to {@code partitions.get(i)}, if any. */
@@ -81,6 +83,13 @@ public final class TestStage {
 
   public TestStage setDeterminism(Determinism stageDeterminism) {
     determinism = stageDeterminism;
+    return this;
+  }
+
+  /** Lets the sink copy its pages, as a file writer does. Input 2 then is a hash shuffle. */
+  public TestStage setFileSink(boolean storeLimits) {
+    writesFiles = true;
+    isStoreLimiting = storeLimits;
     return this;
   }
 
@@ -134,25 +143,17 @@ public final class TestStage {
         partitioning == null
             ? new StageOutput.Result(List.of())
             : new StageOutput.Shuffle(partitioning);
-    StagePlan stage =
-        new StagePlan(
-            1,
-            "test",
-            root,
-            taskCount,
-            List.of(),
-            output,
-            0,
-            determinism,
-            determinism,
-            List.of(),
-            List.of(),
-            0);
+    List<StagePlan> stages =
+        List.of(
+            createStage(1, root, output),
+            createStage(2, root, new StageOutput.Shuffle(new Partitioning.Hash(List.of(0), 2))));
     return new StageExecutor(
-        new JobPlan("", List.of(stage), Settings.DEFAULT, 0, List.of()),
-        1,
-        FUNCTIONS,
-        broadcastBudget);
+        new JobPlan("", stages, Settings.DEFAULT, 0, List.of()), 1, FUNCTIONS, broadcastBudget);
+  }
+
+  private StagePlan createStage(int stageId, PlanNode root, StageOutput output) {
+    return new StagePlan(
+        stageId, "test", root, taskCount, List.of(), output, 0, determinism, determinism, List.of(), List.of(), 0);
   }
 
   public Output runBatch(StageExecutor executor, PlanNode root, TaskRange tasks) {
@@ -230,12 +231,25 @@ public final class TestStage {
 
     @Override
     public PageSink getSink() {
-      return (page, pagePartitions) -> {
-        pages.add(page);
-        if (pagePartitions != null) {
-          Arrays.stream(pagePartitions, 0, page.rowCount()).forEach(partitions::add);
+      return new PageSink() {
+        @Override
+        public void addPage(Page page, int[] pagePartitions) {
+          pages.add(writesFiles ? page.flatten().copyRange(0, page.rowCount()) : page);
+          if (pagePartitions != null) {
+            Arrays.stream(pagePartitions, 0, page.rowCount()).forEach(partitions::add);
+          }
+        }
+
+        @Override
+        public boolean retainsPages() {
+          return !writesFiles;
         }
       };
+    }
+
+    @Override
+    public boolean isStoreLimiting() {
+      return isStoreLimiting;
     }
 
     @Override
