@@ -1,10 +1,5 @@
 package io.lineal.execution;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.io.TempDir;
-import io.lineal.execution.support.TestStage;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.column.Column;
@@ -14,11 +9,16 @@ import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.type.DataType;
 import io.lineal.execution.output.PrefixBuckets;
 import io.lineal.execution.runtime.MemoryReservation;
+import io.lineal.execution.support.TestStage;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PrefixBucketsTest {
   private static final int PAGE_ROW_COUNT = 4000;

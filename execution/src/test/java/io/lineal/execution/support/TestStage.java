@@ -153,7 +153,18 @@ public final class TestStage {
 
   private StagePlan createStage(int stageId, PlanNode root, StageOutput output) {
     return new StagePlan(
-        stageId, "test", root, taskCount, List.of(), output, 0, determinism, determinism, List.of(), List.of(), 0);
+        stageId,
+        "test",
+        root,
+        taskCount,
+        List.of(),
+        output,
+        0,
+        determinism,
+        determinism,
+        List.of(),
+        List.of(),
+        0);
   }
 
   public Output runBatch(StageExecutor executor, PlanNode root, TaskRange tasks) {
