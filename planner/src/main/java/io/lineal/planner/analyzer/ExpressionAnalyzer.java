@@ -183,6 +183,12 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
 
   private void checkCast(DataType source, DataType target, SqlNode node) {
     if (!context.factory().getFunctions().canCast(source, target)) {
+      boolean isInterval =
+          target.kind() == TypeKind.INTERVAL_DAY_TIME
+              || target.kind() == TypeKind.INTERVAL_YEAR_MONTH;
+      if (isInterval && source.isNumeric() && !source.isFloatingPoint()) {
+        throw SqlErrors.createUnsupported(node, "A cast from " + source + " to " + target);
+      }
       throw SqlErrors.createInvalid(node, source + " cannot be cast to " + target);
     }
   }
