@@ -2,6 +2,8 @@ package io.lineal.cli.command;
 
 import io.lineal.cli.option.TableOptions;
 import io.lineal.cli.output.TerminalText;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.storage.Stores;
 import io.lineal.table.maintenance.TableTransactions;
 import java.io.IOException;
@@ -34,7 +36,7 @@ public final class TransactionCommand {
       @Option(names = "--id", required = true, paramLabel = "ID", description = ID_DESCRIPTION)
           String id)
       throws IOException {
-    runAction(options, table -> List.of(table.forceTransaction(id)));
+    runAction(options, table -> checkState(table.forceTransaction(id), true));
   }
 
   @Command(
@@ -45,7 +47,23 @@ public final class TransactionCommand {
       @Option(names = "--id", required = true, paramLabel = "ID", description = ID_DESCRIPTION)
           String id)
       throws IOException {
-    runAction(options, table -> List.of(table.abandonTransaction(id)));
+    runAction(options, table -> checkState(table.abandonTransaction(id), false));
+  }
+
+  /** Another process may have ended the transaction the other way, which is no success. */
+  static List<TableTransactions.Description> checkState(
+      TableTransactions.Description transaction, boolean expectsCommit) {
+    if (transaction.state().equals("COMMITTED") != expectsCommit) {
+      throw new LinealException(
+          ErrorCode.COMMIT_CONFLICT,
+          "Transaction %s is %s instead. Of its tables %s, these are published: %s"
+              .formatted(
+                  transaction.id(),
+                  transaction.state(),
+                  transaction.tables(),
+                  transaction.publishedTables()));
+    }
+    return List.of(transaction);
   }
 
   private static void runAction(
