@@ -38,7 +38,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out the scheduler's commands for what follows a job's last commit. Every call blocks. */
-record CatalogTasks(Store store, StateLayout layout) {
+record CatalogTasks(Store store, StateLayout layout, Runnable leadershipCheck) {
   private static final long RESULT_BUFFER_BYTES = 1 << 20;
 
   Event updateCatalog(Command.UpdateCatalog command) {
@@ -53,7 +53,12 @@ record CatalogTasks(Store store, StateLayout layout) {
       if (update.warehouse() != null) {
         CatalogClient client = Warehouse.open(jobStore, update.warehouse()).getClient();
         new CatalogUpdater(
-                client, store, layout.getCatalogRequestDirectory(), jobId, command.commits())
+                client,
+                store,
+                layout.getCatalogRequestDirectory(),
+                jobId,
+                command.commits(),
+                leadershipCheck)
             .applyChanges(update.changes());
       }
       Map.Entry<Integer, String> lastTransaction = command.job().listTransactionUris().lastEntry();
@@ -69,7 +74,11 @@ record CatalogTasks(Store store, StateLayout layout) {
       ErrorCode code =
           e instanceof LinealException failure ? failure.getCode() : ErrorCode.INTERNAL;
       return new Event.CatalogUpdateFinished(
-          jobId, command.requestId(), code, String.valueOf(e.getMessage()), List.of());
+          jobId,
+          command.requestId(),
+          code == ErrorCode.NOT_LEADER ? ErrorCode.STORE_UNAVAILABLE : code,
+          String.valueOf(e.getMessage()),
+          List.of());
     }
   }
 

@@ -47,11 +47,12 @@ final class CommitExecutor {
       EventLoop events,
       LeaderContext context,
       TransactionTasks transactionTasks,
-      CommitTimeouts timeouts) {
+      CommitTimeouts timeouts,
+      Runnable leadershipCheck) {
     this.term = term;
     this.events = events;
     this.transactionTasks = transactionTasks;
-    this.catalogTasks = new CatalogTasks(context.store(), context.layout());
+    this.catalogTasks = new CatalogTasks(context.store(), context.layout(), leadershipCheck);
     this.volumeTasks = new VolumeTasks(context.store(), context.layout().rootUri(), timeouts);
   }
 

@@ -94,7 +94,9 @@ public final class Leader implements AutoCloseable {
     // Shared, so that stopping a job whose volume has timed out does not wait again.
     CommitTimeouts timeouts = new CommitTimeouts();
     this.transactionTasks = new TransactionTasks(context, this::isOwnerAlive, timeouts);
-    this.commitExecutor = new CommitExecutor(term, events, context, transactionTasks, timeouts);
+    this.commitExecutor =
+        new CommitExecutor(
+            term, events, context, transactionTasks, timeouts, this::checkLeadership);
   }
 
   /** Starts the term, and announces it to the workers of {@code controlServer}. */

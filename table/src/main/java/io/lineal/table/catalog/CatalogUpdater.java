@@ -19,6 +19,7 @@ public final class CatalogUpdater {
   private final String requestDirectory;
   private final String jobId;
   private final List<TableCommit> commits;
+  private final Runnable leadershipCheck;
 
   /** {@code commits} are those of the job, which identify the tables that it has created. */
   public CatalogUpdater(
@@ -26,21 +27,24 @@ public final class CatalogUpdater {
       Store store,
       String requestDirectory,
       String jobId,
-      List<TableCommit> commits) {
+      List<TableCommit> commits,
+      Runnable leadershipCheck) {
     this.client = client;
     this.store = store;
     this.requestDirectory = requestDirectory;
     this.jobId = jobId;
     this.commits = commits;
+    this.leadershipCheck = leadershipCheck;
   }
 
   public void applyChanges(List<CatalogChange> changes) {
     for (int i = 0; i < changes.size(); i++) {
       try {
+        leadershipCheck.run();
         applyChange(
             changes.get(i),
             changes.subList(i + 1, changes.size()),
-            new ChangeContext(store, requestDirectory, jobId, i));
+            new ChangeContext(store, requestDirectory, jobId, i, leadershipCheck));
       } catch (LinealException e) {
         List<String> applied =
             changes.subList(0, i).stream().map(CatalogChange::describeChange).toList();

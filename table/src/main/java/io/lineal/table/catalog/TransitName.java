@@ -34,6 +34,7 @@ final class TransitName {
 
   private final RestCatalogClient client;
   private final Store store;
+  private final Runnable leadershipCheck;
   private final TableIdentifier source;
   private final TableIdentifier identifier;
 
@@ -43,6 +44,7 @@ final class TransitName {
   TransitName(RestCatalogClient client, ChangeContext context, TableIdentifier source) {
     this.client = client;
     this.store = context.store();
+    this.leadershipCheck = context.leadershipCheck();
     this.source = source;
     String name = PREFIX + context.jobId().replace('-', '_') + "_" + context.changeIndex();
     identifier = TableIdentifier.of(source.namespace(), name);
@@ -107,12 +109,17 @@ final class TransitName {
     return isMoved;
   }
 
-  /** Records the request before its check, so whoever moves the object first sees the record. */
+  /**
+   * Records the request before its checks, so whoever moves the object first sees the record. A
+   * successor that has missed the record may have finished, and a later job may have renamed the
+   * object back, so a former leader must not send.
+   */
   private void sendRename(String kind, BooleanSupplier hasExpectedSource) {
     String requestUri = requestDirectory + "/" + UUID.randomUUID();
     store.putObject(requestUri, List.of());
     boolean isUnanswered = false;
     try {
+      leadershipCheck.run();
       if (hasExpectedSource.getAsBoolean()) {
         isUnanswered = true;
         Response response = client.sendRename(kind, source, identifier);
