@@ -96,7 +96,8 @@ A copy of TPC-H's `lineitem` took 5.7 and 6.0 s against 7.5 and 8.1, and grew by
 
 ## File sizes, partitions and other inputs
 
-- A file ends with its batch, so a table write now takes 1/(1.5 x slots) of the pending work in place of 1/(2 x slots). The mean file of 26 million clicks on 4 cores grew from 46 to 56 MB, a tenth of which is the larger output.
+- A file ends with its batch. **Built and reverted:** a table write that takes 1/(1.5 x slots) of the pending work in place of 1/(2 x slots). The mean file of 26 million clicks on 4 cores grew from 46 to 56 MB,
+  of which half is the larger output. But a gray failure then cost 1.21 times the job's time against a bound of 1.15, and a rollback test failed. The figures of the whole stage above include this change.
   On 16 cores a slot writes only 190 MB, so files of 128 MiB would leave cores idle. They need files that span batches.
 - A partitioned write now clusters its rows too, and has four tasks per partition. Its write stage fell from 13.0 to 10.6 CPU s, and its files grew by 4%. Before that, the job took 1.5 times the unpartitioned CPU time.
   The rest is the shuffle of wide rows and its fingerprints.
