@@ -92,12 +92,15 @@ class ThousandWorkersTest {
 
   private static void answerMessage(MessageChannel channel, byte[] frame) throws IOException {
     // Decoding each segment list a thousand times would measure this test and not the leader.
+    byte[] start = MessageChannel.decompressFrame(frame, 32);
     if (frame.length == 0
-        || new String(frame, 0, Math.min(frame.length, 32), StandardCharsets.ISO_8859_1)
+        || new String(start, 0, Math.min(start.length, 32), StandardCharsets.ISO_8859_1)
             .contains("UpdateSegments")) {
       return;
     }
-    switch (Serialization.BINARY.readValue(frame, CoordinatorMessage.class)) {
+    switch (Serialization.BINARY.readValue(
+        MessageChannel.decompressFrame(frame, MessageChannel.MAX_MESSAGE_SIZE),
+        CoordinatorMessage.class)) {
       case CoordinatorMessage.RunBatch run -> {
         long[] zeros = new long[run.batch().tasks().getTaskCount()];
         long[] bucketBytes = new long[PartitionSizes.getBucketCount(TASK_COUNT)];

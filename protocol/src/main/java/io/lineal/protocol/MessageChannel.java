@@ -94,12 +94,17 @@ public final class MessageChannel implements Closeable {
     do {
       frame = connection.receiveFrame(MAX_MESSAGE_SIZE);
     } while (frame.length == 0);
-    if (frame[0] == ZLIB_MARKER) {
-      try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(frame))) {
-        frame = input.readNBytes(MAX_COMPRESSED_BYTES);
-      }
+    return Serialization.BINARY.readValue(decompressFrame(frame, MAX_COMPRESSED_BYTES), type);
+  }
+
+  /** Returns an uncompressed frame as it is, and the first {@code maxBytes} of a compressed one. */
+  public static byte[] decompressFrame(byte[] frame, int maxBytes) throws IOException {
+    if (frame.length == 0 || frame[0] != ZLIB_MARKER) {
+      return frame;
     }
-    return Serialization.BINARY.readValue(frame, type);
+    try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(frame))) {
+      return input.readNBytes(maxBytes);
+    }
   }
 
   public InetAddress getLocalAddress() {

@@ -337,7 +337,7 @@ class JobLifecycleTest {
             .map(run -> run.batch().tasks().getTaskCount())
             .toList();
     assertThat(sizes).hasSizeBetween(40, 100).isSortedAccordingTo(Comparator.reverseOrder());
-    assertThat(sizes.getFirst()).isEqualTo(6000 / 12);
+    assertThat(sizes.getFirst()).isEqualTo(6000 / 16);
     assertThat(sizes.getLast()).isLessThan(20);
   }
 

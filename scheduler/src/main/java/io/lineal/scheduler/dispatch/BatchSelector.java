@@ -61,7 +61,7 @@ final class BatchSelector {
   /** A batch takes the same time on every worker, within the limits of memory. */
   long getTargetWeight(StageRun run, Worker worker, long pendingWeight) {
     return run.sizer.getTargetWeight(
-        isLimitedByRequests(run) ? run.sizer.getSingleWaveWeight() : pendingWeight,
+        isLimitedByRequests(run) ? 2 * run.weights.getTotalWeight() : pendingWeight,
         new BatchSizer.Slots(
             workers.getPlanningSlotCount(),
             workers.getFreeSlotCount(),
@@ -72,8 +72,8 @@ final class BatchSelector {
 
   /**
    * Each batch needs its own footers, column ranges and output files. Where requests are the
-   * bottleneck, batches therefore keep the size of one wave. An idle slot costs nothing then, since
-   * the others get its requests.
+   * bottleneck, batches therefore keep the size of one wave, as if twice the stage were pending. An
+   * idle slot costs nothing then, since the others get its requests.
    */
   private static boolean isLimitedByRequests(StageRun run) {
     StagePlan plan = run.stage.getPlan();

@@ -6,7 +6,6 @@ import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.BatchProgress;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.plan.StageInput;
-import io.lineal.core.plan.StageOutput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.api.Protection;
 import io.lineal.scheduler.api.SchedulerConfig;
@@ -95,8 +94,7 @@ public final class StageRun {
         new BatchSizer(
             weights.getTotalWeight(),
             config.minSliceBytes(),
-            stage.getPlan().inputs().stream().anyMatch(input -> !input.broadcast()),
-            stage.getPlan().output() instanceof StageOutput.TableWrite);
+            stage.getPlan().inputs().stream().anyMatch(input -> !input.broadcast()));
     this.failureCounts = new RetryCounts(attempt.getTaskCount());
     this.crashCounts = new RetryCounts(attempt.getTaskCount());
     this.interruptionCounts = new RetryCounts(attempt.getTaskCount());

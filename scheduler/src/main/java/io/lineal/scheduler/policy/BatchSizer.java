@@ -27,35 +27,22 @@ public final class BatchSizer {
   /** Each success raises the limit that full disks have set, because space may have returned. */
   private static final double DISK_LIMIT_GROWTH_FACTOR = 1.1;
 
-  /** A file ends with its batch, so a stage that writes a table takes larger shares. */
-  private static final double TABLE_WRITE_SHARE_DIVISOR = 1.5;
-
-  private static final double SHARE_DIVISOR = 2;
-
   /** The slots of the cluster, with the mean memory of one. {@code count} is at least 1. */
   public record Slots(int count, int freeCount, long memoryBytes) {}
 
   private final long totalWeight;
   private final long minSliceBytes;
   private final boolean fetchesInput;
-  private final double shareDivisor;
   private double maxDiskWeight = Double.POSITIVE_INFINITY;
   private long measuredWeight;
   private double measuredNanos;
   private double measuredCpuNanos;
 
   /** {@code fetchesInput} says whether a batch reads a shuffle, which it fetches whole at first. */
-  public BatchSizer(
-      long totalWeight, long minSliceBytes, boolean fetchesInput, boolean writesTable) {
-    shareDivisor = writesTable ? TABLE_WRITE_SHARE_DIVISOR : SHARE_DIVISOR;
+  public BatchSizer(long totalWeight, long minSliceBytes, boolean fetchesInput) {
     this.totalWeight = totalWeight;
     this.minSliceBytes = minSliceBytes;
     this.fetchesInput = fetchesInput;
-  }
-
-  /** Returns the pending weight at which one batch per slot covers the whole stage. */
-  public long getSingleWaveWeight() {
-    return (long) (shareDivisor * totalWeight);
   }
 
   public void addMeasurement(long weight, BatchMetrics metrics) {
@@ -122,7 +109,7 @@ public final class BatchSizer {
   public long getTargetWeight(long pendingWeight, Slots slots, boolean repair, double speed) {
     int slotCount = slots.count();
     long minWeight = getMinWeight(slotCount);
-    long shareWeight = (long) (pendingWeight / (shareDivisor * slotCount));
+    long shareWeight = pendingWeight / (2L * slotCount);
     double maxWeight = (double) getMaxWeight(slots) / Math.max(1, speed);
     double guidedWeight = Math.max((double) minWeight, Math.min((double) shareWeight, maxWeight));
     long spreadWeight = pendingWeight / (repair ? slotCount : Math.max(1, slots.freeCount()));
