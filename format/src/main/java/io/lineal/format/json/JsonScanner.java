@@ -55,7 +55,7 @@ final class JsonScanner {
   private int position;
   private int depth;
   private ErrorHandling errorHandling = ErrorHandling.REPORT;
-  private int nulledFieldCount;
+  private boolean hasNulledField;
 
   private byte[] text;
   private int textStart;
@@ -78,7 +78,7 @@ final class JsonScanner {
   void restartAt(int index, ErrorHandling handling) {
     moveTo(index);
     depth = 0;
-    nulledFieldCount = 0;
+    hasNulledField = false;
     errorHandling = handling;
   }
 
@@ -86,9 +86,9 @@ final class JsonScanner {
     return errorHandling == ErrorHandling.NULL_FIELD;
   }
 
-  /** Returns the number of values that {@link #tryReadValue} has skipped. */
-  int getNulledFieldCount() {
-    return nulledFieldCount;
+  /** Returns whether {@link #tryReadValue} has skipped a value since the last restart. */
+  boolean hasNulledField() {
+    return hasNulledField;
   }
 
   /** Skips the next value, whose syntax must be valid, if {@code reader} finds it malformed. */
@@ -101,7 +101,7 @@ final class JsonScanner {
     } catch (MalformedTextException e) {
       position = start;
       depth = startDepth;
-      nulledFieldCount++;
+      hasNulledField = true;
       skipValue();
       return false;
     }

@@ -4,6 +4,7 @@ import io.lineal.format.json.JsonScanner.ErrorHandling;
 import io.lineal.format.json.JsonScanner.MalformedTextException;
 import io.lineal.format.text.ByteSearch;
 import io.lineal.format.text.TextInput;
+import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
 
 /**
@@ -57,11 +58,14 @@ final class TolerantLines {
       sink.truncateRows(firstRow);
       if (isValidText && tryReadObjects(scanner, ErrorHandling.SIGNAL, JsonScanner::skipValue)) {
         var _ = tryReadObjects(scanner, mismatchHandling, this::readRow);
+        if (scanner.hasNulledField()) {
+          markMalformed(firstRow);
+        }
       } else {
         input.markRecord(rowCount, lineStart);
         sink.appendNullRow();
-        markMalformed();
         rowCount++;
+        markMalformed(firstRow);
       }
     }
     scanner.moveTo(lineEnd);
@@ -98,17 +102,17 @@ final class TolerantLines {
   }
 
   private void readRow(JsonScanner scanner) {
-    int nulledFieldCount = scanner.getNulledFieldCount();
     input.markRecord(rowCount, scanner.getPosition());
     sink.readObject(scanner);
-    if (scanner.getNulledFieldCount() > nulledFieldCount) {
-      markMalformed();
-    }
     rowCount++;
   }
 
-  private void markMalformed() {
-    input.markMalformed(
-        rowCount, lineStart, input.getBytes()[lineEnd - 1] == '\r' ? lineEnd - 1 : lineEnd);
+  /** As in Spark, all rows of a malformed line are malformed. */
+  private void markMalformed(int firstRow) {
+    int end = input.getBytes()[lineEnd - 1] == '\r' ? lineEnd - 1 : lineEnd;
+    String line = new String(input.getBytes(), lineStart, end - lineStart, StandardCharsets.UTF_8);
+    for (int row = firstRow; row < rowCount; row++) {
+      input.markMalformed(row, line);
+    }
   }
 }

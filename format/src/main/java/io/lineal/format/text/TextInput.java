@@ -115,16 +115,16 @@ public final class TextInput implements AutoCloseable {
     return toleratesMalformedRows;
   }
 
-  /** Notes that a marked record, which is on the line {@code start .. end)}, is malformed. */
-  public void markMalformed(int recordIndex, int start, int end) {
-    malformedRecords.put(
-        recordIndex, new String(bytes, start, end - start, StandardCharsets.UTF_8));
+  /** Notes that a marked record, which is on {@code line}, is malformed. */
+  public void markMalformed(int recordIndex, String line) {
+    malformedRecords.put(recordIndex, line);
   }
 
   /** Notes that a marked record, which is a whole line, is malformed. */
   public void markMalformed(int recordIndex) {
     int start = clampOffset(recordOffsets[recordIndex]);
-    markMalformed(recordIndex, start, LINE_ENDS.findNext(bytes, start));
+    int length = LINE_ENDS.findNext(bytes, start) - start;
+    markMalformed(recordIndex, new String(bytes, start, length, StandardCharsets.UTF_8));
   }
 
   /** Returns the lines of the last group's malformed records, by record index. */

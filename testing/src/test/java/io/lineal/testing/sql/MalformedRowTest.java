@@ -123,6 +123,14 @@ class MalformedRowTest {
   }
 
   @Test
+  void allRowsOfAMalformedLineAreMalformed() throws IOException {
+    writeFile("a.json", "[{\"n\":1},{\"n\":true}]\n[{\"n\":2},{\"n\":3}]\n");
+
+    assertThat(readRows("SELECT n FROM t", "mode=DROPMALFORMED&" + JSON_SCHEMA))
+        .containsExactly("2", "3");
+  }
+
+  @Test
   void inferredSchemaIgnoresMalformedLinesButHidesNoTypeMismatch() throws IOException {
     writeFile("a.json", "{\"n\":\"cut\n{\"n\":1}\n");
     assertThat(readRows("SELECT *, typeof(n) FROM t", "mode=PERMISSIVE"))
