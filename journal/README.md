@@ -105,6 +105,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [one-exchange](one-exchange.md) | Prefetch and relays at every size |
 | [slow-servers](slow-servers.md) | No second execution on a saturated server |
 | [malformed-rows](malformed-rows.md) | Keeping or dropping malformed rows, with an exact count |
+| [catalog-credentials](catalog-credentials.md) | Credentials that each process gets from the catalog |
 
 ## Start-up
 

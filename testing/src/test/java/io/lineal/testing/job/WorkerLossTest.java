@@ -57,7 +57,9 @@ class WorkerLossTest {
   void recomputesOrRollsBackWithoutCheckpoints(int stageNumber) throws Exception {
     KilledRun run = runAndCheckOutput(stageNumber, "never");
     // The other workers may have drawn the first half of the salts, so that the kill loses none.
-    for (int count = 1; count < 3 && stageNumber == SALT && !hasRepeatedSaltTasks(run); count++) {
+    // In the last stage, they may have prefetched the input of all remaining tasks.
+    boolean mayLoseNothing = stageNumber == SALT || stageNumber == WRITE;
+    for (int count = 1; count < 3 && mayLoseNothing && !hasRepeatedSaltTasks(run); count++) {
       run = runAndCheckOutput(stageNumber, "never");
     }
 
