@@ -30,6 +30,14 @@ public final class ParquetReader implements FileReader {
   /** Pages of wide rows have fewer rows, so that they stay near this size. */
   private static final long TARGET_PAGE_BYTES = 8 << 20;
 
+  /**
+   * A file writer holds a page of transient strings again, encoded and compressed, in buffers that
+   * no budget covers. So such a page takes at most this fraction of the scan's memory.
+   */
+  private static final int TRANSIENT_PAGE_DIVISOR = 48;
+
+  private static final long MIN_TRANSIENT_PAGE_BYTES = 512 << 10;
+
   /** Abandons the page that is being decoded, which is then read again through a spill file. */
   private static final class MemoryLimitException extends RuntimeException {}
 
@@ -358,7 +366,14 @@ public final class ParquetReader implements FileReader {
   }
 
   private int computePageRows(long rowCount, long byteCount) {
-    return Math.clamp(TARGET_PAGE_BYTES * rowCount / Math.max(byteCount, 1), 1, maxPageRowCount);
+    long pageBytes =
+        maxPageRowCount == Page.TARGET_ROW_COUNT
+            ? TARGET_PAGE_BYTES
+            : Math.clamp(
+                memory.limitBytes() / TRANSIENT_PAGE_DIVISOR,
+                MIN_TRANSIENT_PAGE_BYTES,
+                TARGET_PAGE_BYTES);
+    return Math.clamp(pageBytes * rowCount / Math.max(byteCount, 1), 1, maxPageRowCount);
   }
 
   private boolean mayMatch(RowGroup rowGroup) {
