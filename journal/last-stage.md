@@ -99,6 +99,6 @@ A copy of TPC-H's `lineitem` took 5.7 and 6.0 s against 7.5 and 8.1, and grew by
 - A file ends with its batch. **Built and reverted:** a table write that takes 1/(1.5 x slots) of the pending work in place of 1/(2 x slots). The mean file of 26 million clicks on 4 cores grew from 46 to 56 MB,
   of which half is the larger output. But a gray failure then cost 1.21 times the job's time against a bound of 1.15, and a rollback test failed. The figures of the whole stage above include this change.
   On 16 cores a slot writes only 190 MB, so files of 128 MiB would leave cores idle. They need files that span batches.
-- A partitioned write now clusters its rows too, and has four tasks per partition. Its write stage fell from 13.0 to 10.6 CPU s, and its files grew by 4%. Before that, the job took 1.5 times the unpartitioned CPU time.
+- A partitioned write now clusters its rows too, and has four tasks per partition. Its write stage fell from 13.0 to 10.6 CPU s, and its files grew by 4%. The job takes 1.38 and 1.47 times the unpartitioned CPU time, and took 1.5.
   The rest is the shuffle of wide rows and its fingerprints.
 - Ingesting gzip JSON spends 35% in the JDK's zlib, 20% in parsing and 38% in the writer. A scan of `lineitem` spends 61% in libzstd. Neither reader was changed.
