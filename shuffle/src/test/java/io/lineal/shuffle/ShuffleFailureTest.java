@@ -153,6 +153,40 @@ class ShuffleFailureTest {
         .containsExactly(FetchError.CHECKPOINT_DAMAGED);
   }
 
+  @Test
+  void oneReadReportsEveryDamagedCheckpoint() throws IOException {
+    fixture.close();
+    TaskRange tasks = new TaskRange(0, 100);
+    fixture =
+        new ShuffleFixture(
+            directory.resolve("many"), List.of(DataType.BIGINT, DataType.BIGINT), tasks.end(), 1);
+    writer = fixture.startNode();
+    reader = fixture.startNode();
+    segments.clear();
+    Column column = new LongColumn(1, new long[1], null);
+    Page page = new Page(1, new Column[] {column, column});
+    for (int task = 0; task < tasks.end(); task++) {
+      segments.add(
+          fixture.writeSegment(writer, new TaskRange(task, task + 1), 1 << 20, List.of(page), _ -> 0));
+    }
+    checkpointSegments(null);
+    try (Stream<Path> files = Files.walk(fixture.storeDirectory)) {
+      for (Path file : files.filter(path -> path.toString().endsWith(".segment")).toList()) {
+        Damage.DELETE.damageFile(file);
+      }
+    }
+
+    try (ShuffleInput input = fixture.openInput(reader, tasks, new TaskRange(0, 1), ALL_COLUMNS)) {
+      assertThatThrownBy(() -> input.readPage(0))
+          .isInstanceOfSatisfying(
+              LinealException.class,
+              e -> assertThat(e.getCode()).isEqualTo(ErrorCode.SEGMENT_UNAVAILABLE));
+    }
+    assertThat(reader.failures)
+        .extracting(FetchFailed::segment)
+        .containsExactlyInAnyOrderElementsOf(segments.stream().map(LocalSegment::getId).toList());
+  }
+
   // F18, F19
   @Test
   void rejectsTheCheckpointOfAnotherExecution() throws IOException {

@@ -46,6 +46,11 @@ final class FetchGroup {
     }
   }
 
+  /** Called by a step. Adds one that follows all running and queued steps, but no final step. */
+  synchronized void deferStep(Runnable step) {
+    finalSteps.addFirst(step);
+  }
+
   boolean hasFailed() {
     return failure != null;
   }

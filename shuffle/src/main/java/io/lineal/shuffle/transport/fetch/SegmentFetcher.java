@@ -409,7 +409,11 @@ final class SegmentFetcher {
       addSegment(id, collector);
       checkpointReadCount.incrementAndGet();
     } catch (IOException | CorruptFrameException e) {
-      handleFailure(id, null, FetchError.CHECKPOINT_DAMAGED, e.toString());
+      planner.recordFailure(new FetchPlanner.Replica(id, null), e.toString());
+      reportFailure(id, null, FetchError.CHECKPOINT_DAMAGED, e.toString());
+      // Each damaged checkpoint needs a quorum of reports. A read that failed at the first one
+      // would cost a quorum of failed batches and a repair per checkpoint.
+      group.deferStep(() -> scheduleFetches(findCurrentLocations(List.of(id))));
     }
   }
 
@@ -431,7 +435,7 @@ final class SegmentFetcher {
 
   /** Reports a failed copy, then fetches the same producer tasks from wherever they now are. */
   private void handleFailure(
-      BatchId id, @Nullable WorkerAddress worker, FetchError error, String reason) {
+      BatchId id, WorkerAddress worker, FetchError error, String reason) {
     planner.recordFailure(new FetchPlanner.Replica(id, worker), reason);
     reportFailure(id, worker, error, reason);
     scheduleFetches(findCurrentLocations(List.of(id)));
