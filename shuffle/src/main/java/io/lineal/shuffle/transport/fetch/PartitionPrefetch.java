@@ -68,6 +68,7 @@ public final class PartitionPrefetch implements AutoCloseable {
   private final long estimatedBytes;
 
   private final Map<WorkerAddress, Peer> peers = new HashMap<>();
+  private final RequestDelays delays = new RequestDelays(System::nanoTime);
 
   /** The tasks that are in the cache or in a local segment. */
   private final BitSet presentTasks = new BitSet();
@@ -250,6 +251,7 @@ public final class PartitionPrefetch implements AutoCloseable {
             isRelayed(),
             missingIds,
             estimateBytes(missingIds.stream().mapToLong(id -> id.tasks().getTaskCount()).sum()),
+            delays,
             id -> isListed(address, id));
     peer.request = request;
     environment.throttle().beginRequest();
@@ -285,6 +287,7 @@ public final class PartitionPrefetch implements AutoCloseable {
   private synchronized void finishRequest(WorkerAddress address, List<BatchId> ids) {
     Peer peer = getPeer(address);
     peer.request = null;
+    delays.recordEnd(address);
     for (BatchId id : ids) {
       if (cache.segments.findSegment(id) != null) {
         markPresent(id);

@@ -21,7 +21,7 @@ import java.util.function.Predicate;
 final class PrefetchRequest {
   /**
    * How long a relay waits for a source, beside the time of the bytes at {@link
-   * #MIN_BYTES_PER_MILLI}. Its reader waits twice as long, and then fetches by itself, which names
+   * #MIN_BYTES_PER_MILLI} and the {@link RequestDelays delay} of its other sources. Its reader waits twice as long, and then fetches by itself, which names
    * the slow worker to the leader.
    */
   private static final long RELAY_TIMEOUT_MILLIS = 2000;
@@ -36,6 +36,7 @@ final class PrefetchRequest {
 
   private final boolean isRelayed;
   private final long relayTimeoutNanos;
+  private final RequestDelays delays;
   private final CountDownLatch end = new CountDownLatch(1);
   private long receivedBytes;
 
@@ -45,7 +46,10 @@ final class PrefetchRequest {
       boolean isRelayed,
       List<BatchId> ids,
       long estimatedBytes,
+      RequestDelays delays,
       Predicate<BatchId> isListed) {
+    this.delays = delays;
+    delays.recordStart(peer);
     this.isRelayed = isRelayed;
     remaining = new ArrayDeque<>(ids);
     relayTimeoutNanos =
@@ -56,13 +60,13 @@ final class PrefetchRequest {
             peer,
             () ->
                 isRelayed
-                    ? !isOlderThan(2 * relayTimeoutNanos) && remaining.stream().anyMatch(isListed)
+                    ? !delays.isLate(peer, 2 * relayTimeoutNanos) && remaining.stream().anyMatch(isListed)
                     : remaining.stream().allMatch(isListed));
   }
 
   /** Returns whether a relay should no longer wait for this request. */
   boolean isOverdue() {
-    return isOlderThan(relayTimeoutNanos);
+    return delays.isLate(transfer.source, relayTimeoutNanos);
   }
 
   /** {@code refusalListener} gets each segment that the peer does not have. */
@@ -111,9 +115,5 @@ final class PrefetchRequest {
       Thread.currentThread().interrupt();
       throw new LinealException(ErrorCode.CANCELLED, "Interrupted while awaiting a prefetch", e);
     }
-  }
-
-  private boolean isOlderThan(long nanos) {
-    return System.nanoTime() - transfer.startNanos > nanos;
   }
 }
