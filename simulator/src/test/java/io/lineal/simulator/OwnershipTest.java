@@ -139,6 +139,32 @@ class OwnershipTest {
         .allMatch(next -> next.getStageId() == 2 && next.workerId() == 1 && isOwned(next));
   }
 
+  /** The collector, a full disk or a corrupt chunk can drop a cache that was reported complete. */
+  @Test
+  void anOwnerThatHasDroppedItsSlicesWaitsForTheRepair() {
+    submitJob(DETERMINISTIC);
+    completeBatches(assignment -> assignment.getStageId() == 1, TASK_BYTES);
+    cluster.sendMessage(
+        1, new WorkerMessage.PartitionsPrefetched(new StageAttempt(ManualCluster.JOB_ID, 1, 1)));
+    cluster.disconnectWorker(3);
+    Assignment repair = cluster.findAssignment(next -> next.getStageId() == 1).orElseThrow();
+    completeBatches(next -> next.getStageId() == 1 && !next.equals(repair), TASK_BYTES);
+
+    Predicate<Assignment> isReader = next -> next.getStageId() == 2;
+    for (int count = 0; count < 100 && cluster.findAssignment(isReader).isPresent(); count++) {
+      cluster.reportFailure(
+          cluster.findAssignment(isReader).orElseThrow(), ErrorCode.SEGMENT_UNAVAILABLE);
+    }
+    assertThat(cluster.findAssignment(isReader)).isEmpty();
+
+    // Each tick lets the idle workers take a part of the lost owner's range.
+    for (int tick = 0; tick < 8; tick++) {
+      completeBatches(_ -> true, TASK_BYTES);
+      cluster.advanceTime(250);
+    }
+    assertThat(cluster.getStage(2).completedTaskCount()).isEqualTo(TASK_COUNT);
+  }
+
   @Test
   void newWorkersTakeTheEndsOfTheOwnersRanges() {
     submitJob(DETERMINISTIC);

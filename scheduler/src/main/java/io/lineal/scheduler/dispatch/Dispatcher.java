@@ -183,8 +183,8 @@ public final class Dispatcher {
     for (Worker owner = owners.takeCandidate(); owner != null; owner = owners.takeCandidate()) {
       if (owner.hasFreeSlot() && mayRunOwnTasks(run, owner)) {
         TaskRange tasks = selector.selectOwnTasks(run, owner);
-        if (ownership.hasInput(run, owner, tasks)) {
-          assignBatch(run, tasks, owner, false);
+        if (!run.claims.hasDroppedInput(owner) && ownership.hasInput(run, owner, tasks)) {
+          assignBatch(run, tasks, owner, false).markDependentOnPrefetch();
           owners.addCandidate(owner);
           return true;
         }
@@ -339,7 +339,7 @@ public final class Dispatcher {
   }
 
   /** Assigns pending tasks, or a duplicate of a claim. */
-  void assignBatch(StageRun run, TaskRange selected, Worker worker, boolean immediate) {
+  Execution assignBatch(StageRun run, TaskRange selected, Worker worker, boolean immediate) {
     TaskRange tasks =
         run.claims.getExecutions(selected).isEmpty() ? trials.limitBatch(run, selected) : selected;
     run.announceRepair(tasks);
@@ -365,6 +365,7 @@ public final class Dispatcher {
             run.attempt.getSkewSplits().get(tasks.start()),
             findOutputDirectory(run),
             immediate));
+    return execution;
   }
 
   /** Sends a worker what it lacks to run batches of an attempt: the plan and the segment lists. */

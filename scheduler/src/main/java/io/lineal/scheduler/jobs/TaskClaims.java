@@ -6,12 +6,15 @@ import io.lineal.scheduler.policy.TaskWeights;
 import io.lineal.scheduler.state.AttemptState;
 import io.lineal.scheduler.state.Segment;
 import io.lineal.scheduler.workers.Execution;
+import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,7 @@ public final class TaskClaims {
   private final JobRun job;
   private final AttemptState attempt;
   private final NavigableMap<Integer, Claim> claims = new TreeMap<>();
+  private final Set<String> droppedInputWorkerIds = new HashSet<>();
   private int claimedTaskCount;
 
   /** Starts with the tasks that were never accepted. */
@@ -116,6 +120,17 @@ public final class TaskClaims {
       pending.owners.removeTasks(tasks);
       pending.assignOwner(tasks, execution.getWorker());
     }
+    if (execution.isDependentOnPrefetch()) {
+      droppedInputWorkerIds.add(execution.getWorker().getId());
+    }
+  }
+
+  /**
+   * Returns whether a batch has lacked input that its worker had reported as prefetched. Further
+   * batches there would fail at once, and be assigned again without a delay until the repair ends.
+   */
+  public boolean hasDroppedInput(Worker worker) {
+    return droppedInputWorkerIds.contains(worker.getId());
   }
 
   /**

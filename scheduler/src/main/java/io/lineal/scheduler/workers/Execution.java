@@ -17,6 +17,7 @@ public final class Execution {
   private long startTimeMillis = Long.MAX_VALUE;
   private boolean cancelled;
   private boolean owned;
+  private boolean dependentOnPrefetch;
   private WorkerMessage.@Nullable BatchSucceeded report;
   private long reportTimeMillis;
   private long cpuNanos;
@@ -74,6 +75,15 @@ public final class Execution {
 
   public void markOwned() {
     owned = true;
+  }
+
+  /** Returns whether it started during a repair or restore, because its worker had the input. */
+  public boolean isDependentOnPrefetch() {
+    return dependentOnPrefetch;
+  }
+
+  public void markDependentOnPrefetch() {
+    dependentOnPrefetch = true;
   }
 
   /** Returns the success that waits for its checkpoint, or null while the batch is running. */
