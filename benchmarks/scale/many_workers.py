@@ -38,12 +38,14 @@ class GroupedCluster(harness.Cluster):
         self.options, self.home = options, home
 
     def add_workers(self, count):
-        java = subprocess.check_output(["bin/tools", "java"], text=True).strip()
         for index in range(self.options.processes):
-            self.workers.append(self.start_process("workers", [
-                java, f"-Xmx{self.worker_heap}", *JAVA_OPTIONS, "-cp", self.home / "dist/lib/*", Path(__file__).resolve().with_name("WorkerGroup.java"),
-                self.coordinators[0].control_port, self.directory / f"workers-{index}", len(range(index, count, self.options.processes)),
-                self.options.worker_mebibytes]))
+            self.workers.append(self.start_group(index, len(range(index, count, self.options.processes))))
+
+    def start_group(self, index, worker_count):
+        java = subprocess.check_output(["bin/tools", "java"], text=True).strip()
+        return self.start_process("workers", [
+            java, f"-Xmx{self.worker_heap}", *JAVA_OPTIONS, "-cp", self.home / "dist/lib/*", Path(__file__).resolve().with_name("WorkerGroup.java"),
+            self.coordinators[0].control_port, self.directory / f"workers-{index}", worker_count, self.options.worker_mebibytes])
 
     def measure_cpu_seconds(self):
         """A report would count a JVM's time once for each of its workers."""

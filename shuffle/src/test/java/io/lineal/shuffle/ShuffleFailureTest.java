@@ -167,7 +167,8 @@ class ShuffleFailureTest {
     Page page = new Page(1, new Column[] {column, column});
     for (int task = 0; task < tasks.end(); task++) {
       segments.add(
-          fixture.writeSegment(writer, new TaskRange(task, task + 1), 1 << 20, List.of(page), _ -> 0));
+          fixture.writeSegment(
+              writer, new TaskRange(task, task + 1), 1 << 20, List.of(page), _ -> 0));
     }
     checkpointSegments(null);
     try (Stream<Path> files = Files.walk(fixture.storeDirectory)) {

@@ -21,8 +21,8 @@ import java.util.function.Predicate;
 final class PrefetchRequest {
   /**
    * How long a relay waits for a source, beside the time of the bytes at {@link
-   * #MIN_BYTES_PER_MILLI} and the {@link RequestDelays delay} of its other sources. Its reader waits twice as long, and then fetches by itself, which names
-   * the slow worker to the leader.
+   * #MIN_BYTES_PER_MILLI} and the {@link RequestDelays delay} of its other sources. Its reader
+   * waits twice as long, and then fetches by itself, which names the slow worker to the leader.
    */
   private static final long RELAY_TIMEOUT_MILLIS = 2000;
 
@@ -60,7 +60,8 @@ final class PrefetchRequest {
             peer,
             () ->
                 isRelayed
-                    ? !delays.isLate(peer, 2 * relayTimeoutNanos) && remaining.stream().anyMatch(isListed)
+                    ? !delays.isLate(peer, 2 * relayTimeoutNanos)
+                        && remaining.stream().anyMatch(isListed)
                     : remaining.stream().allMatch(isListed));
   }
 

@@ -434,8 +434,7 @@ final class SegmentFetcher {
   }
 
   /** Reports a failed copy, then fetches the same producer tasks from wherever they now are. */
-  private void handleFailure(
-      BatchId id, WorkerAddress worker, FetchError error, String reason) {
+  private void handleFailure(BatchId id, WorkerAddress worker, FetchError error, String reason) {
     planner.recordFailure(new FetchPlanner.Replica(id, worker), reason);
     reportFailure(id, worker, error, reason);
     scheduleFetches(findCurrentLocations(List.of(id)));
