@@ -23,6 +23,9 @@ and a publisher deletes only what it has listed before that check.
 - A publisher whose attempt the next leader had discarded created it again with only `_SUCCESS`, and installed that. It had checked only that no later export existed, not that its own was finished.
 - A delayed deletion removed the `_SUCCESS` of the finished export. No condition on a deletion is portable, so a publisher that has deleted it now writes it again once the current export is published.
 
+A copy that has read its source cannot be revoked, and neither can the write of `_SUCCESS`. Two jobs of one leader could therefore mix their files, so a process now serializes its publishers by directory.
+Between processes this is a known issue. Multipart uploads, which a later publisher can abort, would be a fence; they were not tried.
+
 ## Comparison with Spark
 
 `bin/table-differential --exports` compared 132 exports of random columns with Spark 4.1.4: the lines of 71 as CSV and 34 as JSON, and the rows of 27 as Parquet. None differed.

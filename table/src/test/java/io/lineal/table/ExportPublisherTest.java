@@ -2,6 +2,16 @@ package io.lineal.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.table.DataFile;
+import io.lineal.testsupport.KnownIssue;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import io.lineal.core.table.ExportFormat;
 import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.TableTarget;
@@ -59,6 +69,72 @@ class ExportPublisherTest {
         isAtomic, target -> new ExportPublisher(store, target).publishExport(), 10);
   }
 
+  @Test
+  void exportsOfOneProcessNeverMixTheirFiles() throws InterruptedException {
+    Thread laterThread = new Thread(() -> new ExportPublisher(store, commitExport(20)).publishExportSerially());
+
+    List<Long> ids =
+        readIdsAfterDelayedCopy(
+            () -> {
+              laterThread.start();
+              while (laterThread.isAlive() && !isWaitingForLock(laterThread)) {
+                Thread.yield();
+              }
+            });
+    laterThread.join();
+
+    assertThat(ids).containsExactly(10L);
+    assertThat(readIds()).containsExactly(20L, 21L);
+    assertThat(store.findObject(uri + "/_SUCCESS")).isNotNull();
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "Two processes, such as standalone runs or a paused leader and its successor, [export](exports.md#publication) to one directory at once with `atomic 'false'`",
+      effect =
+          "A delayed write can add an earlier export's file, or `_SUCCESS` too soon, until the earlier process ends its publication; if that is killed, until the next export")
+  @ExpectedToFail(
+      value = "An object store cannot revoke a write that is in flight",
+      withExceptions = AssertionError.class)
+  void exportsOfTwoProcessesNeverMixTheirFiles() {
+    List<Long> ids = readIdsAfterDelayedCopy(() -> new ExportPublisher(store, commitExport(20)).publishExport());
+
+    assertThat(ids.stream().map(id -> id / 10).distinct()).hasSize(1);
+  }
+
+  /** Exports the file 10, and runs {@code interruption} between the read and the write of its copy. */
+  private List<Long> readIdsAfterDelayedCopy(Runnable interruption) {
+    store = new MemoryStore();
+    uri = "s3://bucket/out";
+    List<Long> ids = new ArrayList<>();
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (!method.getName().equals("copyObject") || !ids.isEmpty()) {
+            try {
+              return method.invoke(store, arguments);
+            } catch (InvocationTargetException e) {
+              throw e.getCause();
+            }
+          }
+          byte[] content = store.readObject((String) arguments[0]);
+          interruption.run();
+          store.putObject((String) arguments[1], List.of(ByteBuffer.wrap(content)));
+          ids.addAll(readIds());
+          return null;
+        };
+    Store delayed = (Store) Proxy.newProxyInstance(Store.class.getClassLoader(), new Class<?>[] {Store.class}, handler);
+    new ExportPublisher(delayed, commitExport(10, 1)).publishExportSerially();
+    return ids;
+  }
+
+  private static boolean isWaitingForLock(Thread thread) {
+    StackTraceElement[] frames = thread.getStackTrace();
+    return Stream.of(frames).anyMatch(frame -> frame.getMethodName().equals("lock"))
+        && Stream.of(frames).noneMatch(frame -> frame.getMethodName().matches("publishExport|commitExport"));
+  }
+
   private void interruptEachRequest(
       boolean isAtomic, Consumer<TableTarget> interruption, long expectedId) {
     for (int index = 0; ; index++) {
@@ -98,6 +174,10 @@ class ExportPublisherTest {
   }
 
   private TableTarget commitExport(long firstId) {
+    return commitExport(firstId, 2);
+  }
+
+  private TableTarget commitExport(long firstId, int fileCount) {
     TestWarehouse warehouse = new TestWarehouse(store, "s3://bucket/warehouse");
     TableTarget target =
         warehouse
@@ -112,8 +192,7 @@ class ExportPublisherTest {
     warehouse.commitFiles(
         target,
         jobId,
-        warehouse.stageFile(target, jobId, firstId),
-        warehouse.stageFile(target, jobId, firstId + 1));
+        LongStream.range(firstId, firstId + fileCount).mapToObj(id -> warehouse.stageFile(target, jobId, id)).toArray(DataFile[]::new));
     return target;
   }
 

@@ -48,7 +48,7 @@ record CatalogTasks(Store store, StateLayout layout, Runnable leadershipCheck) {
       Store jobStore = MountedStore.guardVolumes(store, command.job().plan().volumes());
       command.job().listTargets().stream()
           .filter(target -> update.exportUris().contains(target.name()))
-          .forEach(target -> new ExportPublisher(jobStore, target).publishExport());
+          .forEach(target -> new ExportPublisher(jobStore, target).publishExportSerially());
       Map<String, DeletedFiles> deletions = deleteExpiredFiles(jobStore, command);
       if (update.warehouse() != null) {
         CatalogClient client = Warehouse.open(jobStore, update.warehouse()).getClient();

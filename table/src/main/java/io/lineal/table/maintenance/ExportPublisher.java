@@ -1,5 +1,6 @@
 package io.lineal.table.maintenance;
 
+import com.google.common.util.concurrent.Striped;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.ExportFormat;
@@ -19,6 +20,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.locks.Lock;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -33,6 +35,7 @@ import org.apache.iceberg.TableMetadata;
  */
 public final class ExportPublisher {
   private static final int CONCURRENT_COPY_COUNT = 8;
+  private static final Striped<Lock> DIRECTORY_LOCKS = Striped.lazyWeakLock(1 << 16);
 
   private final Store store;
   private final ExportDirectory destination;
@@ -55,6 +58,20 @@ public final class ExportPublisher {
     this.maintenance = new TableMaintenance(store, target);
     this.attemptsUri = target.location() + "/_attempts";
     this.markersUri = target.location() + "/_published";
+  }
+
+  /**
+   * A write that is in flight cannot be revoked, so the publishers of one process are serialized by
+   * directory. Otherwise an earlier export's file or _SUCCESS could arrive during a later export.
+   */
+  public void publishExportSerially() {
+    Lock lock = DIRECTORY_LOCKS.get(destination.uri());
+    lock.lock();
+    try {
+      publishExport();
+    } finally {
+      lock.unlock();
+    }
   }
 
   /** Returns once the last committed export is published. */
