@@ -71,7 +71,7 @@ class AlterTableTest extends CatalogFixture {
       SET TBLPROPERTIES ('write.target-file-size-bytes' = 'large') => SQL_INVALID => must be an integer
       ADD COLUMN b INT DEFAULT 1                       => SQL_UNSUPPORTED => default
       SET LOCATION '/elsewhere'                        => SQL_UNSUPPORTED => not supported
-      SET IDENTIFIER FIELDS a                          => SQL_UNSUPPORTED => not supported
+      DROP IDENTIFIER FIELDS a                         => SQL_UNSUPPORTED => not supported
       SET IDENTIFIER FIELDS a                          => SQL_UNSUPPORTED => not supported
       DROP IF EXISTS PARTITION (p = 'p')               => SQL_UNSUPPORTED => not supported
       """)
