@@ -1,0 +1,1 @@
+ALTER TABLE clicks ADD COLUMN utm_source STRING AFTER landing_url;

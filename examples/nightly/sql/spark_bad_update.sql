@@ -1,0 +1,2 @@
+-- A defective release converts the revenue to cents.
+UPDATE orders SET revenue = revenue * 100;
