@@ -47,6 +47,16 @@ class MaintenanceTest extends CatalogFixture {
   }
 
   @Test
+  void metadataTablesListTheFilesThatACompactionHasRemoved() {
+    runJob(COMPACTION.formatted(""));
+
+    assertThat(readRows("SELECT status, count(*), sum(data_file.record_count) FROM t.entries GROUP BY 1"))
+        .containsExactlyInAnyOrder("1|2|30", "2|6|30");
+    assertThat(readRows("SELECT count(*) FROM t.all_entries WHERE status = 1")).containsExactly("8");
+    assertThat(readRows("SELECT count(*), sum(record_count) FROM t.all_files")).containsExactly("8|60");
+  }
+
+  @Test
   void compactionAppliesTheCurrentPartitioningAndThenHasNothingToDo() {
     runJob(
         "CREATE OR REPLACE TABLE t PARTITIONED BY (bucket(2, a), bucket(40, s)) AS SELECT id a, md5(CAST(id AS STRING)) s FROM range(40000); COMMIT; ALTER TABLE t DROP PARTITION FIELD bucket(40, s)");
