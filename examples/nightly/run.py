@@ -15,6 +15,7 @@ from pathlib import Path
 from string import Template
 
 from pyarrow.fs import FileSelector, copy_files
+from pyarrow.parquet import ParquetFile
 
 import logs
 import services
@@ -51,6 +52,7 @@ def run_nights(lake):
         if night % 7 == 0:
             lake.run_maintenance_step("compact")
             lake.run_maintenance_step("expire", now=datetime.now(UTC).isoformat())
+            lake.assert_no_file_contains(logs.ERASED_VISITOR_ID)
             lake.run_step("export")
             lake.compare_exports()
 
@@ -134,6 +136,11 @@ class Lake:
         assert_equal_rows(f"{step}, read by Spark", self.read_spark_rows("analytics"), expected_rows)
         row_counts = Counter(table for table, _ in expected_rows.elements())
         print(f"  {step:26}", *(f"{table}={row_counts[table]}" for table in TABLES), flush=True)
+
+    def assert_no_file_contains(self, text):
+        for file in self.store.get_file_info(FileSelector("lake/warehouse/analytics", recursive=True)):
+            if file.path.endswith(".parquet") and text in str(ParquetFile(file.path, filesystem=self.store).read().to_pydict()):
+                raise AssertionError(f"{file.path} still contains {text!r}")
 
     def compare_exports(self):
         paths = [file.path for file in self.store.get_file_info(FileSelector("lake/exports/revenue"))]

@@ -3,15 +3,6 @@ package io.lineal.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.table.DataFile;
-import io.lineal.testsupport.KnownIssue;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import io.lineal.core.table.ExportFormat;
 import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.TableTarget;
@@ -21,15 +12,24 @@ import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.FileStore;
 import io.lineal.table.maintenance.ExportPublisher;
+import io.lineal.testsupport.KnownIssue;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A publisher of the files 10 and 11 is interrupted before each of its requests in turn. */
 class ExportPublisherTest {
@@ -71,7 +71,8 @@ class ExportPublisherTest {
 
   @Test
   void exportsOfOneProcessNeverMixTheirFiles() throws InterruptedException {
-    Thread laterThread = new Thread(() -> new ExportPublisher(store, commitExport(20)).publishExportSerially());
+    Thread laterThread =
+        new Thread(() -> new ExportPublisher(store, commitExport(20)).publishExportSerially());
 
     List<Long> ids =
         readIdsAfterDelayedCopy(
@@ -99,12 +100,15 @@ class ExportPublisherTest {
       value = "An object store cannot revoke a write that is in flight",
       withExceptions = AssertionError.class)
   void exportsOfTwoProcessesNeverMixTheirFiles() {
-    List<Long> ids = readIdsAfterDelayedCopy(() -> new ExportPublisher(store, commitExport(20)).publishExport());
+    List<Long> ids =
+        readIdsAfterDelayedCopy(() -> new ExportPublisher(store, commitExport(20)).publishExport());
 
     assertThat(ids.stream().map(id -> id / 10).distinct()).hasSize(1);
   }
 
-  /** Exports the file 10, and runs {@code interruption} between the read and the write of its copy. */
+  /**
+   * Exports the file 10, and runs {@code interruption} between the read and the write of its copy.
+   */
   private List<Long> readIdsAfterDelayedCopy(Runnable interruption) {
     store = new MemoryStore();
     uri = "s3://bucket/out";
@@ -124,7 +128,10 @@ class ExportPublisherTest {
           ids.addAll(readIds());
           return null;
         };
-    Store delayed = (Store) Proxy.newProxyInstance(Store.class.getClassLoader(), new Class<?>[] {Store.class}, handler);
+    Store delayed =
+        (Store)
+            Proxy.newProxyInstance(
+                Store.class.getClassLoader(), new Class<?>[] {Store.class}, handler);
     new ExportPublisher(delayed, commitExport(10, 1)).publishExportSerially();
     return ids;
   }
@@ -132,7 +139,8 @@ class ExportPublisherTest {
   private static boolean isWaitingForLock(Thread thread) {
     StackTraceElement[] frames = thread.getStackTrace();
     return Stream.of(frames).anyMatch(frame -> frame.getMethodName().equals("lock"))
-        && Stream.of(frames).noneMatch(frame -> frame.getMethodName().matches("publishExport|commitExport"));
+        && Stream.of(frames)
+            .noneMatch(frame -> frame.getMethodName().matches("publishExport|commitExport"));
   }
 
   private void interruptEachRequest(
@@ -192,7 +200,9 @@ class ExportPublisherTest {
     warehouse.commitFiles(
         target,
         jobId,
-        LongStream.range(firstId, firstId + fileCount).mapToObj(id -> warehouse.stageFile(target, jobId, id)).toArray(DataFile[]::new));
+        LongStream.range(firstId, firstId + fileCount)
+            .mapToObj(id -> warehouse.stageFile(target, jobId, id))
+            .toArray(DataFile[]::new));
     return target;
   }
 

@@ -50,10 +50,14 @@ class MaintenanceTest extends CatalogFixture {
   void metadataTablesListTheFilesThatACompactionHasRemoved() {
     runJob(COMPACTION.formatted(""));
 
-    assertThat(readRows("SELECT status, count(*), sum(data_file.record_count) FROM t.entries GROUP BY 1"))
+    assertThat(
+            readRows(
+                "SELECT status, count(*), sum(data_file.record_count) FROM t.entries GROUP BY 1"))
         .containsExactlyInAnyOrder("1|2|30", "2|6|30");
-    assertThat(readRows("SELECT count(*) FROM t.all_entries WHERE status = 1")).containsExactly("8");
-    assertThat(readRows("SELECT count(*), sum(record_count) FROM t.all_files")).containsExactly("8|60");
+    assertThat(readRows("SELECT count(*) FROM t.all_entries WHERE status = 1"))
+        .containsExactly("8");
+    assertThat(readRows("SELECT count(*), sum(record_count) FROM t.all_files"))
+        .containsExactly("8|60");
   }
 
   @Test
