@@ -79,7 +79,7 @@ class ExportPublisherTest {
             () -> {
               laterThread.start();
               while (laterThread.isAlive() && !isWaitingForLock(laterThread)) {
-                Thread.yield();
+                Thread.onSpinWait();
               }
             });
     laterThread.join();
