@@ -13,3 +13,6 @@ The scan that copies the remaining rows of rewritten files has no filter and is 
 
 `benchmarks/scale/backfills.py` runs 14 backfills, an erasure of another day and an ingest. All committed with the right rows, as `MERGE`,
 as `DELETE` and `INSERT`, and as an overwrite that is read again.
+
+The first version treated any change of the delete manifests as a conflict if a scanned file had deletes. In `examples/nightly`, one of 8 concurrent backfills
+failed, because the rewrite of another day had dropped that day's position deletes from Spark. The scans' own delete files are now compared.

@@ -292,6 +292,59 @@ class DeleteFilesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "position",
+        "shared position",
+        "key",
+        "rollback",
+        "other file",
+        "other file removed"
+      })
+  void readConflictsOnlyWithAChangeOfItsFilesDeletes(String change) {
+    String uri = appendRange(0, 3);
+    String otherUri = appendRange(10, 13);
+    commitDeletes(
+        describePositions(List.of(List.of(otherUri, 0L))).withReferencedDataFile(otherUri).build());
+    commitDeletes(describeKeys("id", List.of(99L)).build());
+    long earlierId = loadMetadata().currentSnapshot().snapshotId();
+    commitDeletes(describePositions(List.of(List.of(uri, 0L))).withReferencedDataFile(uri).build());
+    TableScan scan =
+        warehouse
+            .createCatalog()
+            .findTable("t", null)
+            .planScan(List.of(0), TestWarehouse.createComparison("<", 0, DataType.BIGINT, "5"));
+    TableTarget target = warehouse.createCatalog().planWrite("t", APPEND, SCHEMA, null, true);
+    TransactionRecord record =
+        warehouse.createRecord("a", List.of(scan), warehouse.createUpdate(target));
+
+    switch (change) {
+      case "shared position" -> commitDeletes(describePositions(List.of(List.of(uri, 1L))).build());
+      case "key" -> commitDeletes(describeKeys("id", List.of(1L)).build());
+      case "rollback" ->
+          warehouse.changeMetadata(builder -> builder.setBranchSnapshot(earlierId, "main"));
+      case "other file removed" ->
+          warehouse.commitForeignSnapshot(table -> table.newDelete().deleteFile(otherUri));
+      default -> {
+        String deletedUri = change.equals("position") ? uri : otherUri;
+        commitDeletes(
+            describePositions(List.of(List.of(deletedUri, 1L)))
+                .withReferencedDataFile(deletedUri)
+                .build());
+      }
+    }
+
+    if (change.startsWith("other file")) {
+      assertThat(warehouse.commitRecord(record).isCommitted()).isTrue();
+    } else {
+      TestWarehouse.assertFailure(
+          ErrorCode.COMMIT_CONFLICT,
+          "may change what it read",
+          () -> warehouse.commitRecord(record));
+    }
+  }
+
   /** Returns the URI of the new file. */
   private String appendRange(long start, long end) {
     List<InputFile> oldFiles =

@@ -1,6 +1,8 @@
 package io.lineal.table.commit;
 
 import io.lineal.core.plan.Expression;
+import io.lineal.core.table.DeleteFile;
+import io.lineal.core.table.FileDeletes;
 import io.lineal.core.table.FileList;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.RowAddresses;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Plans each of a job's scans of its target on the snapshot that it read and on the current one. If
- * both give the same files, the job would compute the same rows now. See
+ * both give the same files and deletes, the job would compute the same rows now. See
  * journal/read-validation.md.
  */
 final class ReadValidator {
@@ -38,6 +40,20 @@ final class ReadValidator {
           TableProperties.DELETE_ISOLATION_LEVEL,
           TableProperties.UPDATE_ISOLATION_LEVEL,
           TableProperties.MERGE_ISOLATION_LEVEL);
+
+  /**
+   * A data file with its own deletes. {@code sequenceNumber} is null if no delete applies to it.
+   */
+  private record FileState(
+      String uri, @Nullable Long sequenceNumber, Set<DeleteFile> positionFiles) {
+    static FileState describeFile(InputFile file) {
+      FileDeletes deletes = file.deletes();
+      return deletes == null
+          ? new FileState(file.uri(), null, Set.of())
+          : new FileState(
+              file.uri(), deletes.sequenceNumber(), Set.copyOf(deletes.positionFiles()));
+    }
+  }
 
   private final Store store;
   private final TableMetadata table;
@@ -92,13 +108,16 @@ final class ReadValidator {
   private boolean hasSameFiles(TableScan scan) {
     FileList read = planFiles(scan, readSnapshot);
     FileList current = planFiles(scan, latestSnapshot);
-    if ((read.hasDeletes() || current.hasDeletes())
+    // A file that snapshot isolation ignores may be in a further group, although no delete is new.
+    if (!collectSharedDeletes(read).equals(collectSharedDeletes(current))
         && !listDeleteManifests(readSnapshot).equals(listDeleteManifests(latestSnapshot))) {
       return false;
     }
+    Map<FileState, Long> readCounts = countFiles(read);
+    Map<FileState, Long> currentCounts = countFiles(current);
     return ignoresAddedFiles(scan)
-        ? countFiles(current).entrySet().containsAll(countFiles(read).entrySet())
-        : countFiles(current).equals(countFiles(read));
+        ? currentCounts.entrySet().containsAll(readCounts.entrySet())
+        : currentCounts.equals(readCounts);
   }
 
   /** One commit can combine DELETE, UPDATE and MERGE, so each must have snapshot isolation. */
@@ -109,10 +128,17 @@ final class ReadValidator {
   }
 
   /** A table can list a file twice, and then has its rows twice. */
-  private static Map<String, Long> countFiles(FileList files) {
+  private static Map<FileState, Long> countFiles(FileList files) {
     return files
         .streamFiles()
-        .collect(Collectors.groupingBy(InputFile::uri, Collectors.counting()));
+        .collect(Collectors.groupingBy(FileState::describeFile, Collectors.counting()));
+  }
+
+  /** Returns the files of the delete groups. Their sequence numbers decide where they apply. */
+  private static Set<DeleteFile> collectSharedDeletes(FileList files) {
+    return files.deleteGroups().values().stream()
+        .flatMap(group -> group.files().stream())
+        .collect(Collectors.toSet());
   }
 
   private List<String> listDeleteManifests(@Nullable Snapshot snapshot) {
