@@ -129,6 +129,7 @@ public final class ModelCatalog implements TableCatalog {
               () -> {
                 boolean isApplied = tables.trySwap(name, base, commit.snapshotId(), markers);
                 if (isApplied) {
+                  tables.recordKeptMarkers(otherMarkers);
                   tables.getContents().publishUpdate(record, update, commit);
                 }
                 return isApplied;

@@ -26,6 +26,7 @@ public final class ModelTables {
   private final Map<String, Version> versionsByName = new TreeMap<>();
   private final Contents contents;
   private long lastSnapshotId;
+  private boolean hasPassedMarker;
 
   public ModelTables(Contents contents) {
     this.contents = contents;
@@ -48,6 +49,16 @@ public final class ModelTables {
     versionsByName.put(
         name, new Version(base == null ? 1 : base.number() + 1, snapshotId, markers));
     return true;
+  }
+
+  /** Records the markers that a publication has kept. */
+  void recordKeptMarkers(List<Marker> markers) {
+    hasPassedMarker |= markers.stream().anyMatch(marker -> marker.state() == Marker.State.PREPARED);
+  }
+
+  /** Returns whether a transaction has published a table that another one had prepared. */
+  boolean hasPassedMarker() {
+    return hasPassedMarker;
   }
 
   long allocateSnapshotId() {

@@ -35,6 +35,10 @@ import java.util.function.Supplier;
  */
 public final class TransactionSimulation {
   private static final List<String> TABLE_NAMES = List.of("a", "b", "c", "new");
+
+  /** A model table's UUID is its name, so here the new table is the first to be marked. */
+  private static final List<String> LATE_TABLE_NAMES = List.of("x", "y", "z", "new");
+
   private static final int MAX_ATTEMPT_COUNT = 30;
 
   private final SplittableRandom random;
@@ -72,12 +76,17 @@ public final class TransactionSimulation {
    * @throws Violation if an invariant does not hold
    */
   public Set<String> runSchedule() {
-    TABLE_NAMES.subList(0, 3).forEach(this::appendExternally);
+    return runSchedule(false);
+  }
+
+  /** With {@code racesForNewTable}, more jobs run, and all may create one table. */
+  public Set<String> runSchedule(boolean racesForNewTable) {
+    (racesForNewTable ? LATE_TABLE_NAMES : TABLE_NAMES).subList(0, 3).forEach(this::appendExternally);
     interleaver.setFaultRates(random.nextInt(3) * 0.01, random.nextInt(3) * 0.02);
     link.setErrorRate(random.nextInt(3) * 0.12);
     boolean hasForeignWriter = random.nextInt(3) == 0;
-    List<String> names = TABLE_NAMES.subList(0, random.nextInt(3, 5));
-    for (int index = random.nextInt(2, 6); index > 0; index--) {
+    List<String> names = racesForNewTable ? LATE_TABLE_NAMES : TABLE_NAMES.subList(0, random.nextInt(3, 5));
+    for (int index = random.nextInt(2, 6) + (racesForNewTable ? 2 : 0); index > 0; index--) {
       String jobId = "job" + index;
       interleaver.startProcess(300, () -> runJob(jobId, names));
       if (hasForeignWriter) {
@@ -98,6 +107,9 @@ public final class TransactionSimulation {
           "No operator needed: a transaction is blocked, although all writers respect its markers");
     } else {
       checker.checkRows();
+    }
+    if (tables.hasPassedMarker()) {
+      observations.add("PassedMarker");
     }
     return observations;
   }

@@ -32,6 +32,21 @@ class TransactionSimulationTest {
         .containsKeys(Stream.of(Recovery.values()).map(Recovery::name).toArray(String[]::new));
   }
 
+  @Test
+  void schedulesPassInWhichATransactionOvertakesAnotherOnANewTable() {
+    long overtakingCount =
+        LongStream.range(0, SCHEDULE_COUNT)
+            .parallel()
+            .filter(
+                seed ->
+                    new TransactionSimulation(seed, RemovedSafeguard.NONE)
+                        .runSchedule(true)
+                        .contains("PassedMarker"))
+            .count();
+
+    assertThat(overtakingCount).isPositive();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "SINGLE_DECISION, Decision first",
