@@ -7,7 +7,11 @@ import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.Catalog;
 import io.lineal.planner.explain.Explainer;
+import io.lineal.functions.FunctionRegistry;
+import io.lineal.functions.Functions;
+import io.lineal.testing.faults.workload.FunctionJars;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -139,6 +143,33 @@ class ExceptionRowsTest {
         SALTED_QUERY.replace("rand() * 2", "rand(7) * 1000").replace("SELECT tag,", "SELECT");
 
     givesTheSameRows(true, sql);
+  }
+
+  /** Neither the second scan nor the default row may add a call. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          10500 | SELECT DISTINCT * FROM clicks WHERE count_deterministic(0, id) >= 0
+          10500 | SELECT DISTINCT *, count_deterministic(0, id) FROM clicks
+          10000 | SELECT *, count_deterministic(0, n) FROM (SELECT DISTINCT * FROM clicks) LEFT JOIN orders USING (k)
+          300   | SELECT *, if(n > 0, count_deterministic(0, n), 0) FROM (SELECT DISTINCT * FROM clicks) LEFT JOIN orders USING (k)
+          10000 | SELECT * FROM (SELECT *, count_deterministic(0, k) AS j FROM (SELECT DISTINCT * FROM clicks)) LEFT JOIN orders o ON j = o.k
+          30    | SELECT * FROM (SELECT DISTINCT * FROM clicks) LEFT JOIN (SELECT count_deterministic(0, k) AS k, n FROM orders) USING (k)
+          """)
+  void callsAUserFunctionOncePerRow(int callCount, String sql, @TempDir Path jarDirectory)
+      throws IOException {
+    Path jar =
+        Files.write(jarDirectory.resolve("f.jar"), FunctionJars.createJar(CountingFunctions.class));
+    Functions functions = FunctionRegistry.create(List.of(jar));
+    JobPlan plan =
+        PlanRunner.planQuery(
+            sql, catalog, Map.of("scan.late_materialization", "exceptions"), functions);
+    CountingFunctions.CALL_COUNTS.clear();
+
+    assertThat(PlanRunner.runPlanWithFunctions(plan, functions, 0, directory)).hasSize(10_000);
+    assertThat(CountingFunctions.CALL_COUNTS).isEqualTo(Map.of(0, callCount));
   }
 
   private static List<String> runQuery(JobPlan plan) {
