@@ -81,11 +81,14 @@ public final class TransactionSimulation {
 
   /** With {@code racesForNewTable}, more jobs run, and all may create one table. */
   public Set<String> runSchedule(boolean racesForNewTable) {
-    (racesForNewTable ? LATE_TABLE_NAMES : TABLE_NAMES).subList(0, 3).forEach(this::appendExternally);
+    (racesForNewTable ? LATE_TABLE_NAMES : TABLE_NAMES)
+        .subList(0, 3)
+        .forEach(this::appendExternally);
     interleaver.setFaultRates(random.nextInt(3) * 0.01, random.nextInt(3) * 0.02);
     link.setErrorRate(random.nextInt(3) * 0.12);
     boolean hasForeignWriter = random.nextInt(3) == 0;
-    List<String> names = racesForNewTable ? LATE_TABLE_NAMES : TABLE_NAMES.subList(0, random.nextInt(3, 5));
+    List<String> names =
+        racesForNewTable ? LATE_TABLE_NAMES : TABLE_NAMES.subList(0, random.nextInt(3, 5));
     for (int index = random.nextInt(2, 6) + (racesForNewTable ? 2 : 0); index > 0; index--) {
       String jobId = "job" + index;
       interleaver.startProcess(300, () -> runJob(jobId, names));

@@ -1,0 +1,69 @@
+# An independent check of the transactions and the plan with exception rows
+
+A model that wrote none of this code listed the promises, recorded client histories under faults, and checked them. All verdicts are model-labelled.
+The runs had four cores of a machine whose load average was 60 to 215, so they say nothing about speed, and **P5 was not measured**.
+
+## Promises and rules
+
+| Promise | Rule for the history |
+| --- | --- |
+| P1 | All attempt tags of a job agree, across its tables and its query's result |
+| P2 | Each snapshot and result has DuckDB's row count and checksum |
+| P3 | A snapshot has one job's rows; no read goes back; no file of an ended job stays for 10 minutes, and no committed one disappears |
+| P4 | The status lists exactly the job's snapshots, and never changes after the end. A recorded fault, cancellation or overlapping commit explains each error |
+| Commits are serializable | A replay of a shared table's commits in DuckDB gives each snapshot |
+| Transactions | A job publishes whole groups, and at most one more after a confirmed cancellation |
+| Submission keys | Concurrent and later submits of one key get one job |
+| Exit codes | The command exits with 0 if and only if its job succeeded, unless a signal ended its output |
+| Spark Connect | An action is at most one job, and raises if and only if it did not succeed. Views and properties survive a failover, and a resumed result is complete |
+| DDL | After each create, append, rename or drop, the catalog equals a model; after a failure it is unchanged |
+
+## Histories
+
+Two coordinators and three workers ran in their own network namespace. HTTP, command-line and PySpark clients ran concurrently; PySpark went through a load balancer.
+A reader without Lineal's code read each snapshot. Of the 60,000 realistic clicks, 16 differed from another only in the URL, so each speculation was refuted.
+Two threads killed, paused and partitioned processes, damaged files, and made the catalog's gateway refuse, drop or delay requests. Some leaders were stopped inside a request to the catalog.
+
+| Run | Catalog, store | Jobs | Faults | Scripts with a transaction of several tables | Jobs with a refutation and a lost worker or leader | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | REST, files | 263 | 39 | 55 | 7 | 0 |
+| 2 | REST, MinIO | 196 | 67 | 40 | 4 | 0 |
+| 3 | Directory, files | 394 | 79 | 62 | 15 | 0 |
+| 4, after the fixes below | REST, MinIO | 224 | 70 | 43 | 9 | 0 |
+
+The checker first reported violations in runs 1 and 3 that were its own. Two reference queries left a tie or the order of NULL open; their corrected forms ran from run 2 on.
+It also took the workers' lock files for stray files, PySpark's view queries for unknown jobs, and a cancelled job's last transaction or DDL for a further commit.
+
+Ten further transactions were blocked by a PyIceberg commit between two of their tables, six of them across a leader's kill. `transaction force` and `abandon` ran alone, at once, killed and with a delayed request. The tables always matched the printed outcome.
+
+## Random scripts
+
+About 890 scripts from 73 query shapes ran on a cluster and in DuckDB, with plain, partitioned and sorted writes. Their inputs had 19 formats of identifiers, mixed across files, with up to 30% of the values changed in one character, in length or in letter case.
+Near duplicates differed by NULL against empty text, swapped columns, swapped rows or a moved boundary. About 280 scripts used exception rows, hardly any of them for a table with a sort order, and 128 were refuted. No row differed.
+
+The bugs came from reading the code for premises that the new plan breaks, not from random inputs: the generator had no delete files, and no expression that fails on a wrong count.
+
+## Finds
+
+| Find | Kind | Outcome |
+| --- | --- | --- |
+| [Exception rows restored deleted rows](bugs/tables/exception-rows-restore-deleted-rows.md) | Wrong result | Fixed |
+| [A former leader repeated a rename](bugs/commits/former-leader-repeats-a-rename.md) | Lost change | Fixed |
+| [A speculative attempt caused a data error](bugs/sql/data-error-of-a-speculative-attempt.md) | False failure | Fixed |
+| `transaction force` exited with 0 after a concurrent `abandon`, and conversely | False success | Both now exit with 1 |
+| The batches of a single throttled worker got no alternative | A weaker promise on slow workers | They get a probe until a second worker is throttled. A saturated server still gets one probe at a time, which delays the relief from a slow link by that probe |
+
+## Changed fault tests
+
+| Test | Verdict |
+| --- | --- |
+| `JobLifecycleTest` | One timeout was allowed 5 s instead of 1 s. It passes with 1 s, which is restored |
+| `RandomScheduleTest` | With their fixes removed, seed 706019 fails, and 52163367 no longer does, with or without the refuted speculations of `RandomPlans`. Seeds 52095114 and 52993506 do, and were added. Seed 2345209 passes without its fix, as it did in 0.3.0 |
+| `TransactionSimulationTest` | None of 43,000 schedules passed another transaction's marker. With the new table first in the order, 127 of 29,700 did, without a violation; that variant was added |
+| `SlowServerTest` | The bound of 4 batches became "under half of the unthrottled count". The counts are 9 and 26, so the test shows larger batches, but not one wave |
+| `DirectoryCommitTest`, `ForeignEngineTest`, `RollbackTest`, `JobRetentionTest` | Assertions changed with the protocol. The removed tests of mounts are in `VanishingMountTest`, and those of the progress timeout in `ProgressTimeoutTest`; others tested intents, which no longer exist |
+| `CatalogUpdateFaultTest`, `CommitFaultTest`, `HttpApiTest`, `MountOutageTest`, `NamedFailureTest` | As strict. Each asserts its trigger, by a request count, a latch or an error code |
+
+## Not covered
+
+P5; standalone runs; branches, procedures and exports under faults; deletion vectors; and a catalog that restarts.
