@@ -65,7 +65,7 @@ On 12 million simple clicks, all stages but the last took 13.8, 13.1, 12.0 and 1
 | What remains | Evidence |
 | --- | --- |
 | The shuffle writer | 2.8 s, as before: patterns 0.4, file writes 0.45, and the rest in two passes over each of 11 words per row, packing and copies |
-| A partition beyond a slot's memory | With 1.4 million rows and 256 MiB per core, the find-exceptions stage takes 13.2 s (17.4 before). The mark, the buffer and each join spill the same rows separately. Dividing the task's input once by its partitioning key would replace them all |
+| A partition beyond a slot's memory | With 1.4 million rows and 256 MiB per core, the find-exceptions stage takes 13.2 s (17.4 before). The mark, the buffer and each join spilled the same rows separately. [Subpartitions](subpartitions.md) replace those spills |
 
 ## What did not help
 

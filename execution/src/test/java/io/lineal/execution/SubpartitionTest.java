@@ -45,7 +45,7 @@ class SubpartitionTest {
     TreeGenerator generator = new TreeGenerator(seed, 1000);
     PlanNode root = generator.createTree(generator.random.pick(List.of(1, 2, 3)), false);
     assertSameOutput(
-        generator.stage, root, generator.random.pick(List.of(0L, 100_000L, 200_000L, 200_000L)));
+        generator.stage, root, generator.random.pick(List.of(0L, 50_000L, 100_000L, 100_000L)));
   }
 
   @Test

@@ -31,8 +31,8 @@ public abstract sealed class ColumnBuilder
   }
 
   /** Like {@link #create}, but strings stay packed; see {@link PackingColumnBuilder}. */
-  static ColumnBuilder createPacking(DataType type) {
-    return type.getLayout() == Layout.BYTES ? new PackingColumnBuilder() : create(type);
+  static ColumnBuilder createPacking(DataType type, boolean keepsHashes) {
+    return type.getLayout() == Layout.BYTES ? new PackingColumnBuilder(keepsHashes) : create(type);
   }
 
   public final int getRowCount() {

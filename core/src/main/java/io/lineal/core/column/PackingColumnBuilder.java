@@ -1,5 +1,6 @@
 package io.lineal.core.column;
 
+import io.lineal.core.Heap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,11 +13,24 @@ final class PackingColumnBuilder extends ColumnBuilder {
   private @Nullable PackedStringsBuilder packed;
 
   private boolean hasOnlyNulls = true;
+  private final boolean keepsHashes;
+  private long[] hashes = new long[0];
+
+  /** The length of the prefix of rows whose sources had cached hashes. */
+  private int hashCount;
+
+  PackingColumnBuilder(boolean keepsHashes) {
+    this.keepsHashes = keepsHashes;
+  }
 
   @Override
   public BytesColumn build() {
     if (packed != null) {
-      return new BytesColumn(rowCount, packed.build(), nulls);
+      BytesColumn column = new BytesColumn(rowCount, packed.build(), nulls);
+      if (hashCount == rowCount && keepsHashes) {
+        column.cacheHashes(hashes);
+      }
+      return column;
     }
     return text.build();
   }
@@ -25,6 +39,7 @@ final class PackingColumnBuilder extends ColumnBuilder {
   public void clear() {
     super.clear();
     hasOnlyNulls = true;
+    hashCount = 0;
     text.clear();
     if (packed != null) {
       packed.clearOutliers();
@@ -52,6 +67,10 @@ final class PackingColumnBuilder extends ColumnBuilder {
     PackedStringsBuilder target = chooseForm(values);
     if (target != null && values != null) {
       target.writeRange(rowCount, values, start, count);
+      long[] sourceHashes = reserveHashes(source, count);
+      if (sourceHashes != null) {
+        System.arraycopy(sourceHashes, start, hashes, rowCount, count);
+      }
     } else {
       text.appendRange(source, start, count);
     }
@@ -66,9 +85,26 @@ final class PackingColumnBuilder extends ColumnBuilder {
     PackedStringsBuilder target = chooseForm(values);
     if (target != null && values != null) {
       target.writeRows(rowCount, values, rows, offset, count);
+      long[] sourceHashes = reserveHashes(source, count);
+      if (sourceHashes != null) {
+        LongColumn.gatherValues(sourceHashes, rows, offset, count, hashes, rowCount);
+      }
     } else {
       text.appendRows(source, rows, offset, count);
     }
+  }
+
+  /** Returns the hashes that the caller must copy for {@code count} new rows, or null. */
+  private long @Nullable [] reserveHashes(FlatColumn source, int count) {
+    long[] sourceHashes = ((BytesColumn) source).getCachedHashes();
+    if (!keepsHashes || sourceHashes == null || hashCount != rowCount) {
+      return null;
+    }
+    if (hashes.length < capacity) {
+      hashes = Heap.copyArray(hashes, capacity);
+    }
+    hashCount += count;
+    return sourceHashes;
   }
 
   /** A constant NULL has no form, so it must not decide that of the column. */

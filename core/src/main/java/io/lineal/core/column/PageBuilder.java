@@ -29,7 +29,15 @@ public final class PageBuilder {
    * them separately, so an owner that builds after every append must not read their text.
    */
   public static PageBuilder createPacking(List<DataType> types) {
-    return new PageBuilder(types, ColumnBuilder::createPacking);
+    return new PageBuilder(types, type -> ColumnBuilder.createPacking(type, false));
+  }
+
+  /**
+   * Like {@link #createPacking}, for rows that are hashed later. A packed column keeps its {@link
+   * BytesColumn#getCachedHashes cached hashes} if all its sources have them.
+   */
+  public static PageBuilder createKeepingHashes(List<DataType> types) {
+    return new PageBuilder(types, type -> ColumnBuilder.createPacking(type, true));
   }
 
   public List<DataType> getTypes() {

@@ -127,7 +127,40 @@ class PackedStringsTest {
     }
   }
 
-  private static void appendSomeRows(
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsHashesOnlyIfEveryRowHasOne(int seed) {
+    Random random = new Random(seed * 7919L);
+    PageBuilder builder = PageBuilder.createKeepingHashes(List.of(DataType.STRING));
+    for (int round = 0; round < 6; round++) {
+      builder.clear();
+      List<String> expected = new ArrayList<>();
+      boolean hasAllHashes = true;
+      for (int step = 0; step < 3; step++) {
+        List<String> values = createValues(random, 2 + random.nextInt(200));
+        BytesColumn source = packValues(PATTERNS.getFirst(), values);
+        if (random.nextInt(5) == 0) {
+          hasAllHashes = false;
+        } else {
+          source.cacheHashes(computeHashes(values));
+        }
+        hasAllHashes &= !appendSomeRows(builder, source, values, expected, random);
+        long[] hashes = ((BytesColumn) builder.build().getColumn(0)).getCachedHashes();
+        if (hasAllHashes) {
+          assertThat(hashes).startsWith(computeHashes(expected));
+        } else {
+          assertThat(hashes).isNull();
+        }
+      }
+    }
+  }
+
+  private static long[] computeHashes(List<String> values) {
+    return values.stream().mapToLong(Objects::hashCode).toArray();
+  }
+
+  /** Returns whether it has also appended a NULL row, which has no source. */
+  private static boolean appendSomeRows(
       PageBuilder builder,
       Column source,
       List<String> values,
@@ -143,10 +176,12 @@ class PackedStringsTest {
       builder.appendRows(page, rows, start, rows.length - start);
       IntStream.of(rows).skip(start).forEach(row -> expected.add(values.get(row)));
     }
-    if (random.nextInt(3) == 0) {
+    boolean appendsNull = random.nextInt(3) == 0;
+    if (appendsNull) {
       builder.appendNullRow();
       expected.add(null);
     }
+    return appendsNull;
   }
 
   private static List<String> createValues(Random random, int count) {

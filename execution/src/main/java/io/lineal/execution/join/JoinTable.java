@@ -41,19 +41,28 @@ final class JoinTable {
   boolean loadRows(PeekingSource pages, MemoryReservation reservation) {
     releaseRows();
     // Output pages keep views of the rows, so their arrays cannot be reused.
-    PageBuilder builder = PageBuilder.createPacking(layout.buildTypes);
+    PageBuilder builder = PageBuilder.createKeepingHashes(layout.buildTypes);
+    Page loaded = null;
+    long byteCount = 0;
     boolean hasRoom = true;
     while (hasRoom && pages.hasNextPage()) {
       builder.appendPage(pages.takePage());
+      loaded = builder.build();
+      byteCount = estimateBytes(loaded);
       // The builder may double with the next page.
-      hasRoom = reservation.tryResize(estimateBytes(builder.build()) + builder.getRetainedBytes());
+      hasRoom = reservation.tryResize(byteCount + loaded.getRetainedBytes());
     }
-    reservation.forceResize(estimateBytes(builder.build()));
-    keys = builder.build().selectColumns(layout.buildKeyColumns);
+    if (loaded == null) {
+      loaded = builder.build();
+      byteCount = estimateBytes(loaded);
+    }
+    reservation.forceResize(byteCount);
+    keys = loaded.selectColumns(layout.buildKeyColumns);
     if (layout.emitsNullBuildColumns()) {
       builder.appendNullRow();
+      loaded = builder.build();
     }
-    rows = builder.build();
+    rows = loaded;
     isIndexed = false;
     return !pages.hasNextPage();
   }

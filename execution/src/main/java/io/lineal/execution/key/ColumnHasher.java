@@ -34,10 +34,10 @@ final class ColumnHasher {
    */
   ColumnHasher(DataType type, boolean cachesStringHashes) {
     this.cachesStringHashes = cachesStringHashes;
-    childHashers =
-        type.children().stream()
-            .map(child -> new ColumnHasher(child.type()))
-            .toArray(ColumnHasher[]::new);
+    childHashers = new ColumnHasher[type.children().size()];
+    for (int i = 0; i < childHashers.length; i++) {
+      childHashers[i] = new ColumnHasher(type.children().get(i).type());
+    }
   }
 
   /** Returns one hash per row, in an array that is read-only and valid until the next call. */

@@ -18,7 +18,7 @@ public final class RowHasher {
   }
 
   /** Returns a hasher that leaves the hashes of strings in their column, for later operators. */
-  static RowHasher createCaching(List<DataType> types) {
+  public static RowHasher createCaching(List<DataType> types) {
     return new RowHasher(
         types, types.stream().map(t -> new ColumnHasher(t, true)).toArray(ColumnHasher[]::new));
   }

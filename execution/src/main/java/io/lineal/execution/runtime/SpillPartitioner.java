@@ -63,9 +63,9 @@ public final class SpillPartitioner {
             resources.getMemoryLimitBytes() / 8 / PARTITION_COUNT,
             MIN_BUFFER_BYTES,
             MAX_BUFFER_BYTES);
-    hasher = new RowHasher(Columns.selectTypes(types, keyColumns));
+    hasher = RowHasher.createCaching(Columns.selectTypes(types, keyColumns));
     buffers = new PageBuilder[types.size() < MIN_UNBUFFERED_COLUMN_COUNT ? PARTITION_COUNT : 0];
-    Arrays.setAll(buffers, _ -> PageBuilder.createPacking(types));
+    Arrays.setAll(buffers, _ -> PageBuilder.createKeepingHashes(types));
     Arrays.setAll(files, _ -> resources.createSpillFile());
   }
 
@@ -117,7 +117,7 @@ public final class SpillPartitioner {
       buffers[partition].clear();
     } else {
       pageRowCount = Math.max(MIN_PAGE_ROW_COUNT, Math.min(pageRowCount, page.rowCount() / 2));
-      buffers[partition] = PageBuilder.createPacking(types);
+      buffers[partition] = PageBuilder.createKeepingHashes(types);
     }
   }
 }

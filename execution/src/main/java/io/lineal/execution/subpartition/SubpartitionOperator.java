@@ -22,15 +22,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides the shuffle inputs of a large task by the hash of their {@link SubpartitionKeys}, and
- * runs an operator tree once per subpartition. Rows beyond the reservation are spilled once instead
- * of by each operator, and the operators' hash tables fit the CPU cache. The output has the same
- * rows as without the division.
+ * Divides the shuffle inputs of a task that exceed half of the budget by the hash of their {@link
+ * SubpartitionKeys}, and runs an operator tree once per subpartition. Rows are then spilled once,
+ * instead of by each operator. The output has the same rows as without the division.
  */
 public final class SubpartitionOperator implements Operator {
-  /** Below this size, copying the rows costs more than the cache misses that it avoids. */
-  private static final long MAX_UNDIVIDED_BYTES = 32 << 20;
-
   private static final int MAX_DEPTH = 3;
 
   /** One shuffle read of the tree. */
@@ -132,19 +128,16 @@ public final class SubpartitionOperator implements Operator {
       rows.otherPages = leaf.input.openTask(taskIndex);
       inputs.add(rows);
     }
-    long maxBytes = Math.min(MAX_UNDIVIDED_BYTES, resources.getMemoryLimitBytes() / 4);
     for (Rows rows : inputs) {
-      for (Page page = rows.otherPages.nextPage();
-          page != null;
-          page = rows.otherPages.nextPage()) {
+      PageSource pages = rows.otherPages;
+      for (Page page = pages.nextPage(); page != null; page = pages.nextPage()) {
+        boolean hasRoom = tryReservePage(page);
         rows.addPage(page);
-        if (residentBytes > maxBytes) {
-          if (!isRepeatable.getAsBoolean()) {
-            return runTree(taskIndex, inputs);
-          }
-          long loadedRowCount = countRows(inputs);
-          return runSubpartitions(
-              taskIndex, inputs, Math.max(loadedRowCount, Page.TARGET_ROW_COUNT), 0);
+        if (!hasRoom) {
+          long maxRowCount = Math.max(countRows(inputs) / 2, Page.TARGET_ROW_COUNT);
+          return isRepeatable.getAsBoolean()
+              ? runSubpartitions(taskIndex, inputs, maxRowCount, 0)
+              : runTree(taskIndex, inputs);
         }
       }
       rows.otherPages = PageSource.EMPTY;
@@ -194,13 +187,17 @@ public final class SubpartitionOperator implements Operator {
     return parts;
   }
 
-  /** Half of the budget is left to the operators and the sink. */
-  private boolean tryRetainPage(Leaf leaf, Page page, Rows rows) {
+  /** Half of the budget is left to the operators. */
+  private boolean tryReservePage(Page page) {
     long byteCount = residentBytes + page.getRetainedBytes();
-    if (byteCount > resources.getMemoryLimitBytes() / 2 || !reservation.tryResize(byteCount)) {
+    return byteCount <= resources.getMemoryLimitBytes() / 2 && reservation.tryResize(byteCount);
+  }
+
+  private boolean tryRetainPage(Leaf leaf, Page page, Rows rows) {
+    if (!tryReservePage(page)) {
       return false;
     }
-    PageBuilder copy = PageBuilder.createPacking(leaf.types);
+    PageBuilder copy = PageBuilder.createKeepingHashes(leaf.types);
     copy.reserveRows(page.rowCount());
     copy.appendPage(page);
     rows.addPage(copy.build());
