@@ -31,7 +31,7 @@ Only trees with a mark or a buffer are divided: a plain join streams its probe s
 | 2.4 million, 5 GiB | 1.92 | 2.58 |
 
 Keeping the key's hash with the divided rows, so that the joins do not format and hash it again, gave 4.11 to 3.93 in the first case and 2.75 to 2.72 in the second.
-The last three rows include that change.
+The last three rows include that change. With the final threshold, the first case took 6.66 undivided and 3.84 divided.
 
 **The wrong guess** was that large partitions miss the cache. The first version divided every input above 32 MiB. But an undivided partition of 2.4 million rows costs no more per row than one of 0.36 million,
 presumably because bit filters keep most rows out of the hash tables. The division costs about 90 ns per row, so it now starts at half of the budget.
