@@ -57,8 +57,7 @@ public final class SubpartitionKeys {
     return switch (plan) {
       case PlanNode.ShuffleRead read ->
           IntStream.range(0, read.outputTypes().size())
-              .mapToObj(
-                  column -> new Key(new IdentityHashMap<>(Map.of(read, column)), Set.of(column)))
+              .mapToObj(column -> createKey(read, column))
               .toList();
       case PlanNode.BufferRead _ -> bufferKeys;
       case PlanNode.Buffer node -> {
@@ -93,6 +92,12 @@ public final class SubpartitionKeys {
       case PlanNode.Join node -> findJoinKeys(node, bufferKeys);
       default -> List.of();
     };
+  }
+
+  private static Key createKey(PlanNode.ShuffleRead read, int column) {
+    IdentityHashMap<PlanNode.ShuffleRead, Integer> columnsByRead = new IdentityHashMap<>();
+    columnsByRead.put(read, column);
+    return new Key(columnsByRead, Set.of(column));
   }
 
   private static List<Key> findGroupKeys(
