@@ -30,6 +30,7 @@ Two threads killed, paused and partitioned processes, damaged files, and made th
 | 2 | REST, MinIO | 196 | 67 | 40 | 4 | 0 |
 | 3 | Directory, files | 394 | 79 | 62 | 15 | 0 |
 | 4, after the fixes below | REST, MinIO | 224 | 70 | 43 | 9 | 0 |
+| 5, after them too | Directory, files | 415 | 39 | 59 | 13 | 0 |
 
 The checker first reported violations in runs 1 and 3 that were its own. Two reference queries left a tie or the order of NULL open; their corrected forms ran from run 2 on.
 It also took the workers' lock files for stray files, PySpark's view queries for unknown jobs, and a cancelled job's last transaction or DDL for a further commit.
