@@ -165,6 +165,43 @@ class OwnershipTest {
     assertThat(cluster.getStage(2).completedTaskCount()).isEqualTo(TASK_COUNT);
   }
 
+  /** An owner that has the slices would never read the checkpoint, so no quorum would form. */
+  @Test
+  void aReportOfADamagedCheckpointDropsThePrefetches() {
+    PlanBuilder plan =
+        new PlanBuilder(TASK_COUNT)
+            .setSetting("checkpoint", "always")
+            .setSetting("checkpoint.target", "store");
+    plan.addStage(DETERMINISTIC).setEstimatedBytes(TASK_COUNT * TASK_BYTES);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    cluster.submitJob(plan);
+    Assignment producer = cluster.assignments.getFirst();
+    completeBatches(assignment -> assignment.getStageId() == 1, TASK_BYTES);
+    cluster.completeCheckpoints();
+    cluster.advanceTime(250);
+    assertThat(getPrefetchedRanges(1).values())
+        .hasSize(3)
+        .allMatch(range -> range.getTaskCount() > 0);
+
+    Assignment reader = cluster.assignments.getFirst();
+    cluster.sendMessage(
+        reader.workerId(),
+        new WorkerMessage.FetchFailed(
+            reader.getBatch(),
+            producer.getBatch(),
+            null,
+            WorkerMessage.FetchError.CHECKPOINT_DAMAGED));
+    cluster.advanceTime(250);
+
+    assertThat(cluster.getCommands(Command.SendMessage.class))
+        .filteredOn(
+            send ->
+                send.message() instanceof CoordinatorMessage.PrefetchPartitions prefetch
+                    && prefetch.partitions().getTaskCount() == 0)
+        .flatExtracting(Command.SendMessage::connectionIds)
+        .containsExactlyInAnyOrder(1L, 2L, 3L);
+  }
+
   @Test
   void newWorkersTakeTheEndsOfTheOwnersRanges() {
     submitJob(DETERMINISTIC);
