@@ -13,6 +13,8 @@ A read now reports every damaged checkpoint of its input before it fails. With a
 | Before | 15, 12 | 25, 35 | 31, 32 |
 | After | 3, 5 | 22, 30 | 22, 26 |
 
-Each input still needs a quorum of failed batches. A failed restore could count as a report; that was not built.
+**The test still fails on starved cores.** With this fix, on two cores that builds and tests shared, three jobs exceeded 10 minutes and succeeded after 744 to 914 s.
+Their repairs continued throughout, among about 25 kills of several workers and 12 failovers. Each input still needs a quorum of failed batches, and a new leader forgets the reports.
+A failed restore could count as a report; that was not built.
 
 Test: `ShuffleFailureTest.oneReadReportsEveryDamagedCheckpoint`.
