@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import io.lineal.table.commit.IcebergCatalog;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
@@ -166,6 +167,7 @@ public final class JobCleaner {
     List<String> deletedUris = new ArrayList<>();
     if (!candidateUris.isEmpty() || !creationUris.isEmpty()) {
       transactions.closeTransactions();
+      transactions.adoptPublishedUpdates(new IcebergCatalog(store));
     }
     if (targets.stream()
         .allMatch(

@@ -84,6 +84,24 @@ abstract class TransactionContract extends RestoredStateContract {
   }
 
   @Test
+  void cleanupDeletesTheOtherAttemptsOnceADelayedRequestHasApplied() {
+    TransactionRecord record = stageAppend();
+    PendingCommit delayed = new PendingCommit(warehouse.store, record);
+    String otherRecordUri = new PendingCommit(warehouse.store, record).getCommit().recordUri();
+    List<TableTarget> targets = List.of(record.updates().getFirst().target());
+    warehouse.cleanJob("b", targets, List.of());
+    assertThat(warehouse.store.findObject(otherRecordUri)).isNotNull();
+
+    assertThat(delayed.trySend()).isTrue();
+    warehouse.cleanJob("b", targets, List.of());
+
+    assertThat(warehouse.store.findObject(otherRecordUri)).isNull();
+    assertThat(warehouse.readIds()).containsExactlyInAnyOrder(1L, 2L);
+    assertThat(warehouse.openMaintenance().verifySnapshot(null).problems()).isEmpty();
+    assertThat(delayed.resolve().commits()).containsExactly(delayed.getCommit());
+  }
+
+  @Test
   void metadataChangeAddsNoSnapshotAndExcludesACommitOnTheSameVersion() {
     PendingCommit append = new PendingCommit(warehouse.store, stageAppend());
     PendingCommit change =

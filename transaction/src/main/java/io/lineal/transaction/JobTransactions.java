@@ -14,13 +14,15 @@ import java.util.List;
  * tell, because it may be a copy or a restored backup.
  */
 public final class JobTransactions {
+  private record UndecidedUpdate(String transactionId, TableUpdate update) {}
+
   private static final System.Logger LOGGER = System.getLogger(JobTransactions.class.getName());
 
   private final Store store;
   private final List<String> uris;
   private final boolean isLogComplete;
   private final List<TableCommit> commits;
-  private final List<TableUpdate> undecidedUpdates = new ArrayList<>();
+  private final List<UndecidedUpdate> undecidedUpdates = new ArrayList<>();
   private boolean isClosed;
 
   /** {@code isLogComplete} tells that only a live copy of the log can have made other commits. */
@@ -94,13 +96,33 @@ public final class JobTransactions {
       commits.addAll(outcome.commits());
     }
     if (outcome == null || !outcome.undecidedTableNames().isEmpty()) {
-      directory.getRecord().updates().stream()
+      TransactionRecord record = directory.getRecord();
+      record.updates().stream()
           .filter(
               update ->
                   outcome == null || outcome.undecidedTableNames().contains(update.target().name()))
-          .forEach(undecidedUpdates::add);
+          .forEach(update -> undecidedUpdates.add(new UndecidedUpdate(record.getId(), update)));
     }
     return outcome == null || outcome.isCommitted();
+  }
+
+  /**
+   * Counts the undecided updates that their tables have as commits. A delayed request can apply
+   * after its job has ended, and only a later job on that table would write the outcome. Once one
+   * request has applied, no other one of the transaction can.
+   */
+  public void adoptPublishedUpdates(TableCatalog catalog) {
+    for (UndecidedUpdate undecided : List.copyOf(undecidedUpdates)) {
+      try {
+        TableCommit commit = catalog.loadTable(undecided.update().target()).findCommit(undecided.transactionId());
+        if (commit != null) {
+          commits.add(commit);
+          undecidedUpdates.remove(undecided);
+        }
+      } catch (LinealException e) {
+        LOGGER.log(System.Logger.Level.WARNING, "Keeping the files of an undecided update: " + e.getMessage());
+      }
+    }
   }
 
   public List<TableCommit> listCommits(TableTarget target) {
@@ -110,6 +132,7 @@ public final class JobTransactions {
   /** Returns the updates of {@code target} that may have applied, or still can. */
   public List<TableUpdate> listUndecidedUpdates(TableTarget target) {
     return undecidedUpdates.stream()
+        .map(UndecidedUpdate::update)
         .filter(update -> update.target().name().equalsIgnoreCase(target.name()))
         .toList();
   }

@@ -1,0 +1,8 @@
+# The attempts of a commit with an unknown outcome stayed
+
+`CommitFaultHarnessTest` found 133 stray metadata files. A gateway had delayed a job's first commit request and refused 30 further ones, so the job ended with `OUTCOME_UNKNOWN`, and cleanup kept the files of all attempts.
+The delayed request then applied. Only a later job on that table would have written the outcome; by the code, the run can have had none.
+
+Cleanup now loads the table of an undecided update. If the table has the transaction's commit, no other request can apply, and cleanup treats the update as committed.
+
+Test: `TransactionContract.cleanupDeletesTheOtherAttemptsOnceADelayedRequestHasApplied`.
