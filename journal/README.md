@@ -71,6 +71,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [last-stage](last-stage.md) | The main job's lookup and write |
 | [dataframes](dataframes.md) | One analyzer for DataFrames and SQL |
 | [spark-connect-server](spark-connect-server.md) | A Spark Connect server that survives its leader |
+| [subpartitions](subpartitions.md) | Spilling a task's input once for all its operators |
 
 ## Shuffle and I/O
 
@@ -137,3 +138,4 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [test-runner](test-runner.md) | Running the tests of all modules from one queue |
 | [checks-of-commit-faults](checks-of-commit-faults.md) | Commit faults and progress in the checkers |
 | [promises-stated-more-narrowly](promises-stated-more-narrowly.md) | Five statements about tables that changed in release 0.3.0 |
+| [independent-check](independent-check.md) | Client histories, random scripts and changed fault tests, checked by a model that wrote none of the code |

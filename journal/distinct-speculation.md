@@ -34,6 +34,8 @@ Rows that agree in an identifier, a timestamp and five further columns almost al
 
 The check's cost in the last stage was below the noise. The 0.6 million additional rows for survivors and their extra column cost 9 MB of shuffle.
 
+With one added row that refutes it, the job took 201, 210 and 193 CPU s, against 119, 108 and 90 with `never`, on two workers of a loaded machine. So a refutation costs 1.9 times the exact job.
+
 ## What remains
 
 A verified attempt could also shorten the digest, since a collision only causes a restart. One word instead of two would take 14% from the shuffle of keys, about 2% of all bytes that the job moves.

@@ -1,6 +1,5 @@
 package io.lineal.table;
 
-import io.lineal.table.commit.IcebergCatalog;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
@@ -14,6 +13,7 @@ import io.lineal.storage.StoreErrors;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.AtomicFiles;
 import io.lineal.table.commit.ConsistencyRecord;
+import io.lineal.table.commit.IcebergCatalog;
 import io.lineal.table.commit.PendingCreations;
 import io.lineal.table.commit.RecordCopies;
 import io.lineal.table.iceberg.DirectoryCatalog;

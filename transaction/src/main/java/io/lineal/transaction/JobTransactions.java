@@ -114,13 +114,16 @@ public final class JobTransactions {
   public void adoptPublishedUpdates(TableCatalog catalog) {
     for (UndecidedUpdate undecided : List.copyOf(undecidedUpdates)) {
       try {
-        TableCommit commit = catalog.loadTable(undecided.update().target()).findCommit(undecided.transactionId());
+        TableCommit commit =
+            catalog.loadTable(undecided.update().target()).findCommit(undecided.transactionId());
         if (commit != null) {
           commits.add(commit);
           undecidedUpdates.remove(undecided);
         }
       } catch (LinealException e) {
-        LOGGER.log(System.Logger.Level.WARNING, "Keeping the files of an undecided update: " + e.getMessage());
+        LOGGER.log(
+            System.Logger.Level.WARNING,
+            "Keeping the files of an undecided update: " + e.getMessage());
       }
     }
   }

@@ -57,7 +57,7 @@ class WorkerLossTest {
   void recomputesOrRollsBackWithoutCheckpoints(int stageNumber) throws Exception {
     KilledRun run = runAndCheckOutput(stageNumber, "never");
     // The other workers may have drawn the first half of the salts, so that the kill loses none.
-    // In the last stage, they may have prefetched the input of all remaining tasks.
+    // In the last stage, only tasks whose owners have prefetched their input may remain.
     boolean mayLoseNothing = stageNumber == SALT || stageNumber == WRITE;
     for (int count = 1; count < 3 && mayLoseNothing && !hasRepeatedSaltTasks(run); count++) {
       run = runAndCheckOutput(stageNumber, "never");
