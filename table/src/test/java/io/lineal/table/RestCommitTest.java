@@ -20,6 +20,7 @@ import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
+import io.lineal.table.commit.IcebergCatalog;
 import io.lineal.table.commit.RecordCopies;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.RestCatalog;
@@ -397,7 +398,7 @@ class RestCommitTest extends TransactionContract {
     DataFile file = warehouse.stageFile(target, "a", 1);
     TableCommit commit = warehouse.commitFiles(target, "a", file);
     warehouse.store.deleteObjects(List.of(commit.recordUri()));
-    renameTable();
+    renameTable("t", "old");
     warehouse.commitRow(CREATE, "b", 2);
 
     assertThat(warehouse.cleanJob("a", List.of(target), List.of(commit))).isZero();
@@ -416,7 +417,7 @@ class RestCommitTest extends TransactionContract {
               RecordCopies.getCopyDirectory(JobLayout.getMetadataDirectory(target, "a")));
       writeMetadataFile(target);
     }
-    renameTable();
+    renameTable("t", "old");
     warehouse.getCommits("a").clear();
     if (reusesName) {
       warehouse.commitRow(CREATE, "b", 2);
@@ -471,7 +472,7 @@ class RestCommitTest extends TransactionContract {
     new JobCleaner(warehouse.store)
         .deleteDirectory(
             RecordCopies.getCopyDirectory(JobLayout.getMetadataDirectory(target, "a")));
-    renameTable();
+    renameTable("t", "old");
     warehouse.commitRow(CREATE, "c", 3);
 
     assertThat(warehouse.cleanJob("a", List.of(target), List.of())).isZero();
@@ -492,7 +493,7 @@ class RestCommitTest extends TransactionContract {
     warehouse.commitRow(APPEND, "b", 2);
     expireHistory();
     writeMetadataFile(warehouse.planWrite(APPEND));
-    renameTable();
+    renameTable("t", "old");
     TableTarget target = warehouse.planWrite(CREATE);
     DataFile unusedFile = warehouse.stageFile(target, "c", 9);
     TableCommit commit = warehouse.commitFiles(target, "c", warehouse.stageFile(target, "c", 3));
@@ -521,7 +522,7 @@ class RestCommitTest extends TransactionContract {
     if (hasMetadataFiles) {
       writeMetadataFile(target);
     }
-    renameTable();
+    renameTable("t", "old");
     warehouse.commitRow(CREATE, "b", 2);
     if (hasMetadataFiles) {
       writeMetadataFile(target);
@@ -669,7 +670,7 @@ class RestCommitTest extends TransactionContract {
     proxy = new FaultyProxy(server.getUrl());
     warehouse = new TestWarehouse(new MemoryStore(), proxy.getUrl() + "?namespace=analytics");
     warehouse.commitRow(CREATE, "a", 1);
-    renameTable();
+    renameTable("t", "old");
     WarehouseCatalog catalog =
         new WarehouseCatalog(
             warehouse.store,
@@ -701,12 +702,43 @@ class RestCommitTest extends TransactionContract {
            "representations": [{"type": "sql", "sql": "SELECT 1", "dialect": "spark"}]}}""");
   }
 
-  private void renameTable() throws Exception {
+  @Test
+  void cleanupKeepsATableWhoseNameAnotherTableOfItsTransactionHasTaken() throws Exception {
+    TableTarget first = warehouse.planWrite(CREATE);
+    TableTarget second =
+        warehouse.createCatalog().planWrite("u", CREATE, TestWarehouse.SCHEMA, null, false);
+    DataFile file = warehouse.stageFile(second, "a", 2);
+    var update = warehouse.createUpdate(second, file);
+    var record =
+        warehouse.createRecord(
+            "a",
+            List.of(),
+            warehouse.createUpdate(first, warehouse.stageFile(first, "a", 1)),
+            update);
+    assertThat(new PendingCommit(warehouse.store, record).trySend()).isTrue();
+    assertThat(
+            new IcebergCatalog(warehouse.store)
+                .loadTable(second)
+                .stageUpdate(record, update, List.of(), false)
+                .tryCommit())
+        .isTrue();
+    renameTable("u", "old");
+    renameTable("t", "u");
+
+    int deletedCount = warehouse.cleanJob("a", List.of(first, second), List.of());
+
+    assertThat(warehouse.store.findObject(file.uri()))
+        .as("deletedCount=" + deletedCount)
+        .isNotNull();
+  }
+
+  private void renameTable(String source, String destination) throws Exception {
     postRequest(
         "tables/rename",
         """
-        {"source": {"namespace": ["analytics"], "name": "t"},
-         "destination": {"namespace": ["analytics"], "name": "old"}}""");
+        {"source": {"namespace": ["analytics"], "name": "%s"},
+         "destination": {"namespace": ["analytics"], "name": "%s"}}"""
+            .formatted(source, destination));
   }
 
   private static void assertBlocked(PendingCommit pending) {
@@ -741,6 +773,6 @@ class RestCommitTest extends TransactionContract {
 
   @Override
   void hideTable() throws Exception {
-    renameTable();
+    renameTable("t", "old");
   }
 }

@@ -8,6 +8,7 @@ import io.lineal.storage.Store;
 import io.lineal.storage.StoreErrors;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * What the transactions of an ended job allow one cleanup pass to delete. The job's log cannot
@@ -114,9 +115,16 @@ public final class JobTransactions {
   public void adoptPublishedUpdates(TableCatalog catalog) {
     for (UndecidedUpdate undecided : List.copyOf(undecidedUpdates)) {
       try {
-        TableCommit commit =
-            catalog.loadTable(undecided.update().target()).findCommit(undecided.transactionId());
-        if (commit != null) {
+        TableTarget target = undecided.update().target();
+        LoadedTable table = catalog.loadTable(target);
+        Marker marker = table.findMarker(undecided.transactionId());
+        TableCommit commit = marker == null ? null : table.findCommit(undecided.transactionId());
+        // After renames, the name can denote another table of the same transaction.
+        if (marker != null
+            && commit != null
+            && commit.equals(marker.commit())
+            && commit.isTo(target)
+            && Objects.equals(marker.tableUuid(), table.findUuid())) {
           commits.add(commit);
           undecidedUpdates.remove(undecided);
         }
