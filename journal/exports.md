@@ -24,7 +24,17 @@ and a publisher deletes only what it has listed before that check.
 - A delayed deletion removed the `_SUCCESS` of the finished export. No condition on a deletion is portable, so a publisher that has deleted it now writes it again once the current export is published.
 
 A copy that has read its source cannot be revoked, and neither can the write of `_SUCCESS`. Two jobs of one leader could therefore mix their files, so a process now serializes its publishers by directory.
-Between processes this is a known issue. Multipart uploads, which a later publisher can abort, would be a fence; they were not tried.
+Between processes this stayed a known wrong result until every write to the destination became revocable:
+
+| Option | Verdict |
+| --- | --- |
+| A durable claim on the directory | Rejected by reasoning: a dead owner cannot be told from a paused one, so the claim needs an operator or is no fence |
+| Multipart uploads that a later publisher lists and aborts | Rejected: MinIO documents that it lists uploads only by their exact key |
+| Uploads whose ids are recorded beside the staging table, and on files a hidden sibling and a rename | Chosen. A file costs three requests in place of one, and the old export stays readable while the bytes are copied |
+
+The fence assumes that a store orders the completion and the abort of one upload. That was tested on MinIO only.
+A deletion still cannot be revoked, so a paused and then killed publisher can remove a later `_SUCCESS`; the rows are then right and a reader waits.
+Reading the code also showed that the hard link failed for a destination that is a mount point, which now gets a copy.
 
 ## Comparison with Spark
 

@@ -45,6 +45,20 @@ public final class MemoryStore implements Store {
   }
 
   @Override
+  public synchronized void completeWrite(PendingWrite write) {
+    StoredObject object = objects.remove(write.id());
+    if (object == null) {
+      throw ObjectChangedException.createForMissingObject(write.id());
+    }
+    objects.put(write.uri(), createObject(write.uri(), object.content()));
+  }
+
+  @Override
+  public synchronized void revokeWrite(PendingWrite write) {
+    objects.remove(write.id());
+  }
+
+  @Override
   public boolean putIfAbsent(String uri, byte[] content) {
     return objects.putIfAbsent(uri, createObject(uri, content.clone())) == null;
   }

@@ -128,6 +128,26 @@ public final class MountedStore implements Store {
   }
 
   @Override
+  public PendingWrite prepareWrite(String uri, byte[] content) {
+    return runRequest(List.of(uri), () -> delegate.prepareWrite(uri, content));
+  }
+
+  @Override
+  public PendingWrite prepareCopy(String sourceUri, String targetUri) {
+    return runRequest(List.of(targetUri), () -> delegate.prepareCopy(sourceUri, targetUri));
+  }
+
+  @Override
+  public void completeWrite(PendingWrite write) {
+    runAction(List.of(write.uri()), () -> delegate.completeWrite(write));
+  }
+
+  @Override
+  public void revokeWrite(PendingWrite write) {
+    runAction(List.of(write.uri()), () -> delegate.revokeWrite(write));
+  }
+
+  @Override
   public boolean putIfAbsent(String uri, byte[] content) {
     return runWrite(uri, () -> new Write(uri, delegate.putIfAbsent(uri, content))).isCreated();
   }

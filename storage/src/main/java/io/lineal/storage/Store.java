@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,9 @@ public interface Store extends RangeReader {
 
   /** A part of a recursive listing; {@code nextToken} is null after the last one. */
   record ObjectPage(List<ObjectInfo> objects, @Nullable String nextToken) {}
+
+  /** A write that has not created {@code uri} yet. Any process can complete or revoke it. */
+  record PendingWrite(String uri, String id) {}
 
   /** Returns the whole object, or null if it does not exist. */
   byte @Nullable [] readObject(String uri);
@@ -50,6 +54,40 @@ public interface Store extends RangeReader {
       throw ObjectChangedException.createForMissingObject(sourceUri);
     }
     putObject(targetUri, List.of(ByteBuffer.wrap(content)));
+  }
+
+  /**
+   * Transfers the content of a {@link #putObject}, which {@link #completeWrite} applies. Unlike a
+   * plain request, whose sender may pause at any time, it can be fenced by {@link #revokeWrite}.
+   * Unless the store has multipart uploads, the content waits in a hidden sibling of {@code uri}.
+   */
+  default PendingWrite prepareWrite(String uri, byte[] content) {
+    PendingWrite write = createPendingWrite(uri);
+    putObject(write.id(), List.of(ByteBuffer.wrap(content)));
+    return write;
+  }
+
+  /** Like {@link #prepareWrite}, for a {@link #copyObject}. */
+  default PendingWrite prepareCopy(String sourceUri, String targetUri) {
+    PendingWrite write = createPendingWrite(targetUri);
+    copyObject(sourceUri, write.id());
+    return write;
+  }
+
+  /** Throws {@link ObjectChangedException} if the write was revoked, or maybe already completed. */
+  default void completeWrite(PendingWrite write) {
+    throw new UnsupportedOperationException(getClass().getName() + " cannot complete a write");
+  }
+
+  /** After the return, the write has either created its object or never will. */
+  default void revokeWrite(PendingWrite write) {
+    deleteObjects(List.of(write.id()));
+  }
+
+  private static PendingWrite createPendingWrite(String uri) {
+    String directoryUri = uri.substring(0, uri.lastIndexOf('/'));
+    return new PendingWrite(
+        uri, "%s/.lineal-%s.pending".formatted(directoryUri, UUID.randomUUID()));
   }
 
   /** Atomically and durably creates an object. Returns false if it exists, maybe from our retry. */

@@ -63,6 +63,26 @@ public final class Stores implements Store, AutoCloseable {
   }
 
   @Override
+  public PendingWrite prepareWrite(String uri, byte[] content) {
+    return selectStore(uri).prepareWrite(uri, content);
+  }
+
+  @Override
+  public PendingWrite prepareCopy(String sourceUri, String targetUri) {
+    return selectStore(targetUri).prepareCopy(sourceUri, targetUri);
+  }
+
+  @Override
+  public void completeWrite(PendingWrite write) {
+    selectStore(write.uri()).completeWrite(write);
+  }
+
+  @Override
+  public void revokeWrite(PendingWrite write) {
+    selectStore(write.uri()).revokeWrite(write);
+  }
+
+  @Override
   public boolean putIfAbsent(String uri, byte[] content) {
     return selectStore(uri).putIfAbsent(uri, content);
   }

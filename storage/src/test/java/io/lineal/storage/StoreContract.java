@@ -45,6 +45,27 @@ abstract class StoreContract {
   }
 
   @Test
+  void pendingWriteAppliesOnlyIfItIsCompletedBeforeItsRevocation() {
+    store.putObject(root + "/staged/a +ü", wrapText("rows"));
+    Store.PendingWrite copy = store.prepareCopy(root + "/staged/a +ü", root + "/out/copy");
+    Store.PendingWrite repetition = store.prepareCopy(root + "/staged/a +ü", root + "/out/copy");
+    Store.PendingWrite empty = store.prepareWrite(root + "/out/empty", new byte[0]);
+    Store.PendingWrite revoked = store.prepareWrite(root + "/out/revoked", new byte[1]);
+    assertThat(store.findObject(copy.uri())).isNull();
+
+    List.of(copy, repetition, empty).forEach(store::completeWrite);
+    List.of(copy, revoked, revoked).forEach(store::revokeWrite);
+
+    assertThatThrownBy(() -> store.completeWrite(revoked))
+        .isInstanceOf(ObjectChangedException.class);
+    assertThat(store.listObjects(root + "/out"))
+        .extracting(Store.ObjectInfo::uri)
+        .containsExactly(copy.uri(), empty.uri());
+    assertThat(store.readObject(copy.uri())).asString(StandardCharsets.UTF_8).isEqualTo("rows");
+    assertThat(store.readObject(empty.uri())).isEmpty();
+  }
+
+  @Test
   void storesEmptyAndLargeObjects() {
     byte[] content = new byte[3_000_001];
     new Random(1).nextBytes(content);

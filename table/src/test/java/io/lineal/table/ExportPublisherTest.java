@@ -1,12 +1,14 @@
 package io.lineal.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.ExportFormat;
 import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.MemoryStore;
+import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.Uris;
@@ -16,11 +18,10 @@ import io.lineal.testsupport.KnownIssue;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -69,78 +70,80 @@ class ExportPublisherTest {
         isAtomic, target -> new ExportPublisher(store, target).publishExport(), 10);
   }
 
-  @Test
-  void exportsOfOneProcessNeverMixTheirFiles() throws InterruptedException {
-    Thread laterThread =
-        new Thread(() -> new ExportPublisher(store, commitExport(20)).publishExportSerially());
+  /** The earlier publisher is killed right after its delayed write, so it can repair nothing. */
+  @ParameterizedTest
+  @ValueSource(strings = {".csv", "_SUCCESS"})
+  void delayedWriteDoesNotJoinALaterExport(String suffix) {
+    delayRequest("completeWrite", suffix, () -> publishExport(commitExport(20)));
 
-    List<Long> ids =
-        readIdsAfterDelayedCopy(
-            () -> {
-              laterThread.start();
-              while (laterThread.isAlive() && !isWaitingForLock(laterThread)) {
-                Thread.onSpinWait();
-              }
-            });
-    laterThread.join();
-
-    assertThat(ids).containsExactly(10L);
     assertThat(readIds()).containsExactly(20L, 21L);
     assertThat(store.findObject(uri + "/_SUCCESS")).isNotNull();
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "Two processes, such as standalone runs or a paused leader and its successor, [export](exports.md#publication) to one directory at once with `atomic 'false'`",
-      effect =
-          "A delayed write can add an earlier export's file, or `_SUCCESS` too soon, until the earlier process ends its publication; if that is killed, until the next export")
-  @ExpectedToFail(
-      value = "An object store cannot revoke a write that is in flight",
-      withExceptions = AssertionError.class)
-  void exportsOfTwoProcessesNeverMixTheirFiles() {
-    List<Long> ids =
-        readIdsAfterDelayedCopy(() -> new ExportPublisher(store, commitExport(20)).publishExport());
+  void delayedWriteDoesNotMarkAnIncompleteExportAsSuccessful() {
+    delayRequest(
+        "completeWrite",
+        "_SUCCESS",
+        () ->
+            assertThrows(
+                Kill.class,
+                new ExportPublisher(
+                        killAfterRequest("completeWrite", ".csv", () -> {}), commitExport(20))
+                    ::publishExport));
 
-    assertThat(ids.stream().map(id -> id / 10).distinct()).hasSize(1);
+    assertThat(readIds()).isNotEmpty().doesNotContain(10L);
+    assertThat(store.findObject(uri + "/_SUCCESS")).isNull();
   }
 
-  /**
-   * Exports the file 10, and runs {@code interruption} between the read and the write of its copy.
-   */
-  private List<Long> readIdsAfterDelayedCopy(Runnable interruption) {
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A process that [exports](exports.md#publication) with `atomic 'false'` pauses while another exports to that directory, and is then killed",
+      effect = "The directory has the complete later export, but no `_SUCCESS` until the next one")
+  @ExpectedToFail(
+      value = "An object store cannot revoke a deletion that is in flight",
+      withExceptions = AssertionError.class)
+  void delayedDeletionKeepsTheSuccessFileOfALaterExport() {
+    delayRequest("deleteObjects", "_SUCCESS", () -> publishExport(commitExport(20)));
+
+    assertThat(store.findObject(uri + "/_SUCCESS")).isNotNull();
+  }
+
+  private void publishExport(TableTarget target) {
+    new ExportPublisher(store, target).publishExportSerially();
+  }
+
+  /** Exports the file 10, and runs {@code interruption} while one request is in flight. */
+  private void delayRequest(String methodName, String uriPart, Runnable interruption) {
     store = new MemoryStore();
     uri = "s3://bucket/out";
-    List<Long> ids = new ArrayList<>();
-    InvocationHandler handler =
-        (_, method, arguments) -> {
-          if (!method.getName().equals("copyObject") || !ids.isEmpty()) {
-            try {
-              return method.invoke(store, arguments);
-            } catch (InvocationTargetException e) {
-              throw e.getCause();
-            }
-          }
-          byte[] content = store.readObject((String) arguments[0]);
-          interruption.run();
-          store.putObject((String) arguments[1], List.of(ByteBuffer.wrap(content)));
-          ids.addAll(readIds());
-          return null;
-        };
-    Store delayed =
-        (Store)
-            Proxy.newProxyInstance(
-                Store.class.getClassLoader(), new Class<?>[] {Store.class}, handler);
-    new ExportPublisher(delayed, commitExport(10, 1)).publishExportSerially();
-    return ids;
+    Store delayed = killAfterRequest(methodName, uriPart, interruption);
+    assertThrows(Kill.class, new ExportPublisher(delayed, commitExport(10, 1))::publishExport);
   }
 
-  private static boolean isWaitingForLock(Thread thread) {
-    StackTraceElement[] frames = thread.getStackTrace();
-    return Stream.of(frames).anyMatch(frame -> frame.getMethodName().equals("lock"))
-        && Stream.of(frames)
-            .noneMatch(frame -> frame.getMethodName().matches("publishExport|commitExport"));
+  private Store killAfterRequest(String methodName, String uriPart, Runnable interruption) {
+    AtomicBoolean isKilled = new AtomicBoolean();
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (isKilled.get()) {
+            throw new Kill();
+          }
+          if (!method.getName().equals(methodName) || !arguments[0].toString().contains(uriPart)) {
+            return method.invoke(store, arguments);
+          }
+          isKilled.set(true);
+          interruption.run();
+          try {
+            method.invoke(store, arguments);
+          } catch (InvocationTargetException e) {
+            assertThat(e).hasCauseInstanceOf(ObjectChangedException.class);
+          }
+          throw new Kill();
+        };
+    return (Store)
+        Proxy.newProxyInstance(Store.class.getClassLoader(), new Class<?>[] {Store.class}, handler);
   }
 
   private void interruptEachRequest(

@@ -35,6 +35,7 @@ import io.lineal.transaction.TransactionContext;
 import io.lineal.transaction.TransactionOwner;
 import io.lineal.transaction.TransactionRecord;
 import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -77,7 +78,11 @@ class TestWarehouse {
     InvocationHandler handler =
         (_, method, arguments) -> {
           interceptor.accept(String.valueOf(arguments[0]));
-          return method.invoke(store, arguments);
+          try {
+            return method.invoke(store, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
         };
     return new TestWarehouse(
         (Store)

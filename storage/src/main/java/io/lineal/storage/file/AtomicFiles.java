@@ -4,6 +4,7 @@ import io.lineal.core.DiskSpace;
 import io.lineal.storage.KnownMounts;
 import io.lineal.storage.Uris;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
@@ -98,12 +99,28 @@ public final class AtomicFiles {
     return created;
   }
 
-  /** Gives the content of {@code source} a second name, unless {@code target} exists. */
-  static void linkFile(Path source, Path target, Predicate<Path> isPrivate) throws IOException {
+  /** Within one mount, a second name serves as the copy. An existing target has that content. */
+  static void copyFile(Path source, Path target, Predicate<Path> isPrivate) throws IOException {
     Path directory = Objects.requireNonNull(target.getParent());
     createDirectories(directory, isPrivate);
-    var _ = createLink(target, source);
-    syncDirectory(directory);
+    if (Files.getFileStore(source).equals(Files.getFileStore(directory))) {
+      var _ = createLink(target, source);
+      syncDirectory(directory);
+      return;
+    }
+    try (FileChannel channel = FileChannel.open(source);
+        Arena arena = Arena.ofConfined()) {
+      ByteBuffer content =
+          channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena).asByteBuffer();
+      var _ = writeFile(target, List.of(content), true, 0, isPrivate);
+    }
+  }
+
+  static void renameFile(Path source, Path target) throws IOException {
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    // A rename between two names of one file keeps both.
+    Files.deleteIfExists(source);
+    syncDirectory(Objects.requireNonNull(target.getParent()));
   }
 
   private static Path findExistingAncestor(Path path) {

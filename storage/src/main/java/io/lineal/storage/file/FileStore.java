@@ -98,10 +98,22 @@ public final class FileStore implements Store {
   public void copyObject(String sourceUri, String targetUri) {
     metrics.recordRequest(Operation.WRITE);
     try {
-      AtomicFiles.linkFile(
+      AtomicFiles.copyFile(
           Uris.convertToPath(sourceUri), Uris.convertToPath(targetUri), this::isPrivate);
     } catch (IOException e) {
       throw FileErrors.translateException("write", targetUri, e);
+    }
+  }
+
+  @Override
+  public void completeWrite(PendingWrite write) {
+    metrics.recordRequest(Operation.WRITE);
+    try {
+      AtomicFiles.renameFile(Uris.convertToPath(write.id()), Uris.convertToPath(write.uri()));
+    } catch (IOException e) {
+      throw FileErrors.isMissing(e)
+          ? ObjectChangedException.createForMissingObject(write.id())
+          : FileErrors.translateException("write", write.uri(), e);
     }
   }
 

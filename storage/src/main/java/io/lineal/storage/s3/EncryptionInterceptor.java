@@ -9,7 +9,7 @@ import software.amazon.awssdk.core.SdkRequest;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
-import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
+import software.amazon.awssdk.services.s3.model.CreateMultipartUploadRequest;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 
 /** Requests server-side encryption in each write, which a bucket policy can require. */
@@ -37,8 +37,8 @@ final class EncryptionInterceptor implements ExecutionInterceptor {
     return switch (context.request()) {
       case PutObjectRequest put ->
           put.toBuilder().serverSideEncryption(algorithm).ssekmsKeyId(keyId).build();
-      case CopyObjectRequest copy ->
-          copy.toBuilder().serverSideEncryption(algorithm).ssekmsKeyId(keyId).build();
+      case CreateMultipartUploadRequest upload ->
+          upload.toBuilder().serverSideEncryption(algorithm).ssekmsKeyId(keyId).build();
       case SdkRequest other -> other;
     };
   }

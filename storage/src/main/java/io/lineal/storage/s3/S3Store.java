@@ -1,6 +1,7 @@
 package io.lineal.storage.s3;
 
 import io.lineal.storage.DelegatedAccess;
+import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.StoreMetrics.Operation;
@@ -58,6 +59,7 @@ public final class S3Store implements Store, AutoCloseable {
   private final S3Clients clients;
   private final S3Retrier retrier;
   private final S3Transfers transfers;
+  private final MultipartUploads uploads;
   private final ShardMarkers markers;
 
   public S3Store(Map<String, String> environment, StoreMetrics metrics, Timeouts timeouts) {
@@ -70,6 +72,7 @@ public final class S3Store implements Store, AutoCloseable {
             timeouts.retryTimeout(),
             Variables.findValue(environment, "AWS_SESSION_TOKEN") != null);
     this.transfers = new S3Transfers(endpoints, clients, retrier, metrics);
+    this.uploads = new MultipartUploads(this::getClient, retrier);
     this.markers = new ShardMarkers(endpoints, clients, retrier);
   }
 
@@ -116,28 +119,32 @@ public final class S3Store implements Store, AutoCloseable {
     return transfers.putObject(candidates, content, this::verifyServer).toString();
   }
 
-  /** The servers of a sharded bucket cannot copy between each other. */
   @Override
-  public void copyObject(String sourceUri, String targetUri) {
-    if (getServerIndex(sourceUri) != getServerIndex(targetUri)) {
-      Store.super.copyObject(sourceUri, targetUri);
-      return;
+  public PendingWrite prepareWrite(String uri, byte[] content) {
+    return uploads.prepareWrite(locateObject(uri), content);
+  }
+
+  @Override
+  public PendingWrite prepareCopy(String sourceUri, String targetUri) {
+    if (getServerIndex(sourceUri) == getServerIndex(targetUri)) {
+      return uploads.prepareCopy(locateObject(sourceUri), locateObject(targetUri));
     }
-    S3Location source = locateObject(sourceUri);
-    S3Location target = locateObject(targetUri);
-    var _ =
-        retrier.runRequest(
-            Operation.WRITE,
-            target,
-            () ->
-                getClient(target)
-                    .copyObject(
-                        request ->
-                            request
-                                .sourceBucket(source.bucket())
-                                .sourceKey(source.key())
-                                .destinationBucket(target.bucket())
-                                .destinationKey(target.key())));
+    // The servers of a sharded bucket cannot copy between each other.
+    byte[] content = readObject(sourceUri);
+    if (content == null) {
+      throw ObjectChangedException.createForMissingObject(sourceUri);
+    }
+    return prepareWrite(targetUri, content);
+  }
+
+  @Override
+  public void completeWrite(PendingWrite write) {
+    uploads.completeWrite(locateObject(write.uri()), write.id());
+  }
+
+  @Override
+  public void revokeWrite(PendingWrite write) {
+    uploads.revokeWrite(locateObject(write.uri()), write.id());
   }
 
   @Override

@@ -63,15 +63,19 @@ class HostedStoreTest {
             sendReply(
                 exchange,
                 200,
-                headers.containsKey("x-amz-copy-source") ? "<CopyObjectResult/>" : "");
+                exchange.getRequestMethod().equals("POST")
+                    ? "<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>"
+                    : "");
+          } else if (headers.containsKey("x-amz-copy-source")) {
+            sendReply(exchange, 200, "<CopyPartResult><ETag>e</ETag></CopyPartResult>");
           } else {
             sendError(exchange, 403, "AccessDenied");
           }
         });
 
     assertThat(store.putIfAbsent("s3://bucket/a", new byte[1])).isTrue();
-    store.copyObject("s3://bucket/a", "s3://bucket/b");
-    assertThat(requests).containsExactly("PUT /bucket/a", "PUT /bucket/b");
+    assertThat(store.prepareCopy("s3://bucket/a", "s3://bucket/b").id()).isEqualTo("e u");
+    assertThat(requests).containsExactly("PUT /bucket/a", "POST /bucket/b", "PUT /bucket/b");
   }
 
   @Test

@@ -9,12 +9,14 @@ import io.lineal.format.export.ExportFiles;
 import io.lineal.format.scan.ParallelTasks;
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
+import io.lineal.storage.Store.PendingWrite;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.DirectoryExchange;
 import io.lineal.table.files.ExportDirectory;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.IcebergSchemas;
 import io.lineal.table.iceberg.Manifests;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.UUID;
 import java.util.concurrent.locks.Lock;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.ManifestContent;
@@ -31,10 +34,10 @@ import org.apache.iceberg.TableMetadata;
 /**
  * Replaces a directory by the files of the current snapshot of its staging table. Any number of
  * processes may do so at once, also after a pause: the table orders the exports, and each publisher
- * first takes away the files from which an earlier one copies. See journal/exports.md.
+ * first revokes what an earlier one has prepared. See journal/exports.md.
  */
 public final class ExportPublisher {
-  private static final int CONCURRENT_COPY_COUNT = 8;
+  private static final int MAX_REVOCATION_COUNT = 10;
   private static final Striped<Lock> DIRECTORY_LOCKS = Striped.lazyWeakLock(1 << 16);
 
   private final Store store;
@@ -44,6 +47,11 @@ public final class ExportPublisher {
 
   /** Has a directory for each attempt to replace the destination atomically. */
   private final String attemptsUri;
+
+  /** Has a record for each attempt to replace the destination's files one by one. */
+  private final String writesUri;
+
+  private final String successUri;
 
   /** Has an object that is named after the sequence number of the last published snapshot. */
   private final String markersUri;
@@ -57,13 +65,12 @@ public final class ExportPublisher {
     this.catalog = new DirectoryCatalog(store, target.location());
     this.maintenance = new TableMaintenance(store, target);
     this.attemptsUri = target.location() + "/_attempts";
+    this.writesUri = target.location() + "/_writes";
+    this.successUri = destination.uri() + "/" + ExportDirectory.SUCCESS_NAME;
     this.markersUri = target.location() + "/_published";
   }
 
-  /**
-   * A write that is in flight cannot be revoked, so the publishers of one process are serialized by
-   * directory. Otherwise an earlier export's file or _SUCCESS could arrive during a later export.
-   */
+  /** Keeps one job from deleting _SUCCESS for a moment after a later one has ended. */
   public void publishExportSerially() {
     Lock lock = DIRECTORY_LOCKS.get(destination.uri());
     lock.lock();
@@ -76,7 +83,7 @@ public final class ExportPublisher {
 
   /** Returns once the last committed export is published. */
   public void publishExport() {
-    while (true) {
+    for (int revocationCount = 0; ; ) {
       TableMetadata table = loadTable();
       boolean isPublishedBefore = isPublished(table);
       try {
@@ -85,13 +92,15 @@ public final class ExportPublisher {
             deleteStagedFiles(table);
             return;
           }
-          writeSuccess();
+          restoreSuccess(table);
         } else if (tryPublish(table, listStagedUris(table))) {
           store.putObject(markersUri + "/" + getNumber(table), List.of());
         }
       } catch (RuntimeException e) {
-        // Otherwise another publisher has deleted what this one used.
-        if (isPending(table) || isPublishedBefore) {
+        // Another publisher of the same export can revoke a write, or finish and delete its source.
+        boolean isRevoked =
+            e instanceof ObjectChangedException && ++revocationCount < MAX_REVOCATION_COUNT;
+        if (!isRevoked && (isPending(table) || isPublishedBefore)) {
           throw e;
         }
       }
@@ -106,6 +115,7 @@ public final class ExportPublisher {
     }
     store.deleteObjects(listEntries(markersUri, number -> number < getNumber(table)));
     listEntries(attemptsUri, number -> number <= getNumber(table)).forEach(this::discardAttempt);
+    revokeWrites(number -> number <= getNumber(table));
   }
 
   /** Returns false if another publisher has finished, or a later export was committed. */
@@ -113,6 +123,7 @@ public final class ExportPublisher {
     ExportFormat format = Objects.requireNonNull(ExportFormat.findFormat(table.properties()));
     destination.checkReplaceable();
     var _ = maintenance.expireSnapshots(Instant.ofEpochMilli(Long.MAX_VALUE), 1);
+    revokeWrites(number -> number < getNumber(table));
     if (destination.isAtomicallyReplaceable()) {
       return tryExchange(table, format, stagedUris);
     }
@@ -126,9 +137,22 @@ public final class ExportPublisher {
   }
 
   private boolean tryExchange(TableMetadata table, ExportFormat format, List<String> stagedUris) {
-    String attemptUri = "%s/%d-%s".formatted(attemptsUri, getNumber(table), UUID.randomUUID());
+    String attemptUri = createEntryUri(attemptsUri, table);
     try {
-      copyFiles(table, format, stagedUris, attemptUri);
+      if (stagedUris.isEmpty()) {
+        store.putObject(
+            formatFileUri(table, format, attemptUri, 0),
+            List.of(ByteBuffer.wrap(encodeEmptyFile(table, format))));
+      }
+      var _ =
+          ParallelTasks.mapAll(
+              IntStream.range(0, stagedUris.size()).boxed().toList(),
+              FencedWrites.CONCURRENT_REQUEST_COUNT,
+              index -> {
+                store.copyObject(
+                    stagedUris.get(index), formatFileUri(table, format, attemptUri, index));
+                return index;
+              });
       store.putObject(attemptUri + "/" + ExportDirectory.SUCCESS_NAME, List.of());
       listEntries(attemptsUri, number -> number < getNumber(table)).forEach(this::discardAttempt);
       // From here on, a publisher that has discarded this attempt makes the exchange fail.
@@ -150,70 +174,75 @@ public final class ExportPublisher {
         Uris.convertToPath(attemptsUri + "/0-" + UUID.randomUUID()));
   }
 
+  /**
+   * The listing follows the revocation of earlier exports' writes, so it has all of their files. It
+   * precedes the check of the table, so it has none of a later export.
+   */
   private boolean tryReplaceFiles(
       TableMetadata table, ExportFormat format, List<String> stagedUris) {
-    String successUri = destination.uri() + "/" + ExportDirectory.SUCCESS_NAME;
-    if (!tryDeleteOtherFiles(table, successUri)) {
-      return false;
-    }
-    boolean isComplete = false;
-    try {
-      copyFiles(table, format, stagedUris, destination.uri());
-      // A copy that an earlier publisher had started may have arrived since.
-      if (tryDeleteOtherFiles(table, successUri)) {
-        writeSuccess();
-        isComplete = true;
-      }
-    } finally {
-      if (!isComplete && !isCurrent(table)) {
-        store.deleteObjects(
-            listDestination().stream().filter(uri -> isOwnFile(table, uri)).toList());
-      }
-    }
-    return isComplete;
-  }
-
-  /** The listing precedes the check of the table, so it has no file of a later export. */
-  private boolean tryDeleteOtherFiles(TableMetadata table, String successUri) {
     List<String> otherUris =
-        listDestination().stream()
+        store.listObjects(destination.uri()).stream()
+            .map(Store.ObjectInfo::uri)
             .filter(uri -> !isOwnFile(table, uri) && !uri.equals(successUri))
             .toList();
-    if (!isPending(table)) {
-      return false;
+    IntFunction<String> formatUri = index -> formatFileUri(table, format, destination.uri(), index);
+    List<Supplier<PendingWrite>> fileWrites =
+        stagedUris.isEmpty()
+            ? List.of(() -> store.prepareWrite(formatUri.apply(0), encodeEmptyFile(table, format)))
+            : IntStream.range(0, stagedUris.size())
+                .<Supplier<PendingWrite>>mapToObj(
+                    index -> () -> store.prepareCopy(stagedUris.get(index), formatUri.apply(index)))
+                .toList();
+    try (FencedWrites writes = new FencedWrites(store, createEntryUri(writesUri, table))) {
+      writes.prepareWrites(fileWrites, successUri);
+      if (!isPending(table)) {
+        return false;
+      }
+      hasDeletedSuccess = true;
+      store.deleteObjects(List.of(successUri));
+      store.deleteObjects(otherUris);
+      store.deleteEmptyDirectories(destination.uri());
+      writes.completeWrites();
+      hasDeletedSuccess = false;
+      return true;
     }
-    hasDeletedSuccess = true;
-    store.deleteObjects(List.of(successUri));
-    store.deleteObjects(otherUris);
-    store.deleteEmptyDirectories(destination.uri());
-    return true;
+  }
+
+  private void restoreSuccess(TableMetadata table) {
+    try (FencedWrites writes = new FencedWrites(store, createEntryUri(writesUri, table))) {
+      writes.prepareWrites(List.of(), successUri);
+      if (isCurrent(table)) {
+        writes.completeWrites();
+        hasDeletedSuccess = false;
+      }
+    }
+  }
+
+  /** A temporary file's name has no number, so only whole records are read. */
+  private void revokeWrites(LongPredicate filter) {
+    listEntries(writesUri, filter)
+        .forEach(uri -> FencedWrites.revokeRecord(store, uri, destination.uri()));
   }
 
   /** As in Spark, an export without rows has a file with its schema or header. */
-  private void copyFiles(
-      TableMetadata table, ExportFormat format, List<String> stagedUris, String directoryUri) {
-    IntFunction<String> formatUri =
-        index ->
-            "%s/part-%05d%s%s"
-                .formatted(directoryUri, index, getNameSuffix(table), format.getExtension());
-    if (stagedUris.isEmpty()) {
-      store.putObject(
-          formatUri.apply(0),
-          ExportFiles.encodeEmptyFile(
-              IcebergSchemas.convertSchema(destination.uri(), table.schema()), format));
-    }
-    var _ =
-        ParallelTasks.mapAll(
-            IntStream.range(0, stagedUris.size()).boxed().toList(),
-            CONCURRENT_COPY_COUNT,
-            index -> {
-              store.copyObject(stagedUris.get(index), formatUri.apply(index));
-              return index;
-            });
+  private byte[] encodeEmptyFile(TableMetadata table, ExportFormat format) {
+    List<ByteBuffer> buffers =
+        ExportFiles.encodeEmptyFile(
+            IcebergSchemas.convertSchema(destination.uri(), table.schema()), format);
+    ByteBuffer content =
+        ByteBuffer.allocate(buffers.stream().mapToInt(ByteBuffer::remaining).sum());
+    buffers.forEach(content::put);
+    return content.array();
   }
 
-  private List<String> listDestination() {
-    return store.listObjects(destination.uri()).stream().map(Store.ObjectInfo::uri).toList();
+  private static String formatFileUri(
+      TableMetadata table, ExportFormat format, String directoryUri, int index) {
+    return "%s/part-%05d%s%s"
+        .formatted(directoryUri, index, getNameSuffix(table), format.getExtension());
+  }
+
+  private static String createEntryUri(String directoryUri, TableMetadata table) {
+    return "%s/%d-%s".formatted(directoryUri, getNumber(table), UUID.randomUUID());
   }
 
   private List<String> listStagedUris(TableMetadata table) {
@@ -233,11 +262,6 @@ public final class ExportPublisher {
                 Uris.getFileName(uri).matches("\\d{1,18}(-.*)?")
                     && filter.test(Long.parseLong(Uris.getFileName(uri).split("-", 2)[0])))
         .toList();
-  }
-
-  private void writeSuccess() {
-    store.putObject(destination.uri() + "/" + ExportDirectory.SUCCESS_NAME, List.of());
-    hasDeletedSuccess = false;
   }
 
   /** A later export deletes the marker, so that is read first. */

@@ -1,0 +1,86 @@
+package io.lineal.table.maintenance;
+
+import io.lineal.format.scan.ParallelTasks;
+import io.lineal.storage.Store;
+import io.lineal.storage.Store.PendingWrite;
+import io.lineal.storage.Uris;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * The pending writes of one attempt to publish an export. The attempt records them, then checks
+ * that its export is the last, then completes them. So a later export's publisher finds the record
+ * of every write that may still arrive, and revokes it.
+ */
+final class FencedWrites implements AutoCloseable {
+  static final int CONCURRENT_REQUEST_COUNT = 8;
+
+  private final Store store;
+  private final String recordUri;
+  private final Queue<PendingWrite> writes = new ConcurrentLinkedQueue<>();
+  private boolean isComplete;
+
+  FencedWrites(Store store, String recordUri) {
+    this.store = store;
+    this.recordUri = recordUri;
+  }
+
+  /** Revokes the writes of another attempt, whose record has a line "NAME ID" for each. */
+  static void revokeRecord(Store store, String recordUri, String directoryUri) {
+    byte[] content = store.readObject(recordUri);
+    if (content != null) {
+      runConcurrently(
+          new String(content, StandardCharsets.UTF_8)
+              .lines()
+              .map(line -> line.split(" ", 2))
+              .map(fields -> new PendingWrite(directoryUri + "/" + fields[0], fields[1]))
+              .toList(),
+          store::revokeWrite);
+      store.deleteObjects(List.of(recordUri));
+    }
+  }
+
+  /** {@code fileWrites} prepare the writes that precede the one of {@code successUri}. */
+  void prepareWrites(List<Supplier<PendingWrite>> fileWrites, String successUri) {
+    runConcurrently(fileWrites, write -> writes.add(write.get()));
+    writes.add(store.prepareWrite(successUri, new byte[0]));
+    String content =
+        writes.stream()
+            .map(write -> Uris.getFileName(write.uri()) + " " + write.id() + "\n")
+            .collect(Collectors.joining());
+    store.putObject(recordUri, List.of(ByteBuffer.wrap(content.getBytes(StandardCharsets.UTF_8))));
+  }
+
+  void completeWrites() {
+    List<PendingWrite> orderedWrites = List.copyOf(writes);
+    runConcurrently(orderedWrites.subList(0, writes.size() - 1), store::completeWrite);
+    store.completeWrite(orderedWrites.getLast());
+    isComplete = true;
+  }
+
+  /** A request that has timed out may still arrive, so the record outlives the revocation. */
+  @Override
+  public void close() {
+    if (!isComplete) {
+      runConcurrently(List.copyOf(writes), store::revokeWrite);
+    }
+    store.deleteObjects(List.of(recordUri));
+  }
+
+  private static <T> void runConcurrently(List<T> items, Consumer<T> action) {
+    var _ =
+        ParallelTasks.mapAll(
+            items,
+            CONCURRENT_REQUEST_COUNT,
+            item -> {
+              action.accept(item);
+              return item;
+            });
+  }
+}
