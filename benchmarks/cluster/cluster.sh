@@ -6,9 +6,12 @@
 #   cluster.sh CONFIG_FILE OWN_HOST jobs LABEL HOME JOB ...       runs further jobs on that Lineal
 #   cluster.sh CONFIG_FILE OWN_HOST spark LABEL JOB ...           replaces the running engine by Spark, and runs the jobs
 #   cluster.sh CONFIG_FILE OWN_HOST losses UNIX_TIME SECONDS      loses 5% of the workers silently in the middle of each sixth of SECONDS
+#   cluster.sh CONFIG_FILE OWN_HOST mass-loss UNIX_TIME PERCENT   loses PERCENT of the workers silently at once
+#   cluster.sh CONFIG_FILE OWN_HOST leader-kill UNIX_TIME         kills the leader, which returns as the standby; needs standby_host
 #   cluster.sh CONFIG_FILE OWN_HOST transfers UNIX_TIME SECONDS DATASET PUT_MB SHUFFLE_MB    per worker; SECONDS is the time allowed for each kind
 #   cluster.sh CONFIG_FILE OWN_HOST log | stop
 #
+# Each start of an engine needs a new LABEL, which names its job log.
 # A JOB is DATASET[,start=UNIX_TIME][,SETTING=VALUE ...], or for Lineal generate,DATASET,OPTION,... with the options of lineal generate.
 # docs/benchmarks.md describes CONFIG_FILE.
 set -uo pipefail
@@ -23,10 +26,11 @@ ulimit -n "$(ulimit -Hn)"
 join_words() { local IFS=,; echo "$*"; }
 
 # The coordinator's machine also has the store of the job log.
-hosts=("$(join_words "$coordinator_host" "${store_hosts[@]}")" "$coordinator_host")
+hosts=("$(join_words "$coordinator_host" "${store_hosts[@]}")" "$coordinator_host${standby_host:+,$standby_host}")
 worker_count=${#worker_hosts[@]}
 role=store
 [[ $own_host != "$coordinator_host" ]] || role=coordinator
+[[ $own_host != "${standby_host:-}" ]] || role=standby
 for index in "${!worker_hosts[@]}"; do
   [[ $own_host != "${worker_hosts[index]}" ]] || role=worker worker_index=$index
 done
@@ -82,21 +86,36 @@ measure_transfers() {
     "--start-time=$((start_time + seconds * 5 / 2))")"
 }
 
+# Arguments: the Unix time. Each fault has its own name, so that several can be pending.
+schedule_loss() {
+  start_process "fault-$1" losses "$1" bash -c 'kill -USR1 $0 && echo "Lost at $EPOCHSECONDS"' "$(<"$work_directory/engine.pid")"
+}
+
+# The role is read before the kill, or the standby could kill itself after its takeover.
+kill_leader() {
+  curl -sL --location-trusted -H @- "http://$own_host:7400/api/v1/cluster" <<< "Authorization: Bearer $LINEAL_TOKEN" |
+    python3 -c 'import json, sys; print(next(entry["url"] for entry in json.load(sys.stdin)["coordinators"] if entry["leader"]))' |
+    grep -qx "http://$own_host:7400" || return 0
+  sleep 2
+  pkill -KILL -g "$(<"$work_directory/engine.pid")" -x java && echo "Killed the leader at $EPOCHSECONDS"
+}
+
 self=("$0" "$config_file" "$own_host")
 # A process that starts after this delay no longer meets the previous engine's.
 start_time=$((EPOCHSECONDS + 4))
 case $action in
-  lineal | spark | stop) stop_processes series losses engine ;;
+  lineal | spark | stop) stop_processes series engine $(cd "$work_directory" && compgen -G 'fault-*.pid' | sed 's/.pid$//') ;;
   stores) start_process sampler cpu 0 bash -c 'while sleep 1; do read -r line < /proc/stat; echo $EPOCHSECONDS $line; done' ;;
-  jobs | losses | transfers | log | run-jobs | run-transfers) ;;
+  jobs | losses | mass-loss | leader-kill | transfers | log | run-jobs | run-leader-kill | run-transfers) ;;
   *) echo "Unknown action $action; see the start of $0" >&2; exit 2 ;;
 esac
 case $action-$role in
   stores-store | stores-coordinator) start_process store store 0 "$scripts/node.sh" "${hosts[@]}" store "$work_directory/store" ;;
   lineal-worker) LINEAL=$2/bin/lineal start_process engine "$1" 0 "$scripts/node.sh" "${hosts[@]}" supervised-worker "$work_directory/worker" ;;
-  lineal-coordinator)
-    LINEAL=$2/bin/lineal BENCHMARK_NAME=$1-$EPOCHSECONDS start_process engine "$1" 0 "$scripts/node.sh" "${hosts[@]}" coordinator "$own_host"
-    start_process series series "$start_time" "${self[@]}" run-jobs "$@" ;;
+  lineal-coordinator | lineal-standby)
+    LINEAL=$2/bin/lineal BENCHMARK_NAME=$1 start_process engine "$1" 0 bash -c 'until "$@"; do sleep 15; done' - \
+      "$scripts/node.sh" "${hosts[@]}" coordinator "$own_host"
+    [[ $role == standby ]] || start_process series series "$start_time" "${self[@]}" run-jobs "$@" ;;
   jobs-coordinator) start_process series series 0 "${self[@]}" run-jobs "$@" ;;
   run-jobs-coordinator)
     export LINEAL=$2/bin/lineal
@@ -112,8 +131,10 @@ case $action-$role in
   losses-worker)
     # The start time selects the victims, so that runs lose different workers.
     step=$(((worker_index + $1) % worker_count * 20 / worker_count))
-    ((step >= 6)) || start_process losses losses $(($1 + (2 * step + 1) * $2 / 12)) \
-      bash -c 'kill -USR1 $0 && echo "Lost at $EPOCHSECONDS"' "$(<"$work_directory/engine.pid")" ;;
+    ((step >= 6)) || schedule_loss $(($1 + (2 * step + 1) * $2 / 12)) ;;
+  mass-loss-worker) (((worker_index + $1) % worker_count * 100 / worker_count >= $2)) || schedule_loss "$1" ;;
+  leader-kill-coordinator | leader-kill-standby) start_process "fault-$1" losses $(($1 - 2)) "${self[@]}" run-leader-kill ;;
+  run-leader-kill-*) kill_leader ;;
   transfers-worker) start_process transfers transfers 0 "${self[@]}" run-transfers "$@" ;;
   run-transfers-worker) measure_transfers "$@" ;;
   log-coordinator) echo "$EPOCHSECONDS"; tail "-${1:-30}" "$log_directory/series.log" ;;
