@@ -41,6 +41,7 @@
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
+    <jetty.version>12.1.13</jetty.version>
     <lineal.build.directory>target</lineal.build.directory>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- The disabled rules are matters of style, or need a further dependency. -->
@@ -72,6 +73,11 @@
         <version>4.2.21.Final</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>org.eclipse.jetty</groupId>
+        <artifactId>jetty-server</artifactId>
+        <version>${jetty.version}</version>
       </dependency>
       <dependency>
         <groupId>org.junit</groupId>

@@ -7,3 +7,4 @@ Script: `core-11-descriptor-shortage-stops-http-api-permanently`. Found by a mod
 - **Rejected:** giving up the term, which would leave a standby or a sole coordinator without its API.
 - **Cost:** the API is unavailable for about 25 s, and open requests are aborted.
 - **Test:** `HttpListenerTest`, which blocks the dispatcher in another way.
+- **Since replaced** by [Jetty](../../http-server.md), whose acceptor repeats a failed `accept`.

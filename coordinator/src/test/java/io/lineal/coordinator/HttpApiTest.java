@@ -211,6 +211,7 @@ class HttpApiTest {
       POST   | /api/v1/jobs             | {"sql":"a","submission_key":""}    | 400 | expected 1 to
       POST   | /api/v1/explain?format=x | {"sql":"SELECT 1"}                 | 400 | expected text or json
       GET    | /api/v1/jobs?limit=-1    | ``                                 | 400 | expected an integer
+      GET    | /api/v1/jobs?before=%FF  | ``                                 | 400 | percent-encoded
       GET    | /api/v2/jobs             | ``                                 | 404 | Unknown path
       GET    | /ui/..%2FApiServer.class | ``                                 | 404 | no file
       DELETE | /api/v1/jobs             | ``                                 | 405 | accepts only

@@ -243,6 +243,7 @@ class SecurityTest {
       String text =
           request
               + " HTTP/1.1\r\nContent-Length: 0\r\n"
+              + (headers[0].startsWith("Host:") ? "" : LOCAL_HOST + "\r\n")
               + String.join("\r\n", headers)
               + "\r\n\r\n";
       socket.getOutputStream().write(text.getBytes(StandardCharsets.US_ASCII));

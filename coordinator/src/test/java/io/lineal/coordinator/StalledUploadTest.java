@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.Closer;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobState;
-import io.lineal.testsupport.KnownIssue;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.net.URI;
@@ -16,11 +15,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StalledUploadTest {
   /** The server closes a stalled request after 60 s. */
@@ -32,14 +29,6 @@ class StalledUploadTest {
 
   @Test
   @Timeout(50)
-  @KnownIssue(
-      category = KnownIssue.Category.FAILURE,
-      trigger =
-          "Stalled uploads of other clients have sent a 64th of the coordinator's heap, and further ones stall",
-      effect = "Requests over 16 KiB wait until those are closed, after 60 s")
-  @ExpectedToFail(
-      value = "The bytes that have arrived fill the budget",
-      withExceptions = TimeoutException.class)
   void stalledUploadsOfTheLargestSizeDelayNoSubmit(@TempDir Path directory) throws Exception {
     submitBesideStalledUploads(directory, JobRequest.MAX_BYTES - 1, 3, Duration.ofSeconds(5));
   }
@@ -64,7 +53,6 @@ class StalledUploadTest {
       // Requests of the largest size that would fill the budget, a 64th of the heap.
       long uploadCount = 2 + Runtime.getRuntime().maxMemory() / 64 / JobRequest.MAX_BYTES;
       byte[] bytes = start.getBytes(StandardCharsets.UTF_8);
-      // The server reads no more than its budgets hold, so later writes can block.
       CountDownLatch sentUploads = new CountDownLatch((int) uploadCount);
       for (long index = 0; index < budgetMultiple * uploadCount; index++) {
         OutputStream output =

@@ -1,6 +1,5 @@
 package io.lineal.coordinator.http;
 
-import com.sun.net.httpserver.HttpExchange;
 import io.lineal.client.ApiError;
 import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.core.error.ErrorCode;
@@ -12,8 +11,6 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -23,25 +20,22 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ApiServer implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(ApiServer.class.getName());
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration RECEIVE_TIMEOUT = Duration.ofSeconds(60);
 
-  private final HttpListener server;
+  private final JettyServer server;
   private final RequestGuard guard;
   private final String url;
-  private final ExecutorService executor =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("http-", 1).daemon().factory());
 
   /** Binds the port; requests wait until {@link #startServing}. */
   public ApiServer(CoordinatorConfig.Http config, String coordinatorId) {
     InetSocketAddress address = Addresses.resolveAddress(config.address());
     config.clientSecurity().checkBindAddress(address);
     SSLContext tls = config.clientSecurity().tls();
-    server = new HttpListener(address, tls, PROBE_TIMEOUT);
+    server = new JettyServer(address, tls, RECEIVE_TIMEOUT);
     url =
         (tls == null ? "http://" : "https://")
             + Addresses.formatAddress(
-                InetSocketAddress.createUnresolved(
-                    config.advertisedHost(), server.getAddress().getPort()));
+                InetSocketAddress.createUnresolved(config.advertisedHost(), server.getPort()));
     guard =
         new RequestGuard(
             config.getToken(), coordinatorId, url, address.getAddress().isLoopbackAddress());
@@ -53,29 +47,25 @@ public final class ApiServer implements AutoCloseable {
 
   public void startServing(ApiBackend backend) {
     List<Route> routes = new ApiRoutes(backend, guard).createRoutes();
-    server.startServing(exchange -> serveRequest(exchange, routes, backend), executor);
+    server.startServing(exchange -> serveRequest(exchange, routes, backend));
   }
 
   @Override
   public void close() {
     server.close();
-    executor.shutdown();
   }
 
   /** An exception that leaves this method aborts the connection, so no partial body looks whole. */
-  private void serveRequest(HttpExchange httpExchange, List<Route> routes, ApiBackend backend)
+  private void serveRequest(Exchange exchange, List<Route> routes, ApiBackend backend)
       throws IOException {
-    Exchange exchange = new Exchange(httpExchange);
     try {
       dispatchRequest(exchange, routes);
     } catch (RuntimeException | Error e) {
       if (exchange.isResponseStarted()) {
-        // The server leaves the connection open after an Error.
-        throw new IOException(e);
+        throw e;
       }
       sendError(exchange, translateException(exchange, e), backend.findLeaderUrl());
     }
-    httpExchange.close();
   }
 
   private void dispatchRequest(Exchange exchange, List<Route> routes) throws IOException {

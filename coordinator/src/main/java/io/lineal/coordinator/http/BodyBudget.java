@@ -1,7 +1,16 @@
 package io.lineal.coordinator.http;
 
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.lineal.client.JobRequest;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +28,7 @@ final class BodyBudget {
 
   private final Semaphore availableBytes;
 
-  /** For bodies that are still arriving, which are held once. */
+  /** For bodies that are arriving in memory. */
   private final Semaphore uploadBytes;
 
   /** For the polled submits that are being planned, whose requests have been answered. */
@@ -42,18 +51,43 @@ final class BodyBudget {
   }
 
   /**
-   * Receives the body before it reserves its share, so that a stalled upload delays no other. Only
-   * while arrived bytes fill their own budget is the rest of a body read within that share.
+   * Receives the body before it reserves its share, so that a stalled upload delays no other. While
+   * other uploads fill their budget, it arrives in a temporary file.
    */
   void runRequest(Exchange exchange, Request request) throws IOException {
-    int heldBytes = 0;
+    int maxBytes = exchange.getMaxBodyBytes();
+    int reservedBytes = maxBytes <= MAX_EXEMPT_BYTES ? 0 : maxBytes;
+    if (!uploadBytes.tryAcquire(reservedBytes)) {
+      runFromFile(exchange, request);
+      return;
+    }
     try {
-      while (exchange.receiveBlock(MAX_EXEMPT_BYTES) && uploadBytes.tryAcquire(MAX_EXEMPT_BYTES)) {
-        heldBytes += MAX_EXEMPT_BYTES;
-      }
-      runRequest(exchange.getBodyBytes(), request);
+      ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+      exchange.receiveBody(buffer);
+      runRequest(buffer.size(), () -> serveBody(exchange, buffer.toByteArray(), request));
     } finally {
-      uploadBytes.release(heldBytes);
+      uploadBytes.release(reservedBytes);
+    }
+  }
+
+  private void runFromFile(Exchange exchange, Request request) throws IOException {
+    // On POSIX systems the file is unlinked as it is opened, so a kill leaves no script behind.
+    try (FileChannel file =
+        FileChannel.open(Files.createTempFile("lineal-", ".body"), READ, WRITE, DELETE_ON_CLOSE)) {
+      exchange.receiveBody(Channels.newOutputStream(file));
+      InputStream body = Channels.newInputStream(file.position(0));
+      runRequest(file.size(), () -> serveBody(exchange, body.readAllBytes(), request));
+    }
+  }
+
+  /** The exchange can outlive the reservation, as that of a poll does. */
+  private static void serveBody(Exchange exchange, byte[] body, Request request)
+      throws IOException {
+    exchange.setBody(body);
+    try {
+      request.serveRequest();
+    } finally {
+      exchange.setBody(new byte[0]);
     }
   }
 

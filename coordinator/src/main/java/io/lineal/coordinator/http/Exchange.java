@@ -3,23 +3,22 @@ package io.lineal.coordinator.http;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.google.common.primitives.Bytes;
+import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Longs;
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
 import io.lineal.client.JobRequest;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
-import java.net.URLDecoder;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP request and its response. */
@@ -30,47 +29,51 @@ final class Exchange {
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
-  private final HttpExchange exchange;
-  private final List<byte[]> receivedBlocks = new ArrayList<>();
-  private long receivedBytes;
-  private boolean isBodyReceived;
+  private final Request request;
+  private final Response response;
+  private final OutputStream responseBody;
+  private final Runnable bodyListener;
+  private byte[] body = {};
 
-  Exchange(HttpExchange exchange) {
-    this.exchange = exchange;
+  /** {@code bodyListener} runs once the request's body has arrived. */
+  Exchange(Request request, Response response, Runnable bodyListener) {
+    this.request = request;
+    this.response = response;
+    this.responseBody = Content.Sink.asOutputStream(response);
+    this.bodyListener = bodyListener;
   }
 
   String getMethod() {
-    return exchange.getRequestMethod();
+    return request.getMethod();
   }
 
   InetSocketAddress getLocalAddress() {
-    return exchange.getLocalAddress();
+    return (InetSocketAddress) request.getConnectionMetaData().getLocalSocketAddress();
   }
 
   String getPath() {
-    return Objects.requireNonNullElse(exchange.getRequestURI().getRawPath(), "");
+    return Objects.requireNonNullElse(request.getHttpURI().getPath(), "");
   }
 
   String getPathAndQuery() {
-    String query = exchange.getRequestURI().getRawQuery();
-    return query == null ? getPath() : getPath() + "?" + query;
+    return request.getHttpURI().getPathQuery();
   }
 
   @Nullable String getHeader(String name) {
-    return exchange.getRequestHeaders().getFirst(name);
+    return request.getHeaders().get(name);
   }
 
   void setHeader(String name, String value) {
-    exchange.getResponseHeaders().set(name, value);
+    response.getHeaders().put(name, value);
   }
 
   @Nullable String getParameter(String name) {
-    String query = Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "");
-    return Arrays.stream(query.split("&"))
-        .filter(pair -> pair.startsWith(name + "="))
-        .map(pair -> URLDecoder.decode(pair.substring(name.length() + 1), StandardCharsets.UTF_8))
-        .findFirst()
-        .orElse(null);
+    try {
+      return Request.extractQueryParameters(request).getValue(name);
+    } catch (RuntimeException _) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT, "The query string is not percent-encoded UTF-8");
+    }
   }
 
   long getLongParameter(String name, long defaultValue, long maxValue) {
@@ -87,40 +90,34 @@ final class Exchange {
     return value;
   }
 
-  /**
-   * Buffers up to {@code byteCount} more bytes of the body, and returns whether more may follow.
-   */
-  boolean receiveBlock(int byteCount) throws IOException {
-    byte[] block = exchange.getRequestBody().readNBytes(byteCount);
-    receivedBlocks.add(block);
-    receivedBytes += block.length;
-    isBodyReceived = block.length < byteCount;
-    return !isBodyReceived && receivedBytes <= JobRequest.MAX_BYTES;
-  }
-
-  /**
-   * Returns Long.MAX_VALUE until a chunked body ends. The server has refused a malformed length.
-   */
-  long getBodyBytes() {
-    if (isBodyReceived) {
-      return receivedBytes;
-    }
+  /** Returns the declared length of the body, or the limit if it is chunked or larger. */
+  int getMaxBodyBytes() {
     return getHeader("Transfer-Encoding") != null
-        ? Long.MAX_VALUE
-        : Long.parseLong(Objects.requireNonNullElse(getHeader("Content-Length"), "0"));
+        ? JobRequest.MAX_BYTES
+        : Math.clamp(request.getLength(), 0, JobRequest.MAX_BYTES);
   }
 
-  <T> T readJsonBody(Class<T> type) throws IOException {
-    int remainingBytes = (int) Math.max(0, JobRequest.MAX_BYTES + 1 - receivedBytes);
-    receivedBlocks.add(exchange.getRequestBody().readNBytes(remainingBytes));
-    byte[] body = Bytes.concat(receivedBlocks.toArray(byte[][]::new));
-    receivedBlocks.clear();
-    if (body.length > JobRequest.MAX_BYTES) {
+  void receiveBody(OutputStream output) throws IOException {
+    InputStream input = ByteStreams.limit(Request.asInputStream(request), JobRequest.MAX_BYTES + 1);
+    if (input.transferTo(output) > JobRequest.MAX_BYTES) {
       throw new HttpError(
           413,
           ErrorCode.INVALID_ARGUMENT,
           "The request exceeds " + JobRequest.MAX_BYTES + " bytes");
     }
+    bodyListener.run();
+  }
+
+  void setBody(byte[] body) {
+    this.body = body;
+  }
+
+  long getBodyBytes() {
+    return body.length;
+  }
+
+  /** Parses the body that {@link BodyBudget} has received. */
+  <T> T readJsonBody(Class<T> type) throws IOException {
     String problem;
     try {
       T value =
@@ -143,7 +140,7 @@ final class Exchange {
   }
 
   boolean isResponseStarted() {
-    return exchange.getResponseCode() >= 0;
+    return response.isCommitted();
   }
 
   void sendJson(int statusCode, Object body) throws IOException {
@@ -154,12 +151,9 @@ final class Exchange {
     sendBytes(200, contentType, body.getBytes(StandardCharsets.UTF_8));
   }
 
-  void sendBytes(int statusCode, String contentType, byte[] body) throws IOException {
-    boolean hasBody = !getMethod().equals("HEAD") && body.length > 0;
-    sendHeaders(statusCode, contentType, hasBody ? body.length : -1);
-    if (hasBody) {
-      exchange.getResponseBody().write(body);
-    }
+  void sendBytes(int statusCode, String contentType, byte[] content) throws IOException {
+    setHeaders(statusCode, contentType);
+    Content.Sink.write(response, true, ByteBuffer.wrap(content));
   }
 
   /**
@@ -175,24 +169,23 @@ final class Exchange {
       @Override
       public void write(byte[] bytes, int offset, int length) throws IOException {
         if (!isResponseStarted()) {
-          sendHeaders(200, contentType, 0);
+          setHeaders(200, contentType);
         }
-        exchange.getResponseBody().write(bytes, offset, length);
+        responseBody.write(bytes, offset, length);
       }
 
       @Override
       public void flush() throws IOException {
-        exchange.getResponseBody().flush();
+        responseBody.flush();
       }
     };
   }
 
-  private void sendHeaders(int statusCode, String contentType, long length) throws IOException {
-    Headers headers = exchange.getResponseHeaders();
-    headers.set("Content-Type", contentType);
-    headers.set("Cache-Control", "no-store");
-    headers.set("X-Content-Type-Options", "nosniff");
-    headers.set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
-    exchange.sendResponseHeaders(statusCode, length);
+  private void setHeaders(int statusCode, String contentType) {
+    response.setStatus(statusCode);
+    setHeader("Content-Type", contentType);
+    setHeader("Cache-Control", "no-store");
+    setHeader("X-Content-Type-Options", "nosniff");
+    setHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY);
   }
 }

@@ -22,7 +22,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves submits. The JDK's server does not report a closed connection, so a client says how long
+ * Serves submits. A closed connection goes unnoticed, as behind a proxy, so a client says how long
  * it waits, and when it has given up.
  */
 final class SubmitRoute implements Route.Handler {
