@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param outputs the tables published so far, also by a job that then failed
  * @param malformedRowCounts by table, for those read with the mode PERMISSIVE or DROPMALFORMED
  * @param resultSchema the columns of the job's query, or null if it has none
+ * @param progress null once the job has ended
  * @param attached in the reply to a submit: its key belongs to an earlier job, which this describes
  */
 public record JobStatus(
@@ -34,11 +35,55 @@ public record JobStatus(
     List<Output> outputs,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> malformedRowCounts,
     @Nullable List<Field> resultSchema,
+    JobMetadata metadata,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ErrorPosition errorPosition,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JobProgress progress,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean attached) {
   /** Another server's JSON object must not pass as a status. */
   public JobStatus {
     Objects.requireNonNull(state, "state is required");
     malformedRowCounts = Objects.requireNonNullElse(malformedRowCounts, Map.of());
+    metadata = Objects.requireNonNullElse(metadata, JobMetadata.NONE);
+  }
+
+  /** Describes a job of which only the outcome is known. */
+  public JobStatus(
+      String jobId,
+      JobState state,
+      @Nullable ErrorCode errorCode,
+      @Nullable String errorMessage,
+      String sql,
+      @Nullable String submissionKey,
+      long submitTimeMillis,
+      double wallSeconds,
+      double cpuSeconds,
+      int rollbackCount,
+      List<StageStatus> stages,
+      List<TimelineEvent> timeline,
+      List<Output> outputs,
+      Map<String, Long> malformedRowCounts,
+      @Nullable List<Field> resultSchema,
+      boolean attached) {
+    this(
+        jobId,
+        state,
+        errorCode,
+        errorMessage,
+        sql,
+        submissionKey,
+        submitTimeMillis,
+        wallSeconds,
+        cpuSeconds,
+        rollbackCount,
+        stages,
+        timeline,
+        outputs,
+        malformedRowCounts,
+        resultSchema,
+        JobMetadata.NONE,
+        null,
+        null,
+        attached);
   }
 
   /**
@@ -98,6 +143,9 @@ public record JobStatus(
         outputs,
         malformedRowCounts,
         resultSchema,
+        metadata,
+        errorPosition,
+        progress,
         isAttached);
   }
 }

@@ -3,7 +3,7 @@ package io.lineal.client;
 import io.lineal.core.error.ErrorCode;
 import org.jspecify.annotations.Nullable;
 
-/** One row of the job list. */
+/** One row of the job list. Its {@code progress} lists no batches. */
 public record JobSummary(
     String jobId,
     JobState state,
@@ -13,4 +13,7 @@ public record JobSummary(
     double wallSeconds,
     long taskCount,
     long completedTaskCount,
-    int rollbackCount) {}
+    int rollbackCount,
+    double cpuSeconds,
+    JobMetadata metadata,
+    @Nullable JobProgress progress) {}

@@ -1,5 +1,6 @@
 package io.lineal.simulator;
 
+import io.lineal.client.Pool;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.LogRecord;
@@ -48,6 +49,7 @@ public final class RandomSchedule {
 
   private final SplittableRandom random;
   private final Scenario scenario;
+  private final List<Pool> pools;
   private final Simulation simulation;
   private final List<Fault> enabledFaults = new ArrayList<>();
   private Consumer<Object> observer = _ -> {};
@@ -64,6 +66,10 @@ public final class RandomSchedule {
             random.nextInt(1, 4),
             removedProtection,
             checkInvariants);
+    pools =
+        seed < Scenario.FIRST_POOL_SEED
+            ? List.of()
+            : RandomPlans.createPools(random, scenario == Scenario.PROCESS_FAULTS);
   }
 
   /** Passes each event, log record, command and injected fault to the observer. */
@@ -98,7 +104,8 @@ public final class RandomSchedule {
     for (int jobCount = random.nextInt(2, 9); jobCount > 0; jobCount--) {
       boolean isLong = random.nextInt(4) == 0;
       simulation
-          .submitJob(RandomPlans.createChain(random, random.nextInt(1, isLong ? 4 : 40)))
+          .submitJob(
+              assignPool(RandomPlans.createChain(random, random.nextInt(1, isLong ? 4 : 40))))
           .setTaskMillis(isLong ? random.nextLong(10_000, 40_000) : random.nextLong(500));
       simulation.getLoop().runFor(random.nextLong(3000));
       if (random.nextInt(3) == 0) {
@@ -128,7 +135,7 @@ public final class RandomSchedule {
     for (int jobIndex = 0; jobIndex < jobCount; jobIndex++) {
       SimulatedPlan plan = RandomPlans.createPlan(random);
       hasMislabelledStage |= !plan.mislabelledStageIds().isEmpty();
-      simulation.submitJob(plan);
+      simulation.submitJob(assignPool(plan));
       simulation.getLoop().runFor(random.nextLong(300));
     }
     if (scenario == Scenario.COMMIT_FAULTS) {
@@ -149,6 +156,10 @@ public final class RandomSchedule {
     }
     simulation.runToCompletion();
     simulation.getCommitFaults().runCopiedLog();
+  }
+
+  private SimulatedPlan assignPool(SimulatedPlan plan) {
+    return pools.isEmpty() ? plan : plan.withPool(drawElement(pools));
   }
 
   private double drawRate(double maxRate) {

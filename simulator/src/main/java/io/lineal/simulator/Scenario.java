@@ -12,6 +12,9 @@ public enum Scenario {
   /** Lower seeds have only process faults, and from here on the scenarios alternate. */
   public static final long FIRST_MIXED_SEED = 60_000_000;
 
+  /** From here on, the jobs of a schedule belong to pools. */
+  public static final long FIRST_POOL_SEED = 2_000_000_000;
+
   public static Scenario selectForSeed(long seed) {
     return seed < FIRST_MIXED_SEED ? PROCESS_FAULTS : values()[(int) (seed % values().length)];
   }

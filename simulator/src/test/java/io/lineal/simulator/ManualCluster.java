@@ -2,6 +2,7 @@ package io.lineal.simulator;
 
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.JobStatus;
+import io.lineal.client.Pool;
 import io.lineal.client.StageStatus;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
@@ -63,6 +64,7 @@ final class ManualCluster {
   private Scheduler scheduler;
   private long epoch = 1;
   private long nowMillis;
+  private int answeredCommandCount;
   private long nextWorkerId = 1;
   private Function<Command.RunTransaction, Event> commitSearch =
       run ->
@@ -144,7 +146,13 @@ final class ManualCluster {
   }
 
   void submitJob(String jobId, PlanBuilder plan) {
-    handleEvent(new Event.SubmitJob(0, plan.buildPlan().createSubmission(jobId, null, nowMillis)));
+    submitJob(jobId, plan, Pool.DEFAULT);
+  }
+
+  void submitJob(String jobId, PlanBuilder plan, Pool pool) {
+    handleEvent(
+        new Event.SubmitJob(
+            0, plan.buildPlan().withPool(pool).createSubmission(jobId, null, nowMillis)));
   }
 
   void sendMessage(long workerId, WorkerMessage message) {
@@ -398,5 +406,30 @@ final class ManualCluster {
 
   List<String> getWorkerStates() {
     return scheduler.getWorkerStatuses().stream().map(ClusterStatus.WorkerStatus::state).toList();
+  }
+
+  void answerCancellations() {
+    while (answeredCommandCount < commands.size()) {
+      if (commands.get(answeredCommandCount++) instanceof Command.SendMessage send) {
+        for (Assignment batch : List.copyOf(assignments)) {
+          if (send.message().equals(new CoordinatorMessage.CancelBatch(batch.getBatch()))
+              || send.message()
+                  .equals(new CoordinatorMessage.EndJob(batch.getBatch().stage().jobId()))) {
+            reportFailure(batch, ErrorCode.CANCELLED);
+          }
+        }
+      }
+    }
+  }
+
+  /** A worker starts its batches in arrival order, and the immediate ones beside its slots. */
+  List<Assignment> listStartedBatches(int slotCount) {
+    Map<Long, Integer> slotCounts = new HashMap<>();
+    return assignments.stream()
+        .filter(
+            batch ->
+                batch.run().immediate()
+                    || slotCounts.merge(batch.workerId(), 1, Integer::sum) <= slotCount)
+        .toList();
   }
 }

@@ -11,7 +11,6 @@ import io.lineal.scheduler.api.Event;
 import io.lineal.scheduler.api.LogRecord;
 import io.lineal.simulator.model.Counter;
 import io.lineal.simulator.model.RemovedProtection;
-import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -21,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fixed quick subset of the random schedules. */
 class RandomScheduleTest {
@@ -42,22 +40,6 @@ class RandomScheduleTest {
   @ValueSource(longs = {706_019, 2_345_209})
   void twoReadersOfADamagedCheckpointFormAQuorum(long seed) {
     assertThat(ScheduleSummary.runSchedules(seed, 1, 1, RemovedProtection.NONE, true).getFailures())
-        .isEmpty();
-  }
-
-  /** The timeout is 30 s, and the job fails after 31.7 s, of which it has waited 2 s for a slot. */
-  @Test
-  @KnownIssue(
-      category = KnownIssue.Category.FAILURE,
-      trigger = "A job's only worker dies silently while other jobs hold all slots",
-      effect = "`NO_PROGRESS` can come early by the time until that worker is suspected")
-  @ExpectedToFail(
-      value = "The leader takes the dead worker's batch for a running one",
-      withExceptions = AssertionError.class)
-  void theWaitAfterASilentDeathIsNoStall() {
-    assertThat(
-            ScheduleSummary.runSchedules(835_015_214, 1, 1, RemovedProtection.NONE, true)
-                .getFailures())
         .isEmpty();
   }
 

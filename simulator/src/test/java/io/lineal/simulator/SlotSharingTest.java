@@ -6,12 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
-import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.PartitionSizes;
 import io.lineal.core.task.TaskResults;
-import io.lineal.scheduler.api.Command;
 import io.lineal.simulator.ManualCluster.Assignment;
 import io.lineal.simulator.plan.PlanBuilder;
+import io.lineal.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -26,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every runnable job advances, whatever other jobs run and whichever workers are replaced. */
 class SlotSharingTest {
@@ -40,7 +40,6 @@ class SlotSharingTest {
   private final List<String> backgroundJobIds = new ArrayList<>();
   private int backgroundJobCount;
   private int submittedJobCount;
-  private int answeredCommandCount;
   private long batchMillis = 500;
 
   @Test
@@ -73,7 +72,7 @@ class SlotSharingTest {
   @Test
   void smallJobDoesNotWaitInTheQueuesOfEndlessTasks() {
     submitScanJob(ENDLESS, 3 * SLOT_COUNT, 64 * TASK_BYTES);
-    assertThat(listStartedBatches()).hasSize(3 * SLOT_COUNT);
+    assertThat(cluster.listStartedBatches(SLOT_COUNT)).hasSize(3 * SLOT_COUNT);
 
     submitScanJob("job", 16, TASK_BYTES);
 
@@ -115,7 +114,7 @@ class SlotSharingTest {
     cluster.disconnectWorker(workerId);
     runFor(15_000);
 
-    assertThat(listStartedBatches()).anyMatch(this::isEndless);
+    assertThat(cluster.listStartedBatches(SLOT_COUNT)).anyMatch(this::isEndless);
   }
 
   /** The wait ends at each possible offset from the leader's reviews. */
@@ -133,6 +132,29 @@ class SlotSharingTest {
     assertThat(getStatus("job").errorCode()).isNull();
     runFor(1250);
     assertThat(getStatus("job").errorCode()).isEqualTo(ErrorCode.NO_PROGRESS);
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger = "A job's only worker dies silently while other jobs hold all slots",
+      effect = "`NO_PROGRESS` can come early by the time until that worker is suspected")
+  @ExpectedToFail(
+      value = "The leader takes the dead worker's batch for a running one",
+      withExceptions = AssertionError.class)
+  void theWaitAfterASilentDeathIsNoStall() {
+    batchMillis = Long.MAX_VALUE;
+    submitScanJob("job", 1, 1024 * TASK_BYTES);
+    submitScanJob(ENDLESS, 3 * SLOT_COUNT, 64 * TASK_BYTES);
+    long workerId = listAssignments("job").getFirst().workerId();
+    cluster.pauseWorker(workerId);
+    cluster.assignments.removeIf(batch -> batch.workerId() == workerId);
+    runFor(15_000);
+    for (int count = 0; count < 3; count++) {
+      cluster.addWorker();
+    }
+    runFor(29_750);
+    assertThat(getStatus("job").errorCode()).isNull();
   }
 
   private List<Assignment> listAssignments(String jobId) {
@@ -250,8 +272,8 @@ class SlotSharingTest {
       submitScanJob(backgroundJobIds.getLast(), 32, 16 * TASK_BYTES);
     }
     cluster.advanceTime(STEP_MILLIS);
-    answerCancellations();
-    for (Assignment batch : listStartedBatches()) {
+    cluster.answerCancellations();
+    for (Assignment batch : cluster.listStartedBatches(SLOT_COUNT)) {
       long millis = runningMillis.merge(batch, STEP_MILLIS, Long::sum);
       // Reported work keeps the leader from duplicating the batch.
       cluster.reportProgress(batch, millis * 1_000_000, isEndless(batch) ? millis : 0);
@@ -272,31 +294,6 @@ class SlotSharingTest {
         batch.run().outputDirectory() == null
             ? PartitionSizes.summarize(partitionBytes)
             : PartitionSizes.NONE);
-  }
-
-  private void answerCancellations() {
-    while (answeredCommandCount < cluster.commands.size()) {
-      if (cluster.commands.get(answeredCommandCount++) instanceof Command.SendMessage send) {
-        for (Assignment batch : List.copyOf(cluster.assignments)) {
-          if (send.message().equals(new CoordinatorMessage.CancelBatch(batch.getBatch()))
-              || send.message()
-                  .equals(new CoordinatorMessage.EndJob(batch.getBatch().stage().jobId()))) {
-            cluster.reportFailure(batch, ErrorCode.CANCELLED);
-          }
-        }
-      }
-    }
-  }
-
-  /** A worker starts its batches in arrival order, and the immediate ones beside its slots. */
-  private List<Assignment> listStartedBatches() {
-    Map<Long, Integer> slotCounts = new HashMap<>();
-    return cluster.assignments.stream()
-        .filter(
-            batch ->
-                batch.run().immediate()
-                    || slotCounts.merge(batch.workerId(), 1, Integer::sum) <= SLOT_COUNT)
-        .toList();
   }
 
   private boolean isEndless(Assignment batch) {

@@ -4,6 +4,7 @@ import io.lineal.cli.launch.ClusterSupervisor;
 import io.lineal.cli.launch.LocalCluster;
 import io.lineal.cli.launch.LocalCredentials;
 import io.lineal.cli.option.Converters;
+import io.lineal.cli.option.PoolOptions;
 import io.lineal.cli.option.SecurityOptions;
 import io.lineal.cli.option.WorkerOptions;
 import io.lineal.cli.output.ReportFormat;
@@ -58,6 +59,7 @@ public final class ClusterCommand {
   void startCluster(
       @Mixin CommonOptions options,
       @Mixin WorkerOptions workers,
+      @Mixin PoolOptions pools,
       @Option(
               names = "--coordinators",
               paramLabel = "N",
@@ -100,6 +102,7 @@ public final class ClusterCommand {
               description = "Runs until SIGTERM instead of returning.")
           boolean foreground)
       throws IOException {
+    List<String> poolArguments = pools.getArguments();
     LocalCluster cluster = options.getCluster();
     Files.createDirectories(cluster.directory());
     String stateUri =
@@ -112,6 +115,7 @@ public final class ClusterCommand {
                   warehouse == null ? null : TableDefinition.normalizeWarehouse(warehouse),
                   connectPort,
                   coordinatorCount,
+                  poolArguments,
                   workers.getResources(DEFAULT_WORKER_COUNT),
                   restartDelay,
                   !skipWarmUp,

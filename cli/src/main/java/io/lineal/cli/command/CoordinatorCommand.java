@@ -9,6 +9,7 @@ import io.lineal.cli.launch.SampleJobs;
 import io.lineal.cli.launch.StateMounts;
 import io.lineal.cli.launch.UserSecrets;
 import io.lineal.cli.option.Converters;
+import io.lineal.cli.option.PoolOptions;
 import io.lineal.cli.option.SecurityOptions;
 import io.lineal.connect.rpc.ConnectServer;
 import io.lineal.coordinator.Coordinator;
@@ -106,6 +107,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
   @Option(names = ChildProcesses.WARM_UP_OPTION, hidden = true)
   @Nullable Path warmUpDirectory;
 
+  @Mixin PoolOptions pools;
   @Mixin SecurityOptions security;
 
   @Override
@@ -139,7 +141,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
             warehouse == null ? null : TableDefinition.normalizeWarehouse(warehouse),
             1,
             historyRetention,
-            false);
+            false,
+            pools.parsePools());
     createStateDirectory(config.stateUri());
     if (supervised) {
       ChildProcesses.exitWithParent(() -> {});

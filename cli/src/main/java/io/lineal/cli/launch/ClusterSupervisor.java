@@ -45,6 +45,7 @@ public final class ClusterSupervisor {
       @Nullable String warehouse,
       @Nullable Integer connectPort,
       int coordinatorCount,
+      List<String> poolArguments,
       WorkerResources workers,
       Duration restartDelay,
       boolean warmUp,
@@ -137,6 +138,7 @@ public final class ClusterSupervisor {
                           + "="
                           + TableDefinition.normalizeWarehouse(
                               config.directory().resolve("warehouse").toString())));
+      arguments.addAll(config.poolArguments());
       arguments.addAll(config.tlsArguments());
       ProcessBuilder command =
           ChildProcesses.createCommand(

@@ -33,7 +33,8 @@ public final class ConfigurationFile implements CommandLine.IDefaultValueProvide
   private static final String SETTING_PREFIX = "set.";
 
   /** The options that {@link Assignments} merges. Only their keys can be repeated. */
-  private static final Set<String> ASSIGNMENT_KEYS = Set.of("table", "param", "set");
+  private static final Set<String> ASSIGNMENT_KEYS =
+      Set.of("table", "param", "set", "label", "define-pool");
 
   /** A space ends a key, so {@code table expire.retain-last = 5} would be a value of "table". */
   private static final Pattern TWO_WORD_COMMAND =

@@ -2,6 +2,7 @@ package io.lineal.cli.option;
 
 import io.lineal.client.JobRequest;
 import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.JobSettings;
 import io.lineal.planner.parser.ScriptNotices;
 import io.lineal.storage.Uris;
 import io.lineal.table.TableDefinition;
@@ -45,6 +46,24 @@ public final class JobOptions {
       description = "The value of :NAME or ${NAME} in the SQL text.")
   List<String> parameters = new ArrayList<>();
 
+  @Option(
+      names = "--pool",
+      paramLabel = "NAME",
+      description = "The pool whose slots the job shares.")
+  @Nullable String pool;
+
+  @Option(
+      names = "--name",
+      paramLabel = "TEXT",
+      description = "The job's name in lists and reports.")
+  @Nullable String jobName;
+
+  @Option(
+      names = "--label",
+      paramLabel = "KEY=VALUE",
+      description = "A label by which the job can be found.")
+  List<String> labels = new ArrayList<>();
+
   @Option(names = "--jar", paramLabel = "FILE", description = "An archive of user functions.")
   List<String> jars = new ArrayList<>();
 
@@ -71,7 +90,7 @@ public final class JobOptions {
         sql,
         definitions,
         warehouse == null ? null : TableDefinition.normalizeWarehouse(warehouse),
-        Settings.parse(Assignments.mergeValues(command, "--set", settings)).values(),
+        Settings.parse(mergeSettings()).values(),
         parameterValues,
         jars.stream().map(Uris::normalizeUri).toList(),
         submissionKey);
@@ -100,5 +119,18 @@ public final class JobOptions {
         .filter(uri -> uri.startsWith(Uris.FILE_PREFIX))
         .map(Uris::convertToPath)
         .toList();
+  }
+
+  private Map<String, String> mergeSettings() {
+    Map<String, String> values = Assignments.mergeValues(command, "--set", settings);
+    Assignments.mergeValues(command, "--label", labels)
+        .forEach((key, value) -> values.put(JobSettings.LABEL_PREFIX + key, value));
+    if (pool != null) {
+      values.put(JobSettings.POOL.name(), pool);
+    }
+    if (jobName != null) {
+      values.put(JobSettings.NAME.name(), jobName);
+    }
+    return values;
   }
 }

@@ -6,6 +6,7 @@ import io.lineal.client.JobRequest;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.JobSettings;
 import io.lineal.core.settings.SqlSettings;
 import io.lineal.planner.parser.SetStatements;
 import io.lineal.table.TableDefinition;
@@ -33,6 +34,10 @@ public final class SparkProperties {
           SqlSettings.PARTITION_OVERWRITE_MODE.name(),
           SqlSettings.CATALOG_NAME.name(),
           SqlSettings.CATALOG_NAME.name(),
+          "spark.scheduler.pool",
+          JobSettings.POOL.name(),
+          "spark.app.name",
+          JobSettings.NAME.name(),
           "spark.wap.branch",
           "spark.wap.branch",
           "spark.wap.id",
@@ -88,7 +93,7 @@ public final class SparkProperties {
       Pattern.compile(
           "spark\\.sql\\.(execution\\.(arrow|pandas|pyspark|pythonUDF)|pyspark|repl)\\..+"
               + "|spark\\.(app|ui|eventLog|log|network|task|kryoserializer|speculation)(\\..+)?"
-              + "|spark\\.(serializer|api\\.mode|sql\\.catalogImplementation|sql\\.debug\\.maxToStringFields)");
+              + "|spark\\.(serializer|scheduler\\.mode|api\\.mode|sql\\.catalogImplementation|sql\\.debug\\.maxToStringFields)");
 
   /** Any other name is the application's own variable. */
   private static final Pattern RESERVED_NAME =

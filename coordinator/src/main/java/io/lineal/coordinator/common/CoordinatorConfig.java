@@ -1,5 +1,6 @@
 package io.lineal.coordinator.common;
 
+import io.lineal.client.Pool;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.protocol.Secret;
@@ -8,6 +9,7 @@ import io.lineal.storage.Uris;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -38,7 +40,32 @@ public record CoordinatorConfig(
     @Nullable String defaultWarehouse,
     int minimumSlotCount,
     Duration historyRetention,
-    boolean standalone) {
+    boolean standalone,
+    List<Pool> pools) {
+
+  /** Defines no pool beside the default one. */
+  public CoordinatorConfig(
+      String stateUri,
+      @Nullable String checkpointUri,
+      InetSocketAddress controlAddress,
+      TransportSecurity workerSecurity,
+      @Nullable Http http,
+      @Nullable String defaultWarehouse,
+      int minimumSlotCount,
+      Duration historyRetention,
+      boolean standalone) {
+    this(
+        stateUri,
+        checkpointUri,
+        controlAddress,
+        workerSecurity,
+        http,
+        defaultWarehouse,
+        minimumSlotCount,
+        historyRetention,
+        standalone,
+        List.of());
+  }
 
   /**
    * The HTTP port.

@@ -5,6 +5,7 @@ import io.lineal.client.JobRequest;
 import io.lineal.core.Digests;
 import io.lineal.core.Serialization;
 import io.lineal.core.plan.JobPlan;
+import io.lineal.core.settings.JobSettings;
 import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.Volume;
 import io.lineal.planner.explain.Explainer;
@@ -56,6 +57,8 @@ public record JobAttachment(
   public static String digestRequest(JobRequest request) {
     Map<String, String> settings = new TreeMap<>(request.settings());
     settings.remove(SqlSettings.RESTART.name());
+    // A retry may have another pool, name or label, such as its attempt number.
+    settings.keySet().removeIf(JobSettings::isJobSetting);
     List<Object> parts =
         List.of(
             request.sql(),

@@ -35,7 +35,10 @@ public record JobRecord(JobStatus status, String attachment, List<DataFile> resu
         status.wallSeconds(),
         status.stages().stream().mapToLong(StageStatus::taskCount).sum(),
         status.stages().stream().mapToLong(StageStatus::completedTaskCount).sum(),
-        status.rollbackCount());
+        status.rollbackCount(),
+        status.cpuSeconds(),
+        status.metadata(),
+        status.progress() == null ? null : status.progress().removeBatches());
   }
 
   private static String describeSql(String sql) {

@@ -1,10 +1,10 @@
 package io.lineal.coordinator.history;
 
-final class Texts {
+public final class Texts {
   private Texts() {}
 
   /** Cuts text after {@code maxLength} code points, and marks the cut. */
-  static String abbreviateText(String text, int maxLength) {
+  public static String abbreviateText(String text, int maxLength) {
     return text.codePointCount(0, text.length()) <= maxLength
         ? text
         : text.substring(0, text.offsetByCodePoints(0, maxLength)) + "…";

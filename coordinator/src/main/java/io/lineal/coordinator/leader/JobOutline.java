@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import io.lineal.client.JobMetadata;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -46,7 +47,8 @@ record JobOutline(
       Plan plan,
       String rootUri,
       long submitTimeMillis,
-      String attachment) {}
+      String attachment,
+      JobMetadata metadata) {}
 
   @JsonIgnoreProperties(ignoreUnknown = true)
   private record Plan(
@@ -218,7 +220,8 @@ record JobOutline(
                 plan,
                 job.rootUri(),
                 job.submitTimeMillis(),
-                job.attachment())),
+                job.attachment(),
+                job.metadata())),
         job.plan().stages().stream().anyMatch(stage -> stage.output().mayWriteUnknownTable())
             ? describeLostCommit(jobId, "table target", failure)
             : describeFailure(jobId, "plan", failure));

@@ -142,7 +142,8 @@ final class JobUpgrade {
             plan,
             outline.rootUri(),
             outline.submitTimeMillis(),
-            attachment.encodeText()));
+            attachment.encodeText(),
+            outline.metadata()));
   }
 
   /** A restored log can lack a commit. Each release wrote the record before it sent one. */

@@ -36,7 +36,8 @@ final class MovedState {
                     attachment.stagePlans(),
                     stateUri,
                     attachment.volumes())
-                .encodeText()));
+                .encodeText(),
+            job.metadata()));
   }
 
   /** Returns whether the job's root was a local state directory, and has no log now. */

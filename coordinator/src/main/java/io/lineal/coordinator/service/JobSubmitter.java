@@ -41,6 +41,7 @@ final class JobSubmitter {
   private final Runnable probeWriter;
   private final Leadership leadership;
   private final JobPlanner planner;
+  private final JobMetadataFactory metadataFactory;
   private final IntSupplier slotCountSupplier;
   private final Map<String, PendingSubmit> submitsInFlight = new ConcurrentHashMap<>();
 
@@ -50,12 +51,14 @@ final class JobSubmitter {
       Runnable probeWriter,
       Leadership leadership,
       JobPlanner planner,
+      JobMetadataFactory metadataFactory,
       IntSupplier slotCountSupplier) {
     this.context = context;
     this.jobRootUri = jobRootUri;
     this.probeWriter = probeWriter;
     this.leadership = leadership;
     this.planner = planner;
+    this.metadataFactory = metadataFactory;
     this.slotCountSupplier = slotCountSupplier;
   }
 
@@ -180,7 +183,8 @@ final class JobSubmitter {
             plan,
             jobRootUri,
             submitTime.toEpochMilli(),
-            attachment.encodeText());
+            attachment.encodeText(),
+            metadataFactory.createMetadata(request, plan, null));
     Leader leader = leaderSupplier.get();
     probeWriter.run();
     String jobId =

@@ -53,6 +53,7 @@ public final class LocalJobService implements SessionJobService {
             () -> writeCheckpointProbe(config, context.store()),
             leadership,
             planner,
+            new JobMetadataFactory(config),
             this::getPlanningSlotCount);
   }
 

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.ApiError;
 import io.lineal.client.ClusterStatus;
+import io.lineal.client.ErrorPosition;
+import io.lineal.client.JobMetadata;
+import io.lineal.client.JobProgress;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobStatus;
 import io.lineal.client.JobSummary;
+import io.lineal.client.Pool;
 import io.lineal.client.Quantiles;
 import io.lineal.client.Readiness;
 import io.lineal.client.StageStatus;
@@ -62,6 +66,11 @@ class DocumentationTest {
         JobStatus.class,
         JobStatus.Output.class,
         StageStatus.class,
+        JobMetadata.class,
+        Pool.class,
+        ErrorPosition.class,
+        JobProgress.class,
+        JobProgress.RunningBatch.class,
         Quantiles.class,
         Origin.class,
         SourcePosition.class,

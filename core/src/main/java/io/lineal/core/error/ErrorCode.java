@@ -30,6 +30,7 @@ public enum ErrorCode {
   TRANSACTION_BLOCKED(Category.JOB),
   TASK_RETRY_LIMIT_EXCEEDED(Category.JOB),
   NO_PROGRESS(Category.JOB),
+  TIME_LIMIT_EXCEEDED(Category.JOB),
   CANCELLED(Category.JOB),
 
   TOO_MANY_JOBS(Category.TRANSIENT),

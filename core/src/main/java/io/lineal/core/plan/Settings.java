@@ -2,6 +2,7 @@ package io.lineal.core.plan;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.settings.JobSettings;
 import io.lineal.core.settings.SettingKey;
 import java.time.DateTimeException;
 import java.util.LinkedHashMap;
@@ -24,14 +25,14 @@ public record Settings(Map<String, String> values) {
     Settings settings = new Settings(new TreeMap<>(values));
     values.forEach(
         (name, value) -> {
-          SettingKey<?> key = KEYS.get(name);
+          SettingKey<?> key = JobSettings.isLabel(name) ? JobSettings.LABEL : KEYS.get(name);
           if (key == null) {
             throw new LinealException(
                 ErrorCode.INVALID_ARGUMENT,
                 "Unknown setting '%s'; the settings are %s".formatted(name, KEYS.keySet()));
           }
           try {
-            settings.getValue(key);
+            var _ = key.parser().apply(value);
           } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
             throw new LinealException(
                 ErrorCode.INVALID_ARGUMENT,

@@ -10,7 +10,11 @@ public record SettingKey<T>(
   /** Returns the keys of all areas, in the order of the reference page. */
   public static List<SettingKey<?>> listKeys() {
     return Stream.of(
-            ShuffleSettings.KEYS, PlannerSettings.KEYS, RecoverySettings.KEYS, SqlSettings.KEYS)
+            ShuffleSettings.KEYS,
+            PlannerSettings.KEYS,
+            RecoverySettings.KEYS,
+            SqlSettings.KEYS,
+            JobSettings.KEYS)
         .flatMap(List::stream)
         .toList();
   }

@@ -1,5 +1,6 @@
 package io.lineal.scheduler.api;
 
+import io.lineal.client.JobMetadata;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
@@ -7,6 +8,7 @@ import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableTarget;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +27,31 @@ public record JobSubmission(
     JobPlan plan,
     String rootUri,
     long submitTimeMillis,
-    String attachment) {
+    String attachment,
+    JobMetadata metadata) {
+
+  public JobSubmission {
+    metadata = Objects.requireNonNullElse(metadata, JobMetadata.NONE);
+  }
+
+  public JobSubmission(
+      String jobId,
+      @Nullable String submissionKey,
+      JobPlan plan,
+      String rootUri,
+      long submitTimeMillis,
+      String attachment) {
+    this(jobId, submissionKey, plan, rootUri, submitTimeMillis, attachment, JobMetadata.NONE);
+  }
+
+  public JobSubmission withMetadata(JobMetadata newMetadata) {
+    return new JobSubmission(
+        jobId, submissionKey, plan, rootUri, submitTimeMillis, attachment, newMetadata);
+  }
+
   public JobSubmission withPlan(JobPlan newPlan) {
-    return new JobSubmission(jobId, submissionKey, newPlan, rootUri, submitTimeMillis, attachment);
+    return new JobSubmission(
+        jobId, submissionKey, newPlan, rootUri, submitTimeMillis, attachment, metadata);
   }
 
   /** Returns the directory of each commit group's transaction, by commit group. */

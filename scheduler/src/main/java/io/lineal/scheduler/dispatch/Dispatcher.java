@@ -18,19 +18,14 @@ import io.lineal.scheduler.workers.FailureDetector;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.PriorityQueue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Assigns batches to workers. For a fair share the job with the fewest executions goes first, and
- * of equal ones that which has waited longest.
- */
+/** Assigns batches to workers, to the jobs in the order of {@link SlotShares}. */
 public final class Dispatcher {
   /** Up to this weight per slot, a stage counts as part of a small, latency-bound job. */
   private static final long SMALL_STAGE_BYTES_PER_SLOT = 4L << 20;
@@ -49,11 +44,7 @@ public final class Dispatcher {
   private final BatchSelector selector;
   private final WorkStealer stealer;
   private final Map<JobRun, Ownership> ownerships = new LinkedHashMap<>();
-  private final PriorityQueue<JobRun> candidates =
-      new PriorityQueue<>(
-          Comparator.comparingInt(JobRun::getExecutionCount)
-              .thenComparingLong(JobRun::getTurnIndex));
-  private long turnCount;
+  private final SlotShares shares = new SlotShares();
 
   public Dispatcher(
       IdAllocator ids,
@@ -74,6 +65,10 @@ public final class Dispatcher {
     this.trials = trials;
     selector = new BatchSelector(workers);
     stealer = new WorkStealer(timers, workers, jobs, selector);
+  }
+
+  public void reviewShares() {
+    shares.markOutdated();
   }
 
   public void dispatchBatches() {
@@ -100,13 +95,16 @@ public final class Dispatcher {
     for (StageRun run : reviewedRuns) {
       if (!run.claims.pending.hasUnownedTasks()) {
         stealer.stealTasks(
-            run, createOwnerFilter(run), (tasks, thief) -> assignBatch(run, tasks, thief, false));
+            run,
+            createOwnerFilter(run),
+            mayQueueBesideOtherJobs(run),
+            (tasks, thief) -> assignBatch(run, tasks, thief, false));
       }
     }
   }
 
   private Ownership admitJob(JobRun job) {
-    job.setTurnIndex(turnCount++);
+    shares.addJob(job);
     return new Ownership(workers, replicas, job);
   }
 
@@ -137,16 +135,11 @@ public final class Dispatcher {
   }
 
   private void assignPendingTasks() {
-    for (JobRun job : jobs.getJobs()) {
-      if (job.findPendingRun() != null || !job.blockedStages.isEmpty()) {
-        candidates.add(job);
-      }
-    }
-    while (!candidates.isEmpty()) {
-      JobRun job = candidates.remove();
+    shares.startRound(jobs.getJobs(), workers.getPlanningSlotCount(), timers.getNowMillis());
+
+    for (JobRun job = shares.takeCandidate(); job != null; job = shares.takeCandidate()) {
       if (tryAssignNextBatch(job)) {
-        job.setTurnIndex(turnCount++);
-        candidates.add(job);
+        shares.recordTurn(job);
       }
     }
   }
@@ -173,7 +166,7 @@ public final class Dispatcher {
 
   /** A job that runs nothing, although it has owners, waits for other jobs' batches on them. */
   private boolean competesForSlots(JobRun job) {
-    return !candidates.isEmpty() || (jobs.getCount() > 1 && job.getExecutionCount() == 0);
+    return shares.hasCandidates() || (jobs.getCount() > 1 && job.getExecutionCount() == 0);
   }
 
   /** An owner that has its slices does not wait for the repair of their segments. */
@@ -234,12 +227,13 @@ public final class Dispatcher {
   private boolean tryAssignOwnedTasksElsewhere(StageRun run) {
     // Checked first, because building the filter can visit every worker.
     Worker leastLoaded = workers.findLeastLoadedWorker(_ -> true);
-    if (leastLoaded == null || !leastLoaded.hasQueueCapacity()) {
+    Predicate<Worker> hasRoom = mayQueue(run) ? Worker::hasQueueCapacity : Worker::hasFreeSlot;
+    if (leastLoaded == null || !hasRoom.test(leastLoaded)) {
       return false;
     }
     Predicate<Worker> permitted = createOwnerFilter(run);
     Worker worker = workers.findLeastLoadedWorker(permitted);
-    if (worker == null || !worker.hasQueueCapacity()) {
+    if (worker == null || !hasRoom.test(worker)) {
       return false;
     }
     TaskRange tasks =
@@ -319,13 +313,20 @@ public final class Dispatcher {
    * not wait for the batches of a large one at each step.
    */
   private boolean isUrgent(StageRun run) {
-    int slotCount = workers.getPlanningSlotCount();
-    int jobCount = jobs.getCount();
     return run.attempt.isSealed()
         || (run.isSmall() && run.job.runnableStages.stream().anyMatch(other -> !other.isSmall()))
-        || (jobCount > 1
-            && run.job.getExecutionCount() < Math.ceilDiv(slotCount, jobCount)
-            && run.weights.getTotalWeight() <= SMALL_STAGE_BYTES_PER_SLOT * slotCount);
+        || (jobs.getCount() > 1 && shares.isBelowShare(run.job) && isLatencyBound(run));
+  }
+
+  private boolean isLatencyBound(StageRun run) {
+    return run.weights.getTotalWeight()
+        <= SMALL_STAGE_BYTES_PER_SLOT * workers.getPlanningSlotCount();
+  }
+
+  /** In a queue, a short batch of a small job would wait for a long one of a large job. */
+  private boolean mayQueueBesideOtherJobs(StageRun run) {
+    return shares.isOverdue(run.job)
+        || (shares.mayQueue(run.job) && !(shares.isSmall(run.job) && isLatencyBound(run)));
   }
 
   /**
@@ -335,7 +336,8 @@ public final class Dispatcher {
   private boolean mayQueue(StageRun run) {
     int slotCount = workers.getPlanningSlotCount();
     return jobs.getCount() > 1
-        || run.claims.pending.getWeight() > slotCount * run.sizer.getMinWeight(slotCount);
+        ? mayQueueBesideOtherJobs(run)
+        : run.claims.pending.getWeight() > slotCount * run.sizer.getMinWeight(slotCount);
   }
 
   /** Assigns pending tasks, or a duplicate of a claim. */

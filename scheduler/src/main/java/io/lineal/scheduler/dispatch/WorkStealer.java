@@ -40,11 +40,15 @@ final class WorkStealer {
    * @param assignment starts a batch of pending tasks
    */
   void stealTasks(
-      StageRun run, Predicate<Worker> permitted, BiConsumer<TaskRange, Worker> assignment) {
+      StageRun run,
+      Predicate<Worker> permitted,
+      boolean queueable,
+      BiConsumer<TaskRange, Worker> assignment) {
+    Predicate<Worker> hasRoom = queueable ? Worker::hasQueueCapacity : Worker::hasFreeSlot;
     TaskOwners owners = run.claims.pending.owners;
     List<Worker> thieves =
         workers.getWorkers().stream()
-            .filter(worker -> worker.isEligible() && worker.hasQueueCapacity())
+            .filter(worker -> worker.isEligible() && hasRoom.test(worker))
             .filter(worker -> !owners.isOwner(worker) && permitted.test(worker))
             .sorted(
                 Comparator.<Worker, Boolean>comparing(worker -> !worker.hasFreeSlot())
@@ -58,7 +62,7 @@ final class WorkStealer {
         .filter(worker -> !owners.isOwner(worker))
         .forEach(worker -> addVictim(run, worker, permitted, victims));
     for (Worker thief : thieves) {
-      while (!victims.isEmpty() && thief.hasQueueCapacity()) {
+      while (!victims.isEmpty() && hasRoom.test(thief)) {
         Victim victim = victims.element();
         TaskRange tasks =
             owners.isOwner(victim.worker())

@@ -241,6 +241,7 @@ public final class Leader {
       workers.decaySlowdowns(intervalMillis);
       slowSources.reviewSources();
       reconcileState();
+      dispatcher.reviewShares();
       Set<JobRun> waitingJobs = slotWaits.reviewJobs(intervalMillis);
       jobs.getJobs().forEach(speculator::reviewBatches);
       peerCopies.takeStalledCopies().forEach(reports::recordPeerCopyFailure);
@@ -249,7 +250,9 @@ public final class Leader {
       retention.forgetExpiredJobs();
       for (JobRun job : List.copyOf(jobs.getJobs())) {
         job.exclusions.removeExpiredEntries();
-        lifecycle.checkProgress(job, waitingJobs.contains(job));
+        if (!lifecycle.tryStopOverdueJob(job)) {
+          lifecycle.checkProgress(job, waitingJobs.contains(job));
+        }
       }
     }
   }

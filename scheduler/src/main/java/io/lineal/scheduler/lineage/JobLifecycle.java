@@ -2,6 +2,7 @@ package io.lineal.scheduler.lineage;
 
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
+import io.lineal.client.Pool;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.plan.StageOutput;
@@ -29,6 +30,7 @@ import io.lineal.scheduler.state.JobTable;
 import io.lineal.scheduler.state.StageState;
 import io.lineal.scheduler.status.JobStatusFactory;
 import io.lineal.scheduler.workers.WorkerPool;
+import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -142,6 +144,31 @@ public final class JobLifecycle {
     }
     String jobId = jobTable.containsJob(event.jobId()) ? event.jobId() : null;
     outbox.getSharedChannel().issueCommand(new Command.Reply(event.requestId(), jobId));
+  }
+
+  /**
+   * Fails a job that has outlasted its pool's timeout. A commit that has begun is finished first,
+   * because stopping it would save no slot, and could leave its outcome unknown.
+   */
+  public boolean tryStopOverdueJob(JobRun job) {
+    JobSubmission submission = job.state.getSubmission();
+    Pool pool = submission.metadata().pool();
+    Double timeoutSeconds = pool.timeoutSeconds();
+    if (timeoutSeconds == null
+        || JobStatusFactory.getElapsedSeconds(job.state, timers.getNowMillis()) <= timeoutSeconds
+        || job.state.isPublishing()
+        || job.state.isUpdatingCatalog()
+        || job.state.findStopRequest() != null) {
+      return false;
+    }
+    stopJob(
+        job,
+        ErrorCode.TIME_LIMIT_EXCEEDED,
+        "The job has run for longer than the timeout of pool '%s', which is %s s. Read less data, or use another pool."
+            .formatted(
+                pool.name(),
+                BigDecimal.valueOf(timeoutSeconds).stripTrailingZeros().toPlainString()));
+    return true;
   }
 
   /** Fails a job that has only waited or repeated work for its timeout (F12). */

@@ -86,6 +86,9 @@ public final class JobStatusFactory {
         outputs,
         MalformedTotals.countRowsByTable(job),
         resultSchema,
+        submission.metadata(),
+        null,
+        null,
         false);
   }
 

@@ -242,13 +242,16 @@ public final class SimulatedClient {
           case TASK_RETRY_LIMIT_EXCEEDED, OUT_OF_MEMORY -> injectedFailureCount >= 4;
           case ACCESS_DENIED -> deniedWorkerIds.size() >= getMinQuorum();
           case NO_PROGRESS -> hasCauseOfTimeout();
+          case TIME_LIMIT_EXCEEDED ->
+              status.wallSeconds()
+                  > Objects.requireNonNullElse(plan.pool().timeoutSeconds(), Double.MAX_VALUE);
           default -> commitFailureCodes.contains(code);
         };
     Violation.checkThat(
         explained, "%s failed without a cause: %s: %s", jobId, code, status.errorMessage());
     world.countEvent(
         switch (code) {
-          case CANCELLED -> Counter.CANCELLED_JOB;
+          case CANCELLED, TIME_LIMIT_EXCEEDED -> Counter.CANCELLED_JOB;
           case OUT_OF_MEMORY -> Counter.TASK_RETRY_LIMIT_EXCEEDED;
           case TABLE_NOT_FOUND, TABLE_UNSUPPORTED, COMMIT_CONFLICT -> Counter.FAILED_COMMIT;
           default -> Counter.valueOf(code.name());

@@ -1,5 +1,6 @@
 package io.lineal.simulator.plan;
 
+import io.lineal.client.Pool;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.StageInput;
 import java.util.BitSet;
@@ -84,6 +85,18 @@ public final class RandomPlans {
     }
     stage.writeTable("t" + random.nextInt(3), 0);
     return builder.buildPlan();
+  }
+
+  /** Draws three pools, one with a minimum share and one that may have a timeout. */
+  public static List<Pool> createPools(SplittableRandom random, boolean hasTimeout) {
+    return List.of(
+        Pool.DEFAULT,
+        new Pool("reserved", 1, random.nextDouble(0.8), null),
+        new Pool(
+            "weighted",
+            random.nextInt(1, 5),
+            0,
+            hasTimeout ? Double.valueOf(random.nextDouble(0.1, 10)) : null));
   }
 
   /** Favours the latest stage, which makes long chains. */

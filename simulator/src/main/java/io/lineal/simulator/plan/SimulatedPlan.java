@@ -1,5 +1,7 @@
 package io.lineal.simulator.plan;
 
+import io.lineal.client.JobMetadata;
+import io.lineal.client.Pool;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.scheduler.api.JobSubmission;
@@ -13,7 +15,16 @@ import org.jspecify.annotations.Nullable;
  * @param skewedStageIds stages that send most of their bytes to partition 0
  */
 public record SimulatedPlan(
-    JobPlan plan, Set<Integer> mislabelledStageIds, Set<Integer> skewedStageIds) {
+    JobPlan plan, Set<Integer> mislabelledStageIds, Set<Integer> skewedStageIds, Pool pool) {
+  public SimulatedPlan(
+      JobPlan plan, Set<Integer> mislabelledStageIds, Set<Integer> skewedStageIds) {
+    this(plan, mislabelledStageIds, skewedStageIds, Pool.DEFAULT);
+  }
+
+  public SimulatedPlan withPool(Pool newPool) {
+    return new SimulatedPlan(plan, mislabelledStageIds, skewedStageIds, newPool);
+  }
+
   /** Returns whether two executions of one task of the stage give different rows. */
   public boolean isRandom(int stageId) {
     return plan.getStage(stageId).determinism() != Determinism.DETERMINISTIC
@@ -22,6 +33,13 @@ public record SimulatedPlan(
 
   public JobSubmission createSubmission(
       String jobId, @Nullable String submissionKey, long nowMillis) {
-    return new JobSubmission(jobId, submissionKey, plan, "file:///cluster", nowMillis, "");
+    return new JobSubmission(
+        jobId,
+        submissionKey,
+        plan,
+        "file:///cluster",
+        nowMillis,
+        "",
+        JobMetadata.createForPool(pool));
   }
 }

@@ -183,7 +183,59 @@ components:
         outputs: { type: array, items: { $ref: "#/components/schemas/Output" } }
         malformed_row_counts: { type: object, additionalProperties: { type: integer, format: int64 }, description: "By table, for those read with the mode PERMISSIVE or DROPMALFORMED." }
         result_schema: { type: [array, "null"], items: { $ref: "#/components/schemas/Field" } }
+        metadata: { $ref: "#/components/schemas/JobMetadata" }
+        error_position: { $ref: "#/components/schemas/ErrorPosition" }
+        progress: { $ref: "#/components/schemas/JobProgress" }
         attached: { type: boolean, description: "In the reply to a submit: its key belongs to this earlier job." }
+    JobMetadata:
+      type: object
+      properties:
+        name: { type: [string, "null"], description: The setting job.name. }
+        submitter: { type: [string, "null"], description: The name of the submit's token. }
+        pool: { $ref: "#/components/schemas/Pool" }
+        labels: { type: object, additionalProperties: { type: string }, description: The settings label.KEY. }
+        parameters: { type: object, additionalProperties: { type: string }, description: "The first 100, cut to 256 characters." }
+        input_tables: { type: array, items: { type: string } }
+        output_tables: { type: array, items: { type: string }, description: Published or not. }
+    Pool:
+      type: object
+      properties:
+        name: { type: string, description: The setting pool. }
+        weight: { type: number }
+        min_share: { type: number, minimum: 0, maximum: 1 }
+        timeout_seconds: { type: [number, "null"] }
+    ErrorPosition:
+      type: object
+      description: Where in the script the job has failed. All numbers start at 1.
+      properties:
+        statement: { type: integer }
+        line: { type: integer }
+        column: { type: integer }
+        stage_id: { type: [integer, "null"] }
+    JobProgress:
+      type: [object, "null"]
+      description: Only while the job runs.
+      properties:
+        fraction: { type: number, minimum: 0, maximum: 1, description: The estimated part of the work that is done. }
+        remaining_seconds: { type: [number, "null"] }
+        wait_reason: { enum: [NO_WORKERS, NO_USABLE_WORKER, SLOTS, FAILOVER, INPUT, CHECKPOINT, STORE, COMMIT, null] }
+        wait_message: { type: [string, "null"] }
+        pending_task_count: { type: integer, format: int64, description: The tasks that are ready and have no slot. }
+        running_batch_count: { type: integer }
+        running_batches: { type: array, items: { $ref: "#/components/schemas/RunningBatch" }, description: The 100 oldest; none in a job list. }
+    RunningBatch:
+      type: object
+      properties:
+        stage_id: { type: integer }
+        first_task: { type: integer }
+        task_count: { type: integer }
+        worker_id: { type: string }
+        worker_address: { type: string }
+        age_seconds: { type: number }
+        cpu_seconds: { type: number }
+        estimated_input_bytes: { type: integer, format: int64 }
+        input_row_count: { type: integer, format: int64, description: Read so far. }
+        waiting_for: { type: [string, "null"], description: The worker or store on which it is blocked. }
     StageStatus:
       type: object
       properties:
@@ -278,6 +330,9 @@ components:
         task_count: { type: integer, format: int64 }
         completed_task_count: { type: integer, format: int64 }
         rollback_count: { type: integer }
+        cpu_seconds: { type: number }
+        metadata: { $ref: "#/components/schemas/JobMetadata" }
+        progress: { $ref: "#/components/schemas/JobProgress" }
     ClusterStatus:
       type: object
       properties:

@@ -1,0 +1,183 @@
+package io.lineal.scheduler.dispatch;
+
+import io.lineal.client.Pool;
+import io.lineal.scheduler.jobs.JobRun;
+import io.lineal.scheduler.jobs.StageRun;
+import io.lineal.scheduler.policy.PoolShares;
+import io.lineal.scheduler.state.StageState;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which job gets the next slot. Pools divide the slots, a pool's small and large jobs each
+ * get half of its share, and equal jobs get equal parts. See journal/pools.md.
+ */
+final class SlotShares {
+  /** A job is small if the largest running job has more than this many times its work. */
+  private static final int SMALL_JOB_RATIO = 8;
+
+  /** Converts the planner's estimate to slot time, at 100 MB/s. */
+  private static final double NANOS_PER_ESTIMATED_BYTE = 10;
+
+  /** Workers queue a quarter as many batches as they have slots. */
+  private static final double MAX_QUEUED_LOAD = 1.25;
+
+  private final Map<ShareGroup.Key, ShareGroup> groups = new LinkedHashMap<>();
+  private final Map<JobRun, ShareGroup> groupsByJob = new HashMap<>();
+  private long turnCount;
+  private boolean outdated = true;
+  private int sharedSlotCount;
+
+  void addJob(JobRun job) {
+    job.setTurnIndex(turnCount++);
+    outdated = true;
+  }
+
+  /** Classifies the jobs again at the next round, because their measured work has grown. */
+  void markOutdated() {
+    outdated = true;
+  }
+
+  /** Starts a round of assignments, in which each job with pending tasks is a candidate. */
+  void startRound(Collection<JobRun> jobs, int slotCount, long nowMillis) {
+    boolean changed = outdated || jobs.size() != groupsByJob.size() || slotCount != sharedSlotCount;
+    if (changed) {
+      classifyJobs(jobs, nowMillis);
+    }
+    groups.values().forEach(group -> group.advanceTime(nowMillis));
+    for (JobRun job : jobs) {
+      ShareGroup group = getGroup(job);
+      group.jobCount++;
+      group.executionCount += job.getExecutionCount();
+      StageRun run = job.findPendingRun();
+      if (run != null || !job.blockedStages.isEmpty()) {
+        group.candidates.add(job);
+      }
+      // An isolated task waits for its reserved worker, not for the next free slot.
+      group.competing |=
+          run != null && !run.isSuspectedOfCrashes(Math.max(0, run.claims.pending.getFirstTask()));
+    }
+    if (changed) {
+      groups.values().removeIf(group -> group.jobCount == 0);
+      divideSlots(jobs, slotCount);
+      outdated = false;
+    }
+  }
+
+  private void classifyJobs(Collection<JobRun> jobs, long nowMillis) {
+    double maxNanos = jobs.stream().mapToDouble(SlotShares::estimateWorkNanos).max().orElse(0);
+    groupsByJob.clear();
+    for (JobRun job : jobs) {
+      ShareGroup.Key key =
+          new ShareGroup.Key(
+              getPool(job).name(), estimateWorkNanos(job) * SMALL_JOB_RATIO < maxNanos);
+      groupsByJob.put(job, groups.computeIfAbsent(key, _ -> new ShareGroup(key, nowMillis)));
+    }
+  }
+
+  /** A job that the planner has underestimated grows with the slot time that it uses. */
+  private static double estimateWorkNanos(JobRun job) {
+    double estimatedBytes = 0;
+    double usedNanos = 0;
+    for (StageState stage : job.state.getStages()) {
+      estimatedBytes += (double) stage.getPlan().estimatedBytes();
+      usedNanos += (double) stage.getMetrics().cpuNanos();
+    }
+    return Math.max(estimatedBytes * NANOS_PER_ESTIMATED_BYTE, usedNanos);
+  }
+
+  /** Of a pool's definitions, that of its latest job counts. */
+  private void divideSlots(Collection<JobRun> jobs, int slotCount) {
+    Map<String, Pool> pools = new LinkedHashMap<>();
+    jobs.forEach(job -> pools.put(getPool(job).name(), getPool(job)));
+    Map<String, Double> shares = PoolShares.computeShares(pools.values());
+    for (ShareGroup group : groups.values()) {
+      String poolName = group.key.poolName();
+      int groupCount = groups.containsKey(new ShareGroup.Key(poolName, !group.key.small())) ? 2 : 1;
+      group.slotCount = slotCount * Objects.requireNonNull(shares.get(poolName)) / groupCount;
+    }
+    sharedSlotCount = slotCount;
+  }
+
+  /** Returns the candidate that is next in turn, or null at the end of the round. */
+  @Nullable JobRun takeCandidate() {
+    ShareGroup next = null;
+    for (ShareGroup group : groups.values()) {
+      if (!group.candidates.isEmpty() && (next == null || precedes(group, next))) {
+        next = group;
+      }
+    }
+    return next == null ? null : next.candidates.remove();
+  }
+
+  private boolean precedes(ShareGroup group, ShareGroup other) {
+    int priority = getPriority(group);
+    if (priority != getPriority(other)) {
+      return priority < getPriority(other);
+    }
+    return (priority == 0 || group.getLoad() == other.getLoad())
+        ? group.candidates.element().getTurnIndex() < other.candidates.element().getTurnIndex()
+        : group.getLoad() < other.getLoad();
+  }
+
+  /** Lower values go first. Small jobs get only the surplus that no large one takes. */
+  private int getPriority(ShareGroup group) {
+    if (isOverdue(group.candidates.element())) {
+      return 0;
+    }
+    return group.isBelowShare() ? 1 : group.key.small() ? 3 : 2;
+  }
+
+  /**
+   * Bounds the wait of a job whose group's share is held by long batches. It must have missed two
+   * turns of every job on every slot, so any number of jobs get one start per two waves by this
+   * rule.
+   */
+  boolean isOverdue(JobRun job) {
+    return job.getExecutionCount() == 0
+        && turnCount - job.getTurnIndex() > 2L * groupsByJob.size() * sharedSlotCount;
+  }
+
+  /**
+   * A queued batch takes the next free slot, which may be owed to another group with pending tasks.
+   */
+  boolean mayQueue(JobRun job) {
+    ShareGroup group = getGroup(job);
+    return group.getLoad() < MAX_QUEUED_LOAD
+        || groups.values().stream().noneMatch(other -> other.competing && !other.equals(group));
+  }
+
+  /** Makes a job that has got a batch a candidate again. */
+  void recordTurn(JobRun job) {
+    job.setTurnIndex(turnCount++);
+    getGroup(job).executionCount++;
+    getGroup(job).candidates.add(job);
+  }
+
+  boolean hasCandidates() {
+    return groups.values().stream().anyMatch(group -> !group.candidates.isEmpty());
+  }
+
+  boolean isSmall(JobRun job) {
+    return getGroup(job).key.small();
+  }
+
+  /** Returns whether the job has fewer executions than it is entitled to, as has its group. */
+  boolean isBelowShare(JobRun job) {
+    ShareGroup group = getGroup(job);
+    return job.getExecutionCount() < group.slotCount / group.jobCount
+        && (groups.size() == 1 || group.isBelowShare() || isOverdue(job));
+  }
+
+  private ShareGroup getGroup(JobRun job) {
+    return Objects.requireNonNull(groupsByJob.get(job));
+  }
+
+  private static Pool getPool(JobRun job) {
+    return job.state.getSubmission().metadata().pool();
+  }
+}
