@@ -45,6 +45,26 @@ class ProgressTimeoutTest {
   }
 
   @Test
+  void theTimeUntilADeadWorkerIsSuspectedIsNoStallBesideAnotherJob() {
+    submitJob();
+    long otherWorkerId = cluster.addWorker();
+    PlanBuilder other = new PlanBuilder(64);
+    other.addStage(DETERMINISTIC).writeTable("other", 0);
+    cluster.submitJob("other", other);
+    cluster.advanceTime(19_500);
+
+    cluster.pauseWorker(workerId);
+    cluster.advanceTime(750);
+
+    assertThat(cluster.getAssignmentOn(otherWorkerId).getBatch().stage().jobId())
+        .isEqualTo("other");
+    assertThat(cluster.getStatus().errorCode()).isNull();
+    cluster.resumeWorker(workerId);
+    cluster.advanceTime(2000);
+    assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.NO_PROGRESS);
+  }
+
+  @Test
   void aPauseOfTheLeaderIsNoStall() {
     submitJob();
 

@@ -10,7 +10,6 @@ import io.lineal.core.message.PartitionSizes;
 import io.lineal.core.task.TaskResults;
 import io.lineal.simulator.ManualCluster.Assignment;
 import io.lineal.simulator.plan.PlanBuilder;
-import io.lineal.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -25,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every runnable job advances, whatever other jobs run and whichever workers are replaced. */
 class SlotSharingTest {
@@ -135,13 +133,6 @@ class SlotSharingTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.FAILURE,
-      trigger = "A job's only worker dies silently while other jobs hold all slots",
-      effect = "`NO_PROGRESS` can come early by the time until that worker is suspected")
-  @ExpectedToFail(
-      value = "The leader takes the dead worker's batch for a running one",
-      withExceptions = AssertionError.class)
   void theWaitAfterASilentDeathIsNoStall() {
     batchMillis = Long.MAX_VALUE;
     submitScanJob("job", 1, 1024 * TASK_BYTES);

@@ -232,11 +232,16 @@ final class WorkerState {
   private void startPeerCopy(CopySegment copy) {
     BatchId id = copy.segment();
     StageExchange stage = getStageExchange(id.stage());
-    stage.startCopy(copy, () -> finishPeerCopy(id, stage));
+    stage.startCopy(copy, checkpointDamaged -> finishPeerCopy(id, stage, checkpointDamaged));
   }
 
-  private synchronized void finishPeerCopy(BatchId id, StageExchange stage) {
-    sendMessage(new WorkerMessage.CopyFinished(id, stage.adoptCopy(id)));
+  private synchronized void finishPeerCopy(
+      BatchId id, StageExchange stage, boolean checkpointDamaged) {
+    boolean adopted = stage.adoptCopy(id);
+    sendMessage(
+        checkpointDamaged && !adopted
+            ? new WorkerMessage.CheckpointDamaged(id)
+            : new WorkerMessage.CopyFinished(id, adopted));
   }
 
   private void endJob(String jobId) {

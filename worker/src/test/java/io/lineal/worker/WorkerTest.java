@@ -360,11 +360,12 @@ class WorkerTest {
     checkpointSegment(segment);
     leader.sendMessage(new CoordinatorMessage.FreeSegments(List.of(segment)));
     BatchId missing = new BatchId(segment.stage(), new ExecutionId(1, 99), segment.tasks());
-    for (BatchId id : List.of(missing, segment)) {
-      leader.sendMessage(new CoordinatorMessage.CopySegment(null, id));
-      assertThat(leader.receiveMessage(WorkerMessage.CopyFinished.class))
-          .isEqualTo(new WorkerMessage.CopyFinished(id, id.equals(segment)));
-    }
+    leader.sendMessage(new CoordinatorMessage.CopySegment(null, missing));
+    assertThat(leader.receiveMessage(WorkerMessage.CheckpointDamaged.class).segment())
+        .isEqualTo(missing);
+    leader.sendMessage(new CoordinatorMessage.CopySegment(null, segment));
+    assertThat(leader.receiveMessage(WorkerMessage.CopyFinished.class))
+        .isEqualTo(new WorkerMessage.CopyFinished(segment, true));
     // A checkpoint verifies every frame of the local file.
     checkpointSegment(segment);
   }

@@ -122,6 +122,9 @@ public sealed interface WorkerMessage {
   /** Answers {@link CoordinatorMessage.CopySegment}. After a failure the leader uses the store. */
   record CopyFinished(BatchId segment, boolean succeeded) implements WorkerMessage {}
 
+  /** Answers a restore in place of CopyFinished, if the checkpoint is missing or corrupt. */
+  record CheckpointDamaged(BatchId segment) implements WorkerMessage {}
+
   /**
    * The worker received SIGTERM. It keeps working and serving while the leader has its segments
    * copied, until {@link CoordinatorMessage.Shutdown} or its own drain timeout.

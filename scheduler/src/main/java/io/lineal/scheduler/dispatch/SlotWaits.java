@@ -54,11 +54,17 @@ public final class SlotWaits {
       }
       if (activeJobs.contains(job)) {
         job.endSlotWait();
-        // A silent worker may be lost, and its batches then need other slots.
-        if (otherJobRuns
-            && streamRunningWorkers(job)
-                .allMatch(worker -> detector.getSilenceMillis(worker) > intervalMillis)) {
-          waitingJobs.add(job);
+        if (otherJobRuns) {
+          // A worker may have died since its last message, and its batches then need other slots.
+          job.progressTimeout.limitInterval(
+              streamRunningWorkers(job)
+                  .mapToLong(detector::getLastMessageMillis)
+                  .max()
+                  .orElseThrow());
+          if (streamRunningWorkers(job)
+              .allMatch(worker -> detector.getSilenceMillis(worker) > intervalMillis)) {
+            waitingJobs.add(job);
+          }
         }
       } else if (otherJobRuns && job.runnableStages.stream().anyMatch(this::lacksSlot)) {
         job.addSlotWait(intervalMillis);

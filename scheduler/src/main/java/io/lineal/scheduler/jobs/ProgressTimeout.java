@@ -32,6 +32,7 @@ public final class ProgressTimeout {
   private boolean termStalled;
   private boolean waitedAtLastReview;
   private long intervalStartMillis;
+  private long intervalLimitMillis = Long.MAX_VALUE;
   private long stallMillis;
   private long termMillis;
 
@@ -66,16 +67,23 @@ public final class ProgressTimeout {
     }
   }
 
+  /** Leaves the time after {@code timeMillis} to a later review, because it may prove a wait. */
+  public void limitInterval(long timeMillis) {
+    intervalLimitMillis = timeMillis;
+  }
+
   /** Counts the interval that ends with this review. */
   public void recordReview(boolean waitsForOtherJob) {
-    long nowMillis = timers.getNowMillis();
+    long endMillis = timers.getNowMillis();
     if (!waitsForOtherJob && !waitedAtLastReview) {
-      long intervalMillis = Math.min(nowMillis - intervalStartMillis, MAX_REVIEW_INTERVAL_MILLIS);
+      endMillis = Math.clamp(intervalLimitMillis, intervalStartMillis, endMillis);
+      long intervalMillis = Math.min(endMillis - intervalStartMillis, MAX_REVIEW_INTERVAL_MILLIS);
       stallMillis += intervalMillis;
       termMillis += intervalMillis;
     }
     waitedAtLastReview = waitsForOtherJob;
-    intervalStartMillis = nowMillis;
+    intervalStartMillis = endMillis;
+    intervalLimitMillis = Long.MAX_VALUE;
     long totalMillis = earlierTerms.stallMillis() + termMillis;
     if (termStalled
         && totalMillis - job.getStall().stallMillis()

@@ -14,6 +14,7 @@ import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.scheduler.jobs.TimelineKind;
 import io.lineal.scheduler.lineage.JobLifecycle;
 import io.lineal.scheduler.lineage.Rollbacks;
+import io.lineal.scheduler.replicas.PeerCopies;
 import io.lineal.scheduler.replicas.ReplicaMap;
 import io.lineal.scheduler.replicas.ReplicaReports;
 import io.lineal.scheduler.replicas.SlowSources;
@@ -87,7 +88,8 @@ final class BatchFailures {
     if (run == null || execution.isCancelled() || code == ErrorCode.CANCELLED) {
       return;
     }
-    if (code == ErrorCode.SEGMENT_UNAVAILABLE && !replicas.areInputsReadable(run)) {
+    if (code == ErrorCode.SEGMENT_UNAVAILABLE
+        && (!replicas.areInputsReadable(run) || replicas.isAnyInputBeingVerified(run))) {
       run.claims.returnToOwner(execution);
       return;
     }
@@ -254,14 +256,20 @@ final class BatchFailures {
       StageRun run, Segment segment, Worker reader, BatchId readingBatch) {
     ErrorCode code = ErrorCode.SEGMENT_UNAVAILABLE;
     StageRun readingRun = jobs.findCurrentRun(readingBatch.stage());
-    if (reports.recordDamagedCheckpoint(run, segment, reader)) {
-      run.job.getRuns().forEach(other -> other.failures.forgetFailures(code));
-    } else if (readingRun != null) {
+    if (!reports.recordDamagedCheckpoint(run, segment, reader) && readingRun != null) {
       readingRun.failures.recordFailure(
           reader,
           readingBatch.tasks(),
           code,
           code + ": it reads a checkpoint as missing or corrupt");
+    }
+  }
+
+  void handleDamagedRestore(PeerCopies.Copy restore) {
+    StageRun run = jobs.findCurrentRun(restore.segment().stage());
+    Segment segment = run == null ? null : run.findAcceptedSegment(restore.segment());
+    if (run != null && segment != null && segment.checkpointed()) {
+      var _ = reports.recordDamagedCheckpoint(run, segment, restore.target());
     }
   }
 

@@ -303,6 +303,8 @@ public final class Leader {
                   finished.succeeded()
                       ? acceptance::handlePeerCopy
                       : reports::recordPeerCopyFailure);
+      case WorkerMessage.CheckpointDamaged damage ->
+          peerCopies.takeCopy(worker, damage.segment()).ifPresent(failures::handleDamagedRestore);
       case WorkerMessage.PartitionsPrefetched prefetched ->
           dispatcher.recordPrefetch(worker, prefetched.stage(), true);
       case WorkerMessage.PrefetchAbandoned abandoned ->

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,7 +108,8 @@ public final class ReplicaMap {
 
   /**
    * Returns whether a new batch would read so many segments from the store that it should not start
-   * before their restores, or would slow the restores that its stage waits for.
+   * before their restores, would slow the restores that its stage waits for, or would probably fail
+   * on a damaged checkpoint.
    */
   public boolean isWaitingForRestores(StageRun run) {
     int count = 0;
@@ -116,15 +118,24 @@ public final class ReplicaMap {
           getStage(Objects.requireNonNull(run.job.findRun(input.stageId()))).countDirectReads();
     }
     return count > MAX_DIRECT_READ_COUNT
+        || isAnyInputBeingVerified(run)
         || (isAnyInputBeingRestored(run)
             && run.claims.pending.getCount() > MAX_EARLY_READER_SHARE * run.attempt.getTaskCount());
   }
 
   /** Returns whether the readers of an input wait for its restores, by the leader's decision. */
   boolean isAnyInputBeingRestored(StageRun run) {
+    return isAnyInput(run, StageReplicas::isBeingRestored);
+  }
+
+  public boolean isAnyInputBeingVerified(StageRun run) {
+    return isAnyInput(run, StageReplicas::isBeingVerified);
+  }
+
+  private boolean isAnyInput(StageRun run, Predicate<StageReplicas> condition) {
     return run.attempt.getInputs().stream()
         .map(input -> getStage(Objects.requireNonNull(run.job.findRun(input.stageId()))))
-        .anyMatch(StageReplicas::isBeingRestored);
+        .anyMatch(condition);
   }
 
   /** Derives the availability of a worker's segments after it has stopped or resumed serving. */

@@ -75,7 +75,9 @@ public final class ReplicaReconciler {
         if (changes.newSegments.contains(id) && run.attempt.getSegments().size() == 1) {
           scopes.evaluatePolicy(run.job);
         }
-        if (!segment.checkpointed()) {
+        if (segment.checkpointed()) {
+          restores.verifyReportedDamage(run, id);
+        } else {
           copySegment(run, segment, changes.newSegments.contains(id));
         }
       }

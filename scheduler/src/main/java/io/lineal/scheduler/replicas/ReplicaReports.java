@@ -16,9 +16,7 @@ import io.lineal.scheduler.policy.CopySpeeds;
 import io.lineal.scheduler.state.Segment;
 import io.lineal.scheduler.workers.Execution;
 import io.lineal.scheduler.workers.Worker;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.Set;
 
 /** Records what workers report about copies of segments: their completion, failure and damage. */
@@ -104,7 +102,9 @@ public final class ReplicaReports {
       replicas.addObsoleteFile(run.job, copy.target(), copy.segment());
     } else {
       replicas.getStage(run).addHolder(segment, copy.target());
-      if (copy.source() != null) {
+      if (copy.source() == null) {
+        replicas.getStage(run).removeDamageReporters(segment.id());
+      } else {
         copySpeeds.addPeerCopy(
             run.getId(), segment.sizes().sumBytes(), timers.getNowMillis() - copy.startMillis());
       }
@@ -128,20 +128,22 @@ public final class ReplicaReports {
   }
 
   /**
-   * Drops the checkpoint once a quorum of readers has reported it, and returns whether it did. A
-   * checkpoint has no holder to ask, and may be the last copy (invariant 8).
+   * Drops the checkpoint once a quorum of workers has reported it, and returns whether it did. A
+   * checkpoint has no holder to ask, and may be the last copy (invariant 8). Until then, {@link
+   * Restores} has further workers read it.
    */
-  public boolean recordDamagedCheckpoint(StageRun run, Segment segment, Worker reader) {
-    Map<BatchId, Set<String>> reporters = replicas.getStage(run).checkpointDamageReporters;
-    Set<String> readerIds = reporters.computeIfAbsent(segment.id(), _ -> new HashSet<>());
-    readerIds.add(reader.getId());
-    if (!run.job.exclusions.containsQuorum(readerIds)) {
+  public boolean recordDamagedCheckpoint(StageRun run, Segment segment, Worker reporter) {
+    StageReplicas stage = replicas.getStage(run);
+    replicas.markChanged(segment.id());
+    if (!run.job.exclusions.containsQuorum(stage.addDamageReporter(segment, reporter))) {
       return false;
     }
-    reporters.remove(segment.id());
+    stage.removeDamageReporters(segment.id());
     announceDamage(run, segment, "in the store");
     changeCheckpoint(run, segment, false);
-    replicas.markChanged(segment.id());
+    run.job
+        .getRuns()
+        .forEach(other -> other.failures.forgetFailures(ErrorCode.SEGMENT_UNAVAILABLE));
     run.job.markChanged();
     return true;
   }

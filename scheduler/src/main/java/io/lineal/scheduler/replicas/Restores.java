@@ -47,41 +47,69 @@ final class Restores {
     for (JobRun job : jobs.getJobs()) {
       for (StageRun run : job.getRuns()) {
         StageReplicas stage = replicas.getStage(run);
-        if (config.restoresCheckpoints()
-            && run.isNeeded()
-            && !job.isAwaitingRegistrations()
-            && !stage.getStoreOnlySegments().isEmpty()) {
-          stage.setAwaitedRestoreCount(startRestores(run, stage.getStoreOnlySegments()));
+        if (mayRestore(run) && !stage.getStoreOnlySegments().isEmpty()) {
+          startRestores(run, stage);
         } else {
           busyTimesMillis.remove(run);
           stage.setAwaitedRestoreCount(0);
+          stage.setBeingVerified(false);
         }
       }
     }
   }
 
+  private boolean mayRestore(StageRun run) {
+    return config.restoresCheckpoints() && run.isNeeded() && !run.job.isAwaitingRegistrations();
+  }
+
   /**
-   * Returns the restores that new readers should wait for. A failed one is repeated only after a
-   * lease, so that readers run meanwhile: only they can report a damaged checkpoint.
+   * Has a further worker restore a checkpoint that was reported as damaged. It either succeeds or
+   * adds its report, so a quorum costs neither failed batches nor their backoffs.
    */
-  private int startRestores(StageRun run, Set<BatchId> ids) {
+  void verifyReportedDamage(StageRun run, BatchId id) {
+    StageReplicas stage = replicas.getStage(run);
+    Set<String> reporterIds = stage.getDamageReporters(id);
+    if (reporterIds.isEmpty() || !mayRestore(run) || !stage.getStoreOnlySegments().contains(id)) {
+      return;
+    }
+    if (!peerCopies.isInFlight(id)) {
+      peerCopies.startRestore(
+          run, id, worker -> !reporterIds.contains(worker.getId()) && canRestore(run, id, worker));
+    }
+    if (isAwaited(run, id)) {
+      busyTimesMillis.computeIfAbsent(run, _ -> new HashMap<>()).put(id, timers.getNowMillis());
+      stage.setBeingVerified(true);
+    }
+  }
+
+  /** A failed restore is repeated only after a lease, so that readers run meanwhile. */
+  private void startRestores(StageRun run, StageReplicas stage) {
     long nowMillis = timers.getNowMillis();
     Map<BatchId, Long> busyTimes = busyTimesMillis.computeIfAbsent(run, _ -> new HashMap<>());
-    busyTimes.keySet().retainAll(ids);
+    busyTimes.keySet().retainAll(stage.getStoreOnlySegments());
     int awaitedCount = 0;
-    for (BatchId id : ids) {
+    boolean verifying = false;
+    for (BatchId id : stage.getStoreOnlySegments()) {
       Long busyMillis = busyTimes.get(id);
       if (!peerCopies.isInFlight(id)
           && (busyMillis == null || nowMillis - busyMillis > config.lossTimeoutMillis())) {
         peerCopies.startRestore(run, id, worker -> canRestore(run, id, worker));
       }
-      Worker target = peerCopies.findTarget(id);
-      if (target != null) {
+      if (peerCopies.isInFlight(id)) {
         busyTimes.put(id, nowMillis);
-        awaitedCount += canRestore(run, id, target) ? 1 : 0;
+      }
+      if (isAwaited(run, id)) {
+        awaitedCount++;
+        verifying |= !stage.getDamageReporters(id).isEmpty();
       }
     }
-    return awaitedCount;
+    stage.setAwaitedRestoreCount(awaitedCount);
+    stage.setBeingVerified(verifying);
+  }
+
+  private boolean isAwaited(StageRun run, BatchId id) {
+    Worker target = peerCopies.findTarget(id);
+    return target != null && canRestore(run, id, target);
   }
 
   private boolean canRestore(StageRun run, BatchId id, Worker worker) {

@@ -44,7 +44,10 @@ public final class StageReplicas {
   private final NavigableSet<Integer> lostSegments = new TreeSet<>();
 
   /** The ids of the workers that have reported a segment's current checkpoint as damaged. */
-  final Map<BatchId, Set<String>> checkpointDamageReporters = new HashMap<>();
+  private final Map<BatchId, Set<String>> checkpointDamageReporters = new HashMap<>();
+
+  /** Whether a restore is deciding if a reported checkpoint is damaged. */
+  private boolean beingVerified;
 
   /**
    * The holders that delay the readers of a segment, so that any other way to its rows is
@@ -317,7 +320,36 @@ public final class StageReplicas {
     return unreadableSegments.contains(segment.getTasks().start());
   }
 
-  /** Returns whether fewer readers than a quorum have reported some checkpoint as damaged. */
+  /** Returns the ids of all reporters. A freed segment is restored too from now on. */
+  Set<String> addDamageReporter(Segment segment, Worker reporter) {
+    if (freedSegments.remove(segment.id())) {
+      updateAvailability(segment);
+    }
+    Set<String> ids = checkpointDamageReporters.computeIfAbsent(segment.id(), _ -> new HashSet<>());
+    ids.add(reporter.getId());
+    return ids;
+  }
+
+  Set<String> getDamageReporters(BatchId id) {
+    return checkpointDamageReporters.getOrDefault(id, Set.of());
+  }
+
+  void removeDamageReporters(BatchId id) {
+    checkpointDamageReporters.remove(id);
+  }
+
+  void setBeingVerified(boolean value) {
+    if (beingVerified != value) {
+      beingVerified = value;
+      job.markChanged();
+    }
+  }
+
+  boolean isBeingVerified() {
+    return beingVerified;
+  }
+
+  /** Returns whether fewer workers than a quorum have reported some checkpoint as damaged. */
   public boolean hasUnconfirmedDamage() {
     return !checkpointDamageReporters.isEmpty();
   }

@@ -78,6 +78,11 @@ public final class FailureDetector {
     return clock.getAsLong() - silentSinceMillis.getOrDefault(worker, clock.getAsLong());
   }
 
+  /** Returns the time of the worker's last sign of life, or 0 if it is disconnected. */
+  public long getLastMessageMillis(Worker worker) {
+    return lastMessageMillis.getOrDefault(worker, silentSinceMillis.getOrDefault(worker, 0L));
+  }
+
   private long getReactionMillis() {
     return reactionTime.getMillis(clock.getAsLong());
   }

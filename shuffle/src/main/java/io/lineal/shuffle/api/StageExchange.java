@@ -8,6 +8,7 @@ import io.lineal.core.type.DataType;
 import io.lineal.shuffle.format.SegmentIndex;
 import io.lineal.shuffle.routing.SegmentList;
 import io.lineal.shuffle.transport.fetch.PartitionPrefetch;
+import io.lineal.shuffle.transport.fetch.PeerCopies;
 import io.lineal.shuffle.transport.fetch.PrefetchEnvironment;
 import io.lineal.shuffle.transport.fetch.ReadRequest;
 import io.lineal.shuffle.transport.fetch.StagePrefetches;
@@ -102,7 +103,7 @@ public final class StageExchange {
    * Downloads a whole segment in the background. {@code listener} runs when the download has ended,
    * whatever its outcome, and must call {@link #adoptCopy}.
    */
-  public void startCopy(CoordinatorMessage.CopySegment command, Runnable listener) {
+  public void startCopy(CoordinatorMessage.CopySegment command, PeerCopies.Listener listener) {
     job.exchange.downloads.startCopy(command, job.checkpoints, segmentList::isDropped, listener);
   }
 

@@ -302,12 +302,20 @@ public final class SimulatedWorker {
       world.copiedSegments.add(copy.segment());
       world.countEvent(copy.source() == null ? Counter.RESTORED_CHECKPOINT : Counter.PEER_COPY);
     }
-    sendMessage(new WorkerMessage.CopyFinished(copy.segment(), output != null));
+    boolean damaged =
+        possible
+            && output == null
+            && copy.source() == null
+            && findLocalFailure(copy.segment(), true) == null;
+    sendMessage(
+        damaged
+            ? new WorkerMessage.CheckpointDamaged(copy.segment())
+            : new WorkerMessage.CopyFinished(copy.segment(), output != null));
   }
 
   private @Nullable BatchOutput downloadSegment(CoordinatorMessage.CopySegment copy) {
     if (copy.source() == null) {
-      return findLocalFailure(copy.segment(), true) == null
+      return findLocalFailure(copy.segment(), true) == null && !hasCorruptReads()
           ? world.warehouse.findCheckpoint(copy.segment())
           : null;
     }

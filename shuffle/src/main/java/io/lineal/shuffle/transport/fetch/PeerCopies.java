@@ -1,5 +1,6 @@
 package io.lineal.shuffle.transport.fetch;
 
+import io.lineal.core.codec.CorruptFrameException;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.shuffle.transport.network.SegmentCopier;
@@ -31,29 +32,35 @@ public final class PeerCopies {
     this.segments = segments;
   }
 
-  /** Runs {@code listener} when the download has ended, whatever its outcome. */
+  /** Is called when a download has ended, whatever its outcome. */
+  public interface Listener {
+    void finishCopy(boolean checkpointDamaged);
+  }
+
   public void startCopy(
       CoordinatorMessage.CopySegment command,
       Checkpoints checkpoints,
       BooleanSupplier isCancelled,
-      Runnable listener) {
+      Listener listener) {
     Thread.ofVirtual()
         .name("peer-copy")
         .start(
             () -> {
               permits.acquireUninterruptibly();
+              boolean checkpointDamaged = false;
               try {
                 if (!isCancelled.getAsBoolean()) {
-                  downloadSegment(command, checkpoints);
+                  checkpointDamaged = downloadSegment(command, checkpoints);
                 }
               } finally {
                 permits.release();
-                listener.run();
+                listener.finishCopy(checkpointDamaged);
               }
             });
   }
 
-  private void downloadSegment(CoordinatorMessage.CopySegment command, Checkpoints checkpoints) {
+  /** Returns true if the source is a checkpoint, and is missing or corrupt. */
+  private boolean downloadSegment(CoordinatorMessage.CopySegment command, Checkpoints checkpoints) {
     if (command.source() != null) {
       SegmentCopier.copySegments(
           client,
@@ -62,12 +69,16 @@ public final class PeerCopies {
           List.of(command.segment()),
           null,
           () -> STALL_TIMEOUT);
-      return;
+      return false;
     }
     try {
       checkpoints.restoreSegment(command.segment(), segments);
+      return false;
     } catch (IOException | LinealException e) {
       LOG.log(System.Logger.Level.INFO, "Cannot restore " + command.segment() + ": " + e);
+      // The local disk may have failed instead, so the checkpoint is read again without it.
+      return (e instanceof IOException || e instanceof CorruptFrameException)
+          && checkpoints.detectDamage(command.segment());
     }
   }
 }

@@ -149,6 +149,18 @@ public final class Checkpoints {
     return byteCount;
   }
 
+  /** Returns true only if a whole read shows the checkpoint to be missing or corrupt. */
+  public boolean detectDamage(BatchId id) {
+    try {
+      SliceReader.verifySegment(openCheckpoint(id), id);
+      return false;
+    } catch (IOException | CorruptFrameException e) {
+      return true;
+    } catch (LinealException e) {
+      return false;
+    }
+  }
+
   /** Reads of the result throw STORE_UNAVAILABLE unchanged, because that is no loss of the copy. */
   public SegmentBytes openCheckpoint(BatchId id) {
     return new SegmentBytes() {
