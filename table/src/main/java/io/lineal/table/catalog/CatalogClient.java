@@ -61,7 +61,14 @@ public interface CatalogClient {
   @Nullable ViewMetadata loadView(TableIdentifier identifier);
 
   /** Replaces {@code base}, or creates the view if that is null. */
-  void commitView(TableIdentifier identifier, @Nullable ViewMetadata base, ViewMetadata updated);
+  void commitView(
+      TableIdentifier identifier,
+      @Nullable ViewMetadata base,
+      ViewMetadata updated,
+      ChangeContext context);
+
+  /** Makes the catalog refuse delayed requests of a change that has applied or failed. */
+  default void revokeViewRequests(CatalogChange.SetView change, ChangeContext context) {}
 
   /** Removes the view if its current version is {@code base}. */
   void dropView(TableIdentifier identifier, CatalogChange.ViewVersion base, ChangeContext context);

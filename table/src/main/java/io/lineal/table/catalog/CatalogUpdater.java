@@ -76,7 +76,7 @@ public final class CatalogUpdater {
       case CatalogChange.RemoveTable removal ->
           client.removeTable(removal.address(), removal.purges(), context);
       case CatalogChange.RenameTable rename -> renameTable(rename, laterChanges, context);
-      case CatalogChange.SetView view -> setView(view);
+      case CatalogChange.SetView view -> setView(view, context);
       case CatalogChange.DropView drop -> dropView(drop, context);
     }
   }
@@ -113,8 +113,27 @@ public final class CatalogUpdater {
     return table != null && Objects.equals(table.uuid(), uuid);
   }
 
-  private void setView(CatalogChange.SetView change) {
+  private void setView(CatalogChange.SetView change, ChangeContext context) {
     TableIdentifier identifier = CatalogNames.createIdentifier(change.identifier());
+    try {
+      commitView(identifier, change, context);
+    } catch (LinealException e) {
+      if (e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
+        throw e;
+      }
+      leadershipCheck.run();
+      client.revokeViewRequests(change, context);
+      // An earlier copy of the request may have applied meanwhile.
+      if (!IcebergViews.hasVersionOfJob(client.loadView(identifier), jobId)) {
+        throw e;
+      }
+      return;
+    }
+    client.revokeViewRequests(change, context);
+  }
+
+  private void commitView(
+      TableIdentifier identifier, CatalogChange.SetView change, ChangeContext context) {
     ViewMetadata current = client.loadView(identifier);
     if (IcebergViews.hasVersionOfJob(current, jobId)) {
       return;
@@ -126,7 +145,7 @@ public final class CatalogUpdater {
       throw createConflict("another writer has created a table with that name");
     }
     client.commitView(
-        identifier, current, IcebergViews.addVersion(current, change.definition(), jobId));
+        identifier, current, IcebergViews.addVersion(current, change.definition(), jobId), context);
   }
 
   private void dropView(CatalogChange.DropView drop, ChangeContext context) {

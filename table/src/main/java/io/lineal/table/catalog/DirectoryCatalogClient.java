@@ -144,7 +144,10 @@ public final class DirectoryCatalogClient implements CatalogClient {
 
   @Override
   public void commitView(
-      TableIdentifier identifier, @Nullable ViewMetadata base, ViewMetadata updated) {
+      TableIdentifier identifier,
+      @Nullable ViewMetadata base,
+      ViewMetadata updated,
+      ChangeContext context) {
     ViewMetadata located =
         ViewMetadata.buildFrom(updated).setLocation(openView(identifier).prefixUri()).build();
     replaceView(identifier, base, ViewMetadataParser.toJson(located));

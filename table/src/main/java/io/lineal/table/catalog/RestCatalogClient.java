@@ -23,13 +23,8 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.iceberg.UpdateRequirements;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
-import org.apache.iceberg.rest.requests.CreateViewRequestParser;
-import org.apache.iceberg.rest.requests.ImmutableCreateViewRequest;
-import org.apache.iceberg.rest.requests.UpdateTableRequest;
-import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
 import org.apache.iceberg.rest.responses.ConfigResponseParser;
 import org.apache.iceberg.rest.responses.LoadViewResponseParser;
 import org.apache.iceberg.view.ViewMetadata;
@@ -205,27 +200,22 @@ public final class RestCatalogClient implements CatalogClient {
 
   @Override
   public void commitView(
-      TableIdentifier identifier, @Nullable ViewMetadata base, ViewMetadata updated) {
-    String url;
-    String request;
+      TableIdentifier identifier,
+      @Nullable ViewMetadata base,
+      ViewMetadata updated,
+      ChangeContext context) {
+    RestViewWriter writer = new RestViewWriter(this, identifier, context);
     if (base == null) {
-      url = formatUrl(identifier.namespace()) + "/views";
-      request =
-          CreateViewRequestParser.toJson(
-              ImmutableCreateViewRequest.builder()
-                  .name(identifier.name())
-                  .schema(updated.schema())
-                  .viewVersion(updated.currentVersion())
-                  .properties(updated.properties())
-                  .build());
+      writer.createView(updated);
     } else {
-      url = formatUrl(identifier, "views");
-      request =
-          UpdateTableRequestParser.toJson(
-              new UpdateTableRequest(
-                  UpdateRequirements.forReplaceView(base, updated.changes()), updated.changes()));
+      writer.replaceView(base, updated);
     }
-    checkApplied(RestClient.postRequest(url, request.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  @Override
+  public void revokeViewRequests(CatalogChange.SetView change, ChangeContext context) {
+    new RestViewWriter(this, CatalogNames.createIdentifier(change.identifier()), context)
+        .revokeRequests(change);
   }
 
   @Override
@@ -233,9 +223,11 @@ public final class RestCatalogClient implements CatalogClient {
       TableIdentifier identifier, CatalogChange.ViewVersion base, ChangeContext context) {
     var _ =
         new TransitName(this, context, identifier)
-            .moveView(
-                view -> base.equals(IcebergViews.findVersion(view)),
-                name -> deleteResource(formatUrl(name, "views")));
+            .moveView(view -> base.equals(IcebergViews.findVersion(view)), this::deleteView);
+  }
+
+  void deleteView(TableIdentifier identifier) {
+    deleteResource(formatUrl(identifier, "views"));
   }
 
   private List<String> listNames(Namespace namespace, String kind) {
@@ -293,11 +285,11 @@ public final class RestCatalogClient implements CatalogClient {
     return Map.of("namespace", identifier.namespace().levels(), "name", identifier.name());
   }
 
-  private String formatUrl(TableIdentifier identifier, String kind) {
+  String formatUrl(TableIdentifier identifier, String kind) {
     return formatUrl(identifier.namespace()) + "/" + kind + "/" + encodeText(identifier.name());
   }
 
-  private String formatUrl(Namespace namespace) {
+  String formatUrl(Namespace namespace) {
     return prefixUrl + "namespaces/" + encodeNamespace(namespace);
   }
 

@@ -2,14 +2,10 @@ package io.lineal.table.catalog;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.storage.Store;
 import io.lineal.table.iceberg.DroppedTables;
 import io.lineal.table.iceberg.RestClient.Response;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -20,12 +16,14 @@ import org.apache.iceberg.view.ViewMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A name that one change of one job uses, and that an object takes on its way out of its own name.
+ * A name that one change of one job uses, and that an object takes on its way into or out of its
+ * own name.
  *
  * <p>The REST protocol has no conditional drop or rename, and a gateway can forward a request after
  * its retry has succeeded. {@code DELETE t} would then drop a later table. So the only request with
  * a reusable source is the rename to this name. If a copy of it stays unanswered, an empty
- * placeholder table keeps this name occupied, and the catalog refuses that copy.
+ * placeholder table keeps this name occupied, and the catalog refuses that copy. The same holds for
+ * the creation of a view, which would otherwise undo a later drop.
  */
 final class TransitName {
   private static final String PREFIX = "_lineal_";
@@ -33,22 +31,19 @@ final class TransitName {
   private static final String PLACEHOLDER_PROPERTY = "lineal.placeholder";
 
   private final RestCatalogClient client;
-  private final Store store;
-  private final Runnable leadershipCheck;
+  private final RequestRecords requests;
   private final TableIdentifier source;
   private final TableIdentifier identifier;
 
-  /** Has one object for each rename to this name that may still reach the catalog. */
-  private final String requestDirectory;
-
   TransitName(RestCatalogClient client, ChangeContext context, TableIdentifier source) {
     this.client = client;
-    this.store = context.store();
-    this.leadershipCheck = context.leadershipCheck();
     this.source = source;
-    String name = PREFIX + context.jobId().replace('-', '_') + "_" + context.changeIndex();
-    identifier = TableIdentifier.of(source.namespace(), name);
-    requestDirectory = context.requestDirectory() + "/" + name;
+    requests = new RequestRecords(context);
+    identifier = TableIdentifier.of(source.namespace(), formatName(context));
+  }
+
+  static String formatName(ChangeContext context) {
+    return PREFIX + context.jobId().replace('-', '_') + "_" + context.changeIndex();
   }
 
   static boolean matchesName(String name) {
@@ -78,13 +73,57 @@ final class TransitName {
     return moveObject("views", client::loadView, isExpected, action);
   }
 
+  /** Creates a view under this name and renames it. {@link #revokeCreation} must follow. */
+  void createView(Function<TableIdentifier, Response> creation) {
+    requests
+        .sendRecorded(() -> client.loadView(identifier) == null && client.loadView(source) == null, () -> creation.apply(identifier))
+        // After a 409, an earlier copy has created the view.
+        .filter(response -> !response.isCatalogError(409))
+        .ifPresent(RestCatalogClient::checkApplied);
+    Response response = client.sendRename("views", identifier, source);
+    if (response.isCatalogError(404)) {
+      throw new LinealException(
+          ErrorCode.COMMIT_CONFLICT, "another writer has created or dropped the view");
+    }
+    RestCatalogClient.checkApplied(response);
+  }
+
+  /** Leaves no view under this name that a delayed rename could move, and lets none arrive. */
+  void revokeCreation() {
+    // A creation that has no record by now has applied, so the next request finds its view.
+    boolean isUnanswered = requests.hasUnansweredRequest();
+    do {
+      if (client.loadView(identifier) != null) {
+        client.deleteView(identifier);
+      }
+    } while (isUnanswered && !tryOccupyName());
+  }
+
+  /** Returns false if a view has taken this name. */
+  private boolean tryOccupyName() {
+    try {
+      occupyIfUnanswered();
+      return true;
+    } catch (LinealException e) {
+      if (e.getCode() == ErrorCode.COMMIT_CONFLICT && client.loadView(identifier) != null) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
   private <T> boolean moveObject(
       String kind,
       Function<TableIdentifier, @Nullable T> loader,
       Predicate<T> isExpected,
       Consumer<TableIdentifier> action) {
-    sendRename(
-        kind, () -> Optional.ofNullable(loader.apply(source)).filter(isExpected).isPresent());
+    requests
+        .sendRecorded(
+            () -> Optional.ofNullable(loader.apply(source)).filter(isExpected).isPresent(),
+            () -> client.sendRename(kind, source, identifier))
+        // After a 404, another leader or writer has moved the object.
+        .filter(response -> !response.isCatalogError(404))
+        .ifPresent(RestCatalogClient::checkApplied);
     T moved = loader.apply(identifier);
     boolean isMoved = moved != null && isExpected.test(moved);
     try {
@@ -109,36 +148,8 @@ final class TransitName {
     return isMoved;
   }
 
-  /**
-   * Records the request before its checks, so whoever moves the object first sees the record. A
-   * successor that has missed the record may have finished, and a later job may have renamed the
-   * object back, so a former leader must not send.
-   */
-  private void sendRename(String kind, BooleanSupplier hasExpectedSource) {
-    String requestUri = requestDirectory + "/" + UUID.randomUUID();
-    store.putObject(requestUri, List.of());
-    boolean isUnanswered = false;
-    try {
-      leadershipCheck.run();
-      if (hasExpectedSource.getAsBoolean()) {
-        isUnanswered = true;
-        Response response = client.sendRename(kind, source, identifier);
-        isUnanswered = !response.isSuccess() && !response.isCatalogError(response.status());
-        // After a 404, another leader or writer has moved the object.
-        if (!response.isCatalogError(404)) {
-          RestCatalogClient.checkApplied(response);
-        }
-      }
-    } finally {
-      if (!isUnanswered) {
-        store.deleteObjects(List.of(requestUri));
-        store.deleteEmptyDirectories(requestDirectory);
-      }
-    }
-  }
-
   private void occupyIfUnanswered() {
-    if (!store.listObjects(requestDirectory).isEmpty()
+    if (requests.hasUnansweredRequest()
         && !isPlaceholder(client.openTable(identifier).loadMetadata())) {
       client.createEmptyTable(
           identifier, Map.of(DroppedTables.PROPERTY, "true", PLACEHOLDER_PROPERTY, "true"));

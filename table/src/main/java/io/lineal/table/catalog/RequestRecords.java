@@ -1,0 +1,45 @@
+package io.lineal.table.catalog;
+
+import io.lineal.table.iceberg.RestClient.Response;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** Has one object for each request of a change that may still reach a REST catalog. */
+record RequestRecords(ChangeContext context) {
+  /**
+   * Sends {@code request} if {@code precondition} holds. The record precedes the checks, so whoever
+   * applies the change first sees it. A successor that has missed the record may have finished, and
+   * a later job may have restored the precondition, so a former leader must not send.
+   */
+  Optional<Response> sendRecorded(BooleanSupplier precondition, Supplier<Response> request) {
+    String recordUri = getDirectoryUri() + "/" + UUID.randomUUID();
+    context.store().putObject(recordUri, List.of());
+    boolean isUnanswered = false;
+    try {
+      context.leadershipCheck().run();
+      if (!precondition.getAsBoolean()) {
+        return Optional.empty();
+      }
+      isUnanswered = true;
+      Response response = request.get();
+      isUnanswered = !response.isSuccess() && !response.isCatalogError(response.status());
+      return Optional.of(response);
+    } finally {
+      if (!isUnanswered) {
+        context.store().deleteObjects(List.of(recordUri));
+        context.store().deleteEmptyDirectories(getDirectoryUri());
+      }
+    }
+  }
+
+  boolean hasUnansweredRequest() {
+    return !context.store().listObjects(getDirectoryUri()).isEmpty();
+  }
+
+  private String getDirectoryUri() {
+    return context.requestDirectory() + "/" + TransitName.formatName(context);
+  }
+}

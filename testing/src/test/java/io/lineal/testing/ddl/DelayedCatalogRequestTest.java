@@ -1,0 +1,183 @@
+package io.lineal.testing.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.fixtures.RestCatalogServer;
+import io.lineal.testsupport.KnownIssue;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A gateway answers a request with 503, and forwards it after later jobs have finished. */
+class DelayedCatalogRequestTest extends CatalogFixture {
+  private static final String NO_NAMESPACE_CONDITION =
+      "The REST protocol has no condition, identity or rename for a namespace";
+
+  private final AtomicReference<RestCatalogServer.Request> delayed = new AtomicReference<>();
+
+  @Override
+  boolean isRest() {
+    return true;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void creationDoesNotRestoreADroppedView(int delayedIndex) throws Exception {
+    delayChange(delayedIndex);
+    runJob("CREATE VIEW v AS SELECT 1 a");
+    assertThat(delayed.get()).isNotNull();
+    runJob("DROP VIEW v");
+
+    forwardDelayedChange();
+
+    assertThat(readRows("SHOW VIEWS")).isEmpty();
+    assertThat(readRows("SHOW TABLES")).isEmpty();
+    runJob("DROP NAMESPACE $N");
+  }
+
+  /** The reference server refuses a repeated version only while its history of 10 has it. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10})
+  void replacementDoesNotRestoreAnEarlierDefinition(int laterCount) throws Exception {
+    runJob("CREATE VIEW v AS SELECT -1 a");
+    delayChange(1);
+    runJob("CREATE OR REPLACE VIEW v AS SELECT 0 a");
+    assertThat(readRows("SHOW TBLPROPERTIES v")).isEmpty();
+    for (int i = 1; i <= laterCount; i++) {
+      runJob("CREATE OR REPLACE VIEW v AS SELECT %d a".formatted(i));
+    }
+
+    forwardDelayedChange();
+
+    assertThat(readRows("TABLE v")).containsExactly(Integer.toString(laterCount));
+  }
+
+  /** The job's own view has an unanswered creation, which arrives before the placeholder. */
+  @Test
+  void creationThatArrivesDuringItsRevocationLeavesNoView() {
+    AtomicInteger changeCount = new AtomicInteger();
+    server.setGate(
+        request -> {
+          if (request.method().equals("POST") && changeCount.incrementAndGet() == 1) {
+            delayed.set(request);
+            return 503;
+          }
+          if (request.path().endsWith("/tables") && changeCount.get() == 4) {
+            assertThatCode(this::forwardDelayedChange).doesNotThrowAnyException();
+          }
+          return 0;
+        });
+
+    runJob("CREATE VIEW v AS SELECT 1 a");
+
+    assertThat(changeCount).hasValue(6);
+    assertThat(readRows("SHOW VIEWS")).containsExactly("$N|v|false");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changeThatHasFailedWithAConflictNeverApplies(boolean replaces) throws Exception {
+    if (replaces) {
+      runJob("CREATE VIEW v AS SELECT 1 a");
+    }
+    delayChange(1, () -> runJob("CREATE OR REPLACE VIEW v AS SELECT 3 a"));
+    assertFailure(
+        "CREATE OR REPLACE VIEW v AS SELECT 2 a", ErrorCode.COMMIT_CONFLICT, "another writer");
+    if (!replaces) {
+      runJob("DROP VIEW v");
+    }
+
+    forwardDelayedChange();
+
+    if (replaces) {
+      assertThat(readRows("TABLE v")).containsExactly("3");
+    } else {
+      assertThat(readRows("SHOW VIEWS")).isEmpty();
+    }
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "A gateway or a paused former leader delivers a REST request of `CREATE`, `ALTER` or `DROP NAMESPACE` after a later job has changed that namespace",
+      effect =
+          "The [request](ddl.md#commits) applies again: an empty namespace reappears or disappears, or a property gets its earlier value. Tables and views are not affected")
+  @ExpectedToFail(value = NO_NAMESPACE_CONDITION, withExceptions = AssertionError.class)
+  void creationDoesNotRestoreADroppedNamespace() throws Exception {
+    delayChange(1);
+    runJob("CREATE NAMESPACE $N.sub");
+    runJob("DROP NAMESPACE $N.sub");
+
+    forwardDelayedChange();
+
+    assertThat(readRows("SHOW NAMESPACES IN $N")).isEmpty();
+  }
+
+  @Test
+  @KnownIssue.SameAs("creationDoesNotRestoreADroppedNamespace")
+  @ExpectedToFail(value = NO_NAMESPACE_CONDITION, withExceptions = AssertionError.class)
+  void dropKeepsALaterNamespace() throws Exception {
+    runJob("CREATE NAMESPACE $N.sub");
+    delayChange(1);
+    runJob("DROP NAMESPACE $N.sub");
+    runJob("CREATE NAMESPACE $N.sub");
+
+    forwardDelayedChange();
+
+    assertThat(readRows("SHOW NAMESPACES IN $N")).hasSize(1);
+  }
+
+  @Test
+  @KnownIssue.SameAs("creationDoesNotRestoreADroppedNamespace")
+  @ExpectedToFail(value = NO_NAMESPACE_CONDITION, withExceptions = AssertionError.class)
+  void updateKeepsALaterNamespaceProperty() throws Exception {
+    delayChange(1);
+    runJob("ALTER NAMESPACE $N SET PROPERTIES (k = 'earlier')");
+    runJob("ALTER NAMESPACE $N SET PROPERTIES (k = 'later')");
+
+    forwardDelayedChange();
+
+    assertThat(readRows("DESCRIBE NAMESPACE EXTENDED $N")).anyMatch(row -> row.contains("later"));
+  }
+
+  private void delayChange(int delayedIndex) {
+    delayChange(delayedIndex, () -> {});
+  }
+
+  /** {@code delayedIndex} counts the requests other than GET, from 1. */
+  private void delayChange(int delayedIndex, Runnable actionBeforeReply) {
+    AtomicInteger changeCount = new AtomicInteger();
+    server.setGate(
+        request -> {
+          if (request.method().equals("GET") || changeCount.incrementAndGet() != delayedIndex) {
+            return 0;
+          }
+          delayed.set(request);
+          actionBeforeReply.run();
+          return 503;
+        });
+  }
+
+  private void forwardDelayedChange() throws Exception {
+    try (HttpClient gateway = HttpClient.newHttpClient()) {
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create(server.getUrl()).resolve(delayed.get().path()))
+              .header("Content-Type", "application/json")
+              .method(
+                  delayed.get().method(),
+                  HttpRequest.BodyPublishers.ofByteArray(server.getRejectedBody()))
+              .build();
+      gateway.send(request, HttpResponse.BodyHandlers.discarding());
+    }
+  }
+}
