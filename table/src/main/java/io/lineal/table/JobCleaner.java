@@ -256,6 +256,9 @@ public final class JobCleaner {
           snapshots,
           hasOperations);
     }
+    if (RepeatedCreations.hasAppliedAttempt(store, target, candidateUris)) {
+      candidateUris.clear();
+    }
   }
 
   /** Any of the job's metadata files can belong to the request that has applied, or will. */

@@ -732,6 +732,28 @@ class RestCommitTest extends TransactionContract {
         .isNotNull();
   }
 
+  /** Unlike an update, a creation applies again once another engine has freed the name. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cleanupKeepsARenamedTableWhoseCreationHasAppliedTwice(boolean isResolved) throws Exception {
+    TableTarget target = warehouse.planWrite(CREATE);
+    DataFile file = warehouse.stageFile(target, "a", 1);
+    var record = warehouse.createRecord("a", List.of(), warehouse.createUpdate(target, file));
+    PendingCommit first = new PendingCommit(warehouse.store, record);
+    PendingCommit second = new PendingCommit(warehouse.store, record);
+    assertThat(first.trySend()).isTrue();
+    writeMetadataFile(target);
+    renameTable("t", "old");
+    assertThat(second.trySend()).isTrue();
+    writeMetadataFile(target);
+
+    warehouse.cleanJob("a", List.of(target), isResolved ? second.resolve().commits() : List.of());
+
+    renameTable("t", "second");
+    renameTable("old", "t");
+    assertThat(warehouse.readIds()).containsExactly(1L);
+  }
+
   private void renameTable(String source, String destination) throws Exception {
     postRequest(
         "tables/rename",
