@@ -2,6 +2,7 @@ package io.lineal.testing.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.MoreCollectors;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
@@ -43,6 +44,8 @@ class RealisticWorkerLossTest {
     }
   }
 
+  private static final int MAX_RUN_COUNT = 5;
+
   @TempDir static Path directory;
   private static AttributionData data;
   private static ProcessCluster cluster;
@@ -81,16 +84,14 @@ class RealisticWorkerLossTest {
     Map<String, String> settings = new HashMap<>(createSettings(checkpoint));
     settings.put("scan.late_materialization", lateMode);
 
-    JobStatus status =
-        KilledRun.runWithKill(
-                cluster, data.createRequest(warehouse, settings), killedStage::selectStage)
-            .finalStatus();
+    JobRequest request = data.createRequest(warehouse, settings);
 
-    assertThat(status.state()).as(status.errorMessage()).isEqualTo(JobState.SUCCEEDED);
-    assertThat(status.stages().getLast().description()).contains("look up clicks");
+    JobStatus status =
+        checkpoint.equals("never")
+            ? runUntilSaltsAreLost(request, killedStage)
+            : runAndCheckOutput(request, killedStage);
+
     assertThat(status.rollbackCount()).isEqualTo(expectedRollbackCount);
-    assertThat(data.checkOutput(warehouse).getCheckedOutput())
-        .contains("output matches the reference");
   }
 
   @Test
@@ -102,25 +103,51 @@ class RealisticWorkerLossTest {
     assertThat(client.followJob(intactJobId, Duration.ofSeconds(1), _ -> {}).state())
         .isEqualTo(JobState.SUCCEEDED);
 
-    JobStatus status =
-        KilledRun.runWithKill(
-                cluster, createSeededRequest(warehouse), KilledStage.LOOKUP::selectStage)
-            .finalStatus();
+    JobStatus status = runUntilSaltsAreLost(createSeededRequest(warehouse), KilledStage.LOOKUP);
 
-    assertThat(status.state()).as(status.errorMessage()).isEqualTo(JobState.SUCCEEDED);
-    assertThat(status.stages().getLast().description()).contains("look up clicks");
     assertThat(status.stages())
         .extracting(StageStatus::determinism)
         .containsOnly(Determinism.DETERMINISTIC);
-    assertThat(status.stages())
-        .filteredOn(stage -> stage.description().startsWith("salted_clicks"))
-        .singleElement()
-        .satisfies(stage -> assertThat(stage.recomputedTaskCount()).isPositive());
+    assertThat(getSaltStage(status).recomputedTaskCount()).isPositive();
     assertThat(status.rollbackCount()).isZero();
+    assertThat(hashSalts(warehouse)).isEqualTo(hashSalts(intactWarehouse));
+  }
+
+  /**
+   * A kill loses no needed salts if the other workers have drawn the first half, or have prefetched
+   * the input of all remaining tasks. A partial rerun ends the loop, and so reaches the assertions.
+   */
+  private JobStatus runUntilSaltsAreLost(JobRequest request, KilledStage killedStage)
+      throws Exception {
+    for (int run = 0; run < MAX_RUN_COUNT; run++) {
+      JobStatus status = runAndCheckOutput(request, killedStage);
+      StageStatus salts = getSaltStage(status);
+      if (status.rollbackCount() > 0 || salts.attemptCount() > 1 || salts.recomputedTaskCount() > 0) {
+        return status;
+      }
+    }
+    throw new AssertionError("No kill lost needed salts in " + MAX_RUN_COUNT + " runs");
+  }
+
+  private JobStatus runAndCheckOutput(JobRequest request, KilledStage killedStage)
+      throws Exception {
+    JobStatus status =
+        KilledRun.runWithKill(cluster, request, killedStage::selectStage).finalStatus();
+    assertThat(status.state()).as(status.errorMessage()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(status.stages().getLast().description()).contains("look up clicks");
     // The check includes that all rows have one attempt tag.
     assertThat(data.checkOutput(warehouse).getCheckedOutput())
         .contains("output matches the reference");
-    assertThat(hashSalts(warehouse)).isEqualTo(hashSalts(intactWarehouse));
+    return status;
+  }
+
+  /** A seeded job has no RANDOM stage. */
+  private static StageStatus getSaltStage(JobStatus status) {
+    return status.stages().stream().anyMatch(stage -> stage.determinism() == Determinism.RANDOM)
+        ? KilledStage.SALT.selectStage(status)
+        : status.stages().stream()
+            .filter(stage -> stage.description().startsWith("salted_clicks"))
+            .collect(MoreCollectors.onlyElement());
   }
 
   private static Map<String, String> createSettings(String checkpoint) {
