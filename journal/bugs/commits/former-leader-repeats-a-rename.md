@@ -5,5 +5,5 @@ Found by a model that read `TransitName` ([independent check](../../independent-
 - **Symptom.** A leader paused before `ALTER TABLE t RENAME TO u`. Its successor finished the job, and a later job renamed `u` to `t`. The resumed leader moved the table again.
 - **Cause.** The rename checked only the table's UUID. The successor left no placeholder, because the request was not yet recorded.
 - **Fix.** A leader confirms in the log that it has no successor, after it has recorded the request and before it sends it. Any later successor sees the record.
-- **What remains.** Changes of namespaces have that check too, but [cannot be revoked](delayed-request-restores-a-view.md).
+- **Other changes.** Those of [views and namespaces](delayed-request-restores-a-view.md) got the same record later.
 - **Test.** `PausedRenameTest`. Five tries with SIGSTOP on real processes did not show the bug, so the test resumes the rename before the leader's other threads.

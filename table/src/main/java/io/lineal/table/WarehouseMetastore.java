@@ -92,7 +92,7 @@ public final class WarehouseMetastore implements Metastore {
                 .getWarehouse()
                 .getClient()
                 .createNamespace(
-                    CatalogNames.createNamespace(creation.levels()), creation.properties()));
+                    CatalogNames.createNamespace(creation.levels()), creation.properties(), null));
     return creations;
   }
 

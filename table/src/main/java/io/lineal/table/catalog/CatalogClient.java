@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The namespaces, table names and views of a warehouse directory or a REST catalog. Names are
  * exact; {@link CatalogNames} finds them in any letter case. Every call blocks. A change that the
  * catalog's state forbids throws COMMIT_CONFLICT, and after STORE_UNAVAILABLE its outcome is
- * unknown.
+ * unknown. After OUTCOME_UNKNOWN it must not be repeated.
  */
 public interface CatalogClient {
   enum Capability {
@@ -34,13 +34,14 @@ public interface CatalogClient {
   /** Returns the last level of each child. Like all listings, it is empty for a missing parent. */
   List<String> listNamespaces(Namespace parent);
 
-  /** Succeeds if the namespace exists with these properties. */
-  void createNamespace(Namespace namespace, Map<String, String> properties);
+  /** Succeeds if the namespace exists with these properties. A submit has no {@code context}. */
+  void createNamespace(
+      Namespace namespace, Map<String, String> properties, @Nullable ChangeContext context);
 
-  void updateNamespace(Namespace namespace, PropertyChange properties);
+  void updateNamespace(Namespace namespace, PropertyChange properties, ChangeContext context);
 
   /** Removes an empty namespace; a missing one is no error. */
-  void dropNamespace(Namespace namespace);
+  void dropNamespace(Namespace namespace, ChangeContext context);
 
   List<String> listTables(Namespace namespace);
 

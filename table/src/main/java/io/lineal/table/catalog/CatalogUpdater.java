@@ -67,12 +67,12 @@ public final class CatalogUpdater {
     switch (change) {
       case CatalogChange.CreateNamespace creation ->
           client.createNamespace(
-              CatalogNames.createNamespace(creation.levels()), creation.properties());
+              CatalogNames.createNamespace(creation.levels()), creation.properties(), context);
       case CatalogChange.UpdateNamespace update ->
           client.updateNamespace(
-              CatalogNames.createNamespace(update.levels()), update.properties());
+              CatalogNames.createNamespace(update.levels()), update.properties(), context);
       case CatalogChange.DropNamespace drop ->
-          client.dropNamespace(CatalogNames.createNamespace(drop.levels()));
+          client.dropNamespace(CatalogNames.createNamespace(drop.levels()), context);
       case CatalogChange.RemoveTable removal ->
           client.removeTable(removal.address(), removal.purges(), context);
       case CatalogChange.RenameTable rename -> renameTable(rename, laterChanges, context);

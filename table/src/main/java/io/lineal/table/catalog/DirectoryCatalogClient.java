@@ -67,7 +67,8 @@ public final class DirectoryCatalogClient implements CatalogClient {
   }
 
   @Override
-  public void createNamespace(Namespace namespace, Map<String, String> properties) {
+  public void createNamespace(
+      Namespace namespace, Map<String, String> properties, @Nullable ChangeContext context) {
     openProperties(formatUri(namespace))
         .updateText(
             text -> {
@@ -82,13 +83,14 @@ public final class DirectoryCatalogClient implements CatalogClient {
   }
 
   @Override
-  public void updateNamespace(Namespace namespace, PropertyChange properties) {
+  public void updateNamespace(
+      Namespace namespace, PropertyChange properties, ChangeContext context) {
     openProperties(formatUri(namespace))
         .updateText(text -> formatProperties(properties.applyTo(parseProperties(namespace, text))));
   }
 
   @Override
-  public void dropNamespace(Namespace namespace) {
+  public void dropNamespace(Namespace namespace, ChangeContext context) {
     if (hasEntries(namespace)) {
       throw createConflict("The namespace %s is not empty".formatted(namespace));
     }

@@ -1,5 +1,7 @@
 package io.lineal.table.catalog;
 
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.table.iceberg.RestClient.Response;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +35,20 @@ record RequestRecords(ChangeContext context) {
         context.store().deleteEmptyDirectories(getDirectoryUri());
       }
     }
+  }
+
+  /**
+   * Like {@link #sendRecorded}, for a request that cannot be revoked. A repetition would report
+   * success, and the first copy could then undo a later job's change. Even the expected state is no
+   * proof that the copy has arrived, because another writer may have caused it.
+   */
+  Optional<Response> sendAtMostOnce(BooleanSupplier precondition, Supplier<Response> request) {
+    if (hasUnansweredRequest()) {
+      throw new LinealException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the catalog has not answered its request, which has applied or may still apply");
+    }
+    return sendRecorded(precondition, request);
   }
 
   boolean hasUnansweredRequest() {

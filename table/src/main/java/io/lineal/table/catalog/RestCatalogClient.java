@@ -18,8 +18,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -93,33 +96,56 @@ public final class RestCatalogClient implements CatalogClient {
   }
 
   @Override
-  public void createNamespace(Namespace namespace, Map<String, String> properties) {
-    Response response =
-        postJson(
-            prefixUrl + "namespaces",
-            Map.of("namespace", namespace.levels(), "properties", properties));
-    Map<String, String> existing = response.isCatalogError(409) ? loadNamespace(namespace) : null;
-    if (existing == null || !existing.entrySet().containsAll(properties.entrySet())) {
-      checkApplied(response);
-    }
+  public void createNamespace(
+      Namespace namespace, Map<String, String> properties, @Nullable ChangeContext context) {
+    BooleanSupplier isMissing =
+        () -> {
+          Map<String, String> existing = loadNamespace(namespace);
+          return existing == null || !existing.entrySet().containsAll(properties.entrySet());
+        };
+    Supplier<Response> request =
+        () ->
+            postJson(
+                prefixUrl + "namespaces",
+                Map.of("namespace", namespace.levels(), "properties", properties));
+    Optional<Response> reply =
+        context == null
+            ? Optional.of(request.get())
+            : new RequestRecords(context).sendAtMostOnce(isMissing, request);
+    reply
+        .filter(response -> !response.isCatalogError(409) || isMissing.getAsBoolean())
+        .ifPresent(RestCatalogClient::checkApplied);
   }
 
   @Override
-  public void updateNamespace(Namespace namespace, PropertyChange properties) {
-    checkApplied(
-        postJson(
-            formatUrl(namespace) + "/properties",
-            Map.of("updates", properties.updates(), "removals", properties.removals())));
+  public void updateNamespace(
+      Namespace namespace, PropertyChange properties, ChangeContext context) {
+    new RequestRecords(context)
+        .sendAtMostOnce(
+            () -> {
+              Map<String, String> existing = loadNamespace(namespace);
+              return existing == null || !existing.equals(properties.applyTo(existing));
+            },
+            () ->
+                postJson(
+                    formatUrl(namespace) + "/properties",
+                    Map.of("updates", properties.updates(), "removals", properties.removals())))
+        .ifPresent(RestCatalogClient::checkApplied);
   }
 
   @Override
-  public void dropNamespace(Namespace namespace) {
+  public void dropNamespace(Namespace namespace, ChangeContext context) {
     for (String name : listNames(namespace, "tables")) {
       if (isPlaceholder(namespace, name)) {
         deleteResource(formatUrl(TableIdentifier.of(namespace, name), "tables"));
       }
     }
-    deleteResource(formatUrl(namespace));
+    new RequestRecords(context)
+        .sendAtMostOnce(
+            () -> loadNamespace(namespace) != null,
+            () -> RestClient.deleteResource(formatUrl(namespace)))
+        .filter(response -> !response.isCatalogError(404))
+        .ifPresent(RestCatalogClient::checkApplied);
   }
 
   @Override

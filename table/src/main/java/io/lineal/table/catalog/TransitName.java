@@ -76,7 +76,9 @@ final class TransitName {
   /** Creates a view under this name and renames it. {@link #revokeCreation} must follow. */
   void createView(Function<TableIdentifier, Response> creation) {
     requests
-        .sendRecorded(() -> client.loadView(identifier) == null && client.loadView(source) == null, () -> creation.apply(identifier))
+        .sendRecorded(
+            () -> client.loadView(identifier) == null && client.loadView(source) == null,
+            () -> creation.apply(identifier))
         // After a 409, an earlier copy has created the view.
         .filter(response -> !response.isCatalogError(409))
         .ifPresent(RestCatalogClient::checkApplied);

@@ -32,8 +32,9 @@ class CatalogUpdateFaultTest extends CatalogFixture {
     return true;
   }
 
+  /** The last change drops the namespace; see {@link DelayedCatalogRequestTest} for its failure. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14})
   void updateThatIsRepeatedAfterAnyChangeAppliesOnce(int failingChange) {
     runJob(
         "CREATE TABLE a AS SELECT 1 x; CREATE TABLE b AS SELECT 2 x; CREATE TABLE c AS SELECT 3 x; CREATE VIEW old AS SELECT 1; CREATE NAMESPACE $N.sub");

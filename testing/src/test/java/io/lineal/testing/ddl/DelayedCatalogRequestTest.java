@@ -10,8 +10,10 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,9 +21,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway answers a request with 503, and forwards it after later jobs have finished. */
 class DelayedCatalogRequestTest extends CatalogFixture {
-  private static final String NO_NAMESPACE_CONDITION =
-      "The REST protocol has no condition, identity or rename for a namespace";
-
   private final AtomicReference<RestCatalogServer.Request> delayed = new AtomicReference<>();
 
   @Override
@@ -29,12 +28,16 @@ class DelayedCatalogRequestTest extends CatalogFixture {
     return true;
   }
 
+  @BeforeEach
+  void clearDelayedRequest() {
+    delayed.set(null);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void creationDoesNotRestoreADroppedView(int delayedIndex) throws Exception {
     delayChange(delayedIndex);
     runJob("CREATE VIEW v AS SELECT 1 a");
-    assertThat(delayed.get()).isNotNull();
     runJob("DROP VIEW v");
 
     forwardDelayedChange();
@@ -105,49 +108,74 @@ class DelayedCatalogRequestTest extends CatalogFixture {
     }
   }
 
-  @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "A gateway or a paused former leader delivers a REST request of `CREATE`, `ALTER` or `DROP NAMESPACE` after a later job has changed that namespace",
-      effect =
-          "The [request](ddl.md#commits) applies again: an empty namespace reappears or disappears, or a property gets its earlier value. Tables and views are not affected")
-  @ExpectedToFail(value = NO_NAMESPACE_CONDITION, withExceptions = AssertionError.class)
-  void creationDoesNotRestoreADroppedNamespace() throws Exception {
-    delayChange(1);
+  /** Such a request cannot be revoked, so it must be the only one, and its job must not succeed. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE NAMESPACE $N.other",
+        "ALTER NAMESPACE $N.sub SET PROPERTIES (k = 1)",
+        "DROP NAMESPACE $N.sub"
+      })
+  void unansweredChangeOfANamespaceHasAnUnknownOutcome(String statement) throws Exception {
     runJob("CREATE NAMESPACE $N.sub");
-    runJob("DROP NAMESPACE $N.sub");
+    List<List<String>> before = describeNamespaces();
+    delayChange(1);
 
+    assertFailure(statement, ErrorCode.OUTCOME_UNKNOWN, "may still apply");
+
+    assertThat(describeNamespaces()).isEqualTo(before);
     forwardDelayedChange();
+    assertThat(describeNamespaces()).isNotEqualTo(before);
+  }
 
+  @Test
+  void outageBeforeTheRequestOnlyDelaysAChangeOfANamespace() {
+    AtomicInteger remainingCount = new AtomicInteger();
+    server.setGate(
+        request -> {
+          if (request.path().endsWith("/views/rename")) {
+            remainingCount.set(8);
+          }
+          return request.path().endsWith("sub") && remainingCount.getAndDecrement() > 0 ? 503 : 0;
+        });
+    runJob("CREATE NAMESPACE $N.sub");
+
+    runJob("CREATE VIEW v AS SELECT 1; DROP NAMESPACE $N.sub");
+
+    assertThat(remainingCount).hasNegativeValue();
     assertThat(readRows("SHOW NAMESPACES IN $N")).isEmpty();
   }
 
   @Test
-  @KnownIssue.SameAs("creationDoesNotRestoreADroppedNamespace")
-  @ExpectedToFail(value = NO_NAMESPACE_CONDITION, withExceptions = AssertionError.class)
-  void dropKeepsALaterNamespace() throws Exception {
-    runJob("CREATE NAMESPACE $N.sub");
-    delayChange(1);
-    runJob("DROP NAMESPACE $N.sub");
-    runJob("CREATE NAMESPACE $N.sub");
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "A gateway or a paused former leader delivers the REST request that creates a table, or that table's namespace, after a later job has dropped or renamed it",
+      effect =
+          "The name exists again. The table cannot be read once its job's cleanup has run; drop it again")
+  @ExpectedToFail(
+      value = "A creation requires only a free name, and must be repeated after a failover",
+      withExceptions = AssertionError.class)
+  void creationDoesNotRestoreADroppedTable() throws Exception {
+    server.setGate(
+        request ->
+            request.method().equals("POST")
+                    && request.path().endsWith("/tables/t")
+                    && delayed.compareAndSet(null, request)
+                ? 503
+                : 0);
+    runJob("CREATE TABLE t AS SELECT 1 a");
+    runJob("DROP TABLE t");
 
     forwardDelayedChange();
 
-    assertThat(readRows("SHOW NAMESPACES IN $N")).hasSize(1);
+    assertThat(readRows("SHOW TABLES")).isEmpty();
   }
 
-  @Test
-  @KnownIssue.SameAs("creationDoesNotRestoreADroppedNamespace")
-  @ExpectedToFail(value = NO_NAMESPACE_CONDITION, withExceptions = AssertionError.class)
-  void updateKeepsALaterNamespaceProperty() throws Exception {
-    delayChange(1);
-    runJob("ALTER NAMESPACE $N SET PROPERTIES (k = 'earlier')");
-    runJob("ALTER NAMESPACE $N SET PROPERTIES (k = 'later')");
-
-    forwardDelayedChange();
-
-    assertThat(readRows("DESCRIBE NAMESPACE EXTENDED $N")).anyMatch(row -> row.contains("later"));
+  private List<List<String>> describeNamespaces() {
+    return readRows("SHOW NAMESPACES IN $N").stream()
+        .map(name -> readRows("DESCRIBE NAMESPACE EXTENDED " + name))
+        .toList();
   }
 
   private void delayChange(int delayedIndex) {

@@ -122,7 +122,9 @@ class RealisticWorkerLossTest {
     for (int run = 0; run < MAX_RUN_COUNT; run++) {
       JobStatus status = runAndCheckOutput(request, killedStage);
       StageStatus salts = getSaltStage(status);
-      if (status.rollbackCount() > 0 || salts.attemptCount() > 1 || salts.recomputedTaskCount() > 0) {
+      if (status.rollbackCount() > 0
+          || salts.attemptCount() > 1
+          || salts.recomputedTaskCount() > 0) {
         return status;
       }
     }
