@@ -65,7 +65,7 @@ void AddStatement(List<Statement> statements) :
         LOOKAHEAD({ isNext("UNCACHE") }) <IDENTIFIER> statement = Uncache()
     |
         LOOKAHEAD({ isNext("REFRESH TABLE") })
-        <IDENTIFIER> <TABLE> name = CompoundIdentifier() { statement = new Statement.Uncache(name, false); }
+        <IDENTIFIER> <TABLE> name = CompoundIdentifier() { statement = new Statement.Uncache(name, false, true); }
     |
         LOOKAHEAD({ isNext("DROP") }) <IDENTIFIER>
         (
@@ -113,7 +113,7 @@ void AddStatement(List<Statement> statements) :
     |
         LOOKAHEAD({ isNext("REPLACE TABLE") }) <IDENTIFIER> <TABLE> statement = CreateTable(true) {
             // Unlike CREATE OR REPLACE, this fails for a missing table.
-            statements.add(new Statement.Uncache(((Statement.Write) statement).table(), false));
+            statements.add(new Statement.Uncache(((Statement.Write) statement).table(), false, true));
         }
     |
         LOOKAHEAD({ ScriptParser.isRowChange(getToken(1)) })

@@ -18,7 +18,7 @@ Statement Uncache() :
     final SqlIdentifier name;
 }
 {
-    <TABLE> ifExists = IfExists() name = CompoundIdentifier() { return new Statement.Uncache(name, ifExists); }
+    <TABLE> ifExists = IfExists() name = CompoundIdentifier() { return new Statement.Uncache(name, ifExists, false); }
 }
 
 Statement CreateTemporaryView(boolean replace) :

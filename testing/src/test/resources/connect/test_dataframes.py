@@ -104,11 +104,6 @@ class DrawTest(SessionTest):
             self.assertTrue(all(parts))
             self.assertEqual(sorted(sum(parts, []), key=repr), read_rows(frame))
 
-    def test_a_split_of_rows_that_can_differ_is_refused(self):
-        rows = self.spark.range(100)
-        for frame in [rows.where("rand() < 0.5"), rows.limit(10), rows.withColumn("k", F.lit(1)).dropDuplicates(["k"])]:
-            self.assert_refused("randomSplit needs the same rows", frame.randomSplit([1.0, 1.0])[0].count)
-
     def test_samples_have_their_fractions(self):
         rows = self.spark.range(10000)
         sample = rows.sample(0.3, seed=1)

@@ -11,7 +11,7 @@ import unittest
 import pyarrow
 import pyarrow.compute
 import pyarrow.parquet
-from pyspark import StorageLevel, errors
+from pyspark import errors
 from pyspark.errors.exceptions.connect import SparkConnectGrpcException
 from pyspark.sql import Row, SparkSession
 from pyspark.sql.connect.client import SparkConnectClient
@@ -173,18 +173,6 @@ class SqlTest(unittest.TestCase):
             with self.subTest(sql), self.assertRaises(expected_class) as failure:
                 self.read_rows(sql)
             self.assertEqual(failure.exception.getCondition(), expected_condition)
-
-    def test_caches_only_a_repeatable_query(self):
-        for item in ["rand()", "uuid()", "current_timestamp()", "current_date()", "unix_timestamp()"]:
-            with self.subTest(item):
-                sql = f"SELECT id, {item} AS value FROM range(9)"
-                self.assertRaisesRegex(errors.AnalysisException, "Cannot cache", self.spark.sql(sql).cache)
-                self.assertRaisesRegex(errors.AnalysisException, "Cannot cache", self.spark.sql, "CACHE TABLE kept AS " + sql)
-        frame = self.spark.sql("SELECT id, rand(7) FROM range(9)").persist(StorageLevel.DISK_ONLY)
-        self.assertEqual(frame.storageLevel, StorageLevel.DISK_ONLY)
-        self.assertEqual(frame.unpersist().storageLevel, StorageLevel.NONE)
-        self.spark.sql("CACHE TABLE kept AS SELECT 1")
-        self.assertTrue(self.spark.catalog.isCached("kept"))
 
     def test_interrupts_by_tag(self):
         interrupted_ids = []

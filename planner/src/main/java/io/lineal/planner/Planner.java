@@ -31,6 +31,7 @@ import io.lineal.planner.parser.ScriptParser;
 import io.lineal.planner.parser.ScriptSettings;
 import io.lineal.planner.parser.SourceText;
 import io.lineal.planner.parser.Statement;
+import io.lineal.planner.session.CacheUsage;
 import io.lineal.planner.session.SessionState;
 import io.lineal.planner.stage.StagePlanner;
 import java.util.List;
@@ -51,7 +52,10 @@ public final class Planner {
 
   /** The columns of a result, if there is one, and the session's state after the statements. */
   public record DescribedStatements(
-      List<ColumnDescription> columns, @Nullable ResultRows inspection, SessionState session) {}
+      List<ColumnDescription> columns,
+      @Nullable ResultRows inspection,
+      SessionState session,
+      CacheUsage cacheUsage) {}
 
   private Planner() {}
 
@@ -141,7 +145,9 @@ public final class Planner {
             settings,
             context.submitTimeMicros(),
             context.jarUris(),
-            metastore == null ? null : metastore.createUpdate(),
+            metastore == null || session.caches().targetKey() != null
+                ? null
+                : metastore.createUpdate(),
             List.of());
     return new PlannedStatements(plan, analyzer.getSession());
   }
@@ -166,7 +172,10 @@ public final class Planner {
         () -> {
           statements.forEach(analyzer::analyzeStatement);
           return new DescribedStatements(
-              analyzer.describeResult(), analyzer.findInspectionResult(), analyzer.getSession());
+              analyzer.describeResult(),
+              analyzer.findInspectionResult(),
+              analyzer.getSession(),
+              analyzer.describeCacheUsage());
         });
   }
 

@@ -10,6 +10,7 @@ import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.ScriptParser;
 import io.lineal.planner.parser.SourceText;
 import io.lineal.planner.parser.Statement;
+import io.lineal.planner.session.CacheUsage;
 import io.lineal.planner.session.SessionState;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 public record ScriptAnalysis(
     List<ColumnDescription> columns,
     List<List<@Nullable Object>> inspectionRows,
-    SessionState session) {
+    SessionState session,
+    CacheUsage cacheUsage) {
 
   /** Parses a script under the planner's limit on its depth. */
   public static List<Statement> parseScript(String sql) {
@@ -49,7 +51,8 @@ public record ScriptAnalysis(
         inspection == null
             ? List.of()
             : Lists.map(inspection.getRows(), ScriptAnalysis::convertRow),
-        result.session());
+        result.session(),
+        result.cacheUsage());
   }
 
   private static List<@Nullable Object> convertRow(List<Expression> literals) {

@@ -1,27 +1,20 @@
 package io.lineal.connect.execution;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.lineal.client.JobRequest;
-import io.lineal.connect.session.SessionRecord;
-import io.lineal.core.Digests;
+import io.lineal.connect.session.CacheEntry;
+import io.lineal.connect.session.CacheEntry.Kind;
+import io.lineal.connect.translation.CacheKeys;
+import io.lineal.connect.translation.PlanTranslator;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.plan.Determinism;
-import io.lineal.core.plan.JobPlan;
-import io.lineal.planner.explain.Explainer;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.HashMap;
+import io.lineal.planner.session.CacheUsage;
 import java.util.HexFormat;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
+import org.apache.spark.connect.proto.CachedRemoteRelation;
+import org.apache.spark.connect.proto.Relation;
 import org.apache.spark.connect.proto.StorageLevel;
+import org.jspecify.annotations.Nullable;
 
-/**
- * {@code cache} and {@code persist}. Each action computes a cached query again, so one is accepted
- * only if that gives the same rows from the same inputs.
- */
+/** The requests that add and remove cache entries. {@link CacheFiller} stores their rows. */
 record Caching(Operation operation) {
   private static final StorageLevel DEFAULT_LEVEL =
       StorageLevel.newBuilder()
@@ -32,67 +25,102 @@ record Caching(Operation operation) {
           .build();
   private static final StorageLevel NO_LEVEL = StorageLevel.newBuilder().setReplication(1).build();
 
-  /** Changes every field of a timestamp. */
-  private static final Duration CLOCK_SHIFT = Duration.parse("P500DT1H1M1.001001S");
+  void cacheRelation(Relation relation, StorageLevel level) {
+    String name = CacheKeys.findQuotedTableName(relation);
+    if (name != null) {
+      cacheTable(name, level);
+      return;
+    }
+    if (!relation.getCommon().hasPlanId()) {
+      throw new LinealException(ErrorCode.INVALID_ARGUMENT, "A cached relation needs a plan_id");
+    }
+    operation.describeQuery(new PlanTranslator(operation).translateRelation(relation));
+    addEntry(CacheKeys.formatFrameKey(relation), level, null);
+  }
 
-  SessionRecord cacheQuery(SessionRecord record, String sql, StorageLevel level) {
-    JobRequest request = operation.session.createRequest(sql);
-    Instant now = Instant.now();
-    JobPlan plan = operation.jobs.previewPlan(request, record.sqlState(), now);
-    if (plan.stages().stream()
-        .anyMatch(stage -> stage.determinism() != Determinism.DETERMINISTIC)) {
-      throw createRefusal("has a stage that is not deterministic, as explain() shows");
+  void cacheTable(String quotedName, StorageLevel level) {
+    CacheUsage.Name name = resolveExistingName(quotedName);
+    addEntry(
+        name.key(),
+        level,
+        (name.isTemporaryView() ? CacheUsage.VIEW_PREFIX : CacheUsage.TABLE_PREFIX) + name.name());
+  }
+
+  void uncacheRelation(Relation relation) {
+    removeEntry(findKey(relation));
+  }
+
+  void removeEntry(String key) {
+    operation.session.updateCaches(entries -> entries.remove(key));
+  }
+
+  void clearCache() {
+    operation.session.updateCaches(
+        entries -> entries.values().removeIf(entry -> entry.kind() == Kind.CACHE));
+  }
+
+  StorageLevel getStorageLevel(Relation relation) {
+    CacheEntry entry = operation.session.getRecord().caches().get(findKey(relation));
+    try {
+      return entry == null
+          ? NO_LEVEL
+          : StorageLevel.parseFrom(HexFormat.of().parseHex(entry.storageLevel()));
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("Invalid storage level in " + entry, e);
     }
-    JobPlan laterPlan =
-        operation.jobs.previewPlan(request, record.sqlState(), now.plus(CLOCK_SHIFT));
-    if (!Explainer.formatText(plan).equals(Explainer.formatText(laterPlan))) {
-      throw createRefusal("depends on the current time");
+  }
+
+  /** Stores the rows at once, also for a lazy checkpoint, so that it needs no definition. */
+  CachedRemoteRelation createCheckpoint(Relation relation) {
+    String key = CacheKeys.formatCheckpointKey(operation.getId());
+    operation.session.updateCaches(
+        entries -> entries.putIfAbsent(key, CacheEntry.createEmpty(Kind.CHECKPOINT, "", null)));
+    try {
+      new CacheFiller(operation)
+          .fillCaches(new PlanTranslator(operation).translateKeyed(relation, key));
+    } catch (LinealException e) {
+      // After any other error the client may send the request again.
+      if (e instanceof JobFailedException
+          || e.getCode().getCategory() == ErrorCode.Category.USAGE) {
+        removeEntry(key);
+      }
+      throw e;
     }
-    Map<String, String> levels = new HashMap<>(record.storageLevels());
-    levels.putIfAbsent(
-        Digests.computeDigest(sql),
+    return CachedRemoteRelation.newBuilder().setRelationId(operation.getId()).build();
+  }
+
+  void releaseCheckpoint(CachedRemoteRelation relation) {
+    operation.session.updateCaches(
+        entries ->
+            entries.computeIfPresent(
+                CacheKeys.formatCheckpointKey(relation.getRelationId()),
+                (_, entry) -> entry.withKind(Kind.RELEASED_CHECKPOINT)));
+  }
+
+  CacheUsage.Name resolveName(String quotedName) {
+    return operation
+        .analyzeScript("UNCACHE TABLE IF EXISTS " + quotedName)
+        .cacheUsage()
+        .names()
+        .getFirst();
+  }
+
+  CacheUsage.Name resolveExistingName(String quotedName) {
+    return operation.analyzeScript("REFRESH TABLE " + quotedName).cacheUsage().names().getFirst();
+  }
+
+  private String findKey(Relation relation) {
+    String name = CacheKeys.findQuotedTableName(relation);
+    return name == null ? CacheKeys.formatFrameKey(relation) : resolveName(name).key();
+  }
+
+  private void addEntry(String key, StorageLevel level, @Nullable String ownerName) {
+    String text =
         HexFormat.of()
             .formatHex(
                 (level.equals(StorageLevel.getDefaultInstance()) ? DEFAULT_LEVEL : level)
-                    .toByteArray()));
-    return record.withStorageLevels(levels);
-  }
-
-  SessionRecord cacheTable(SessionRecord record, List<String> name) {
-    return cacheQuery(record, formatTableQuery(name), DEFAULT_LEVEL);
-  }
-
-  static SessionRecord uncacheQuery(SessionRecord record, String sql) {
-    Map<String, String> levels = new HashMap<>(record.storageLevels());
-    levels.remove(Digests.computeDigest(sql));
-    return record.withStorageLevels(levels);
-  }
-
-  static SessionRecord uncacheTable(SessionRecord record, List<String> name) {
-    return uncacheQuery(record, formatTableQuery(name));
-  }
-
-  static boolean isTableCached(SessionRecord record, List<String> name) {
-    return record.storageLevels().containsKey(Digests.computeDigest(formatTableQuery(name)));
-  }
-
-  static StorageLevel getStorageLevel(SessionRecord record, String sql) {
-    String level = record.storageLevels().get(Digests.computeDigest(sql));
-    try {
-      return level == null ? NO_LEVEL : StorageLevel.parseFrom(HexFormat.of().parseHex(level));
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("Invalid storage level " + level, e);
-    }
-  }
-
-  private static String formatTableQuery(List<String> name) {
-    return "SELECT * FROM " + CatalogRequests.quoteName(name).toLowerCase(Locale.ROOT);
-  }
-
-  private static LinealException createRefusal(String reason) {
-    return new LinealException(
-        ErrorCode.SQL_UNSUPPORTED,
-        "Cannot cache a query that %s, because two actions could see different rows. Write it to a table, and read that"
-            .formatted(reason));
+                    .toByteArray());
+    operation.session.updateCaches(
+        entries -> entries.putIfAbsent(key, CacheEntry.createEmpty(Kind.CACHE, text, ownerName)));
   }
 }

@@ -8,6 +8,7 @@ import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.planner.ScriptAnalysis;
 import io.lineal.planner.parser.SqlText;
+import io.lineal.planner.session.CacheUsage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -90,29 +91,33 @@ record CatalogRequests(Operation operation) {
               joinName(
                   request.getListColumns().getDbName(), request.getListColumns().getTableName()));
       case DROP_TEMP_VIEW -> dropTemporaryView(request.getDropTempView().getViewName());
-      case REFRESH_TABLE ->
-          runInSession(
-              "REFRESH TABLE " + quoteName(splitName(request.getRefreshTable().getTableName())));
-      // Each job lists its inputs anew.
-      case REFRESH_BY_PATH -> ArrowRows.EMPTY;
+      case REFRESH_TABLE -> {
+        new CacheInvalidation(operation)
+            .refreshRelation(resolveName(request.getRefreshTable().getTableName()));
+        yield ArrowRows.EMPTY;
+      }
+      case REFRESH_BY_PATH -> {
+        new CacheInvalidation(operation).refreshPath(request.getRefreshByPath().getPath());
+        yield ArrowRows.EMPTY;
+      }
       case CACHE_TABLE -> {
-        List<String> name = splitName(request.getCacheTable().getTableName());
-        operation.session.updateRecord(record -> new Caching(operation).cacheTable(record, name));
+        var cache = request.getCacheTable();
+        new Caching(operation)
+            .cacheTable(quoteName(splitName(cache.getTableName())), cache.getStorageLevel());
         yield ArrowRows.EMPTY;
       }
       case UNCACHE_TABLE -> {
-        List<String> name = splitName(request.getUncacheTable().getTableName());
-        describeTable(name);
-        operation.session.updateRecord(record -> Caching.uncacheTable(record, name));
+        new Caching(operation)
+            .removeEntry(resolveName(request.getUncacheTable().getTableName()).key());
         yield ArrowRows.EMPTY;
       }
-      case IS_CACHED -> {
-        List<String> name = splitName(request.getIsCached().getTableName());
-        describeTable(name);
-        yield createValue(Caching.isTableCached(operation.session.getRecord(), name));
-      }
+      case IS_CACHED ->
+          createValue(
+              operation
+                  .listCacheKeys()
+                  .contains(resolveName(request.getIsCached().getTableName()).key()));
       case CLEAR_CACHE -> {
-        operation.session.updateRecord(record -> record.withStorageLevels(Map.of()));
+        new Caching(operation).clearCache();
         yield ArrowRows.EMPTY;
       }
       default ->
@@ -137,6 +142,10 @@ record CatalogRequests(Operation operation) {
     return parts.stream()
         .map(part -> "`" + part.replace("`", "``") + "`")
         .collect(Collectors.joining("."));
+  }
+
+  private CacheUsage.Name resolveName(String name) {
+    return new Caching(operation).resolveExistingName(quoteName(splitName(name)));
   }
 
   private ArrowRows runInSession(String sql) {

@@ -10,9 +10,11 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.ColumnDescription;
 import io.lineal.planner.ScriptAnalysis;
+import io.lineal.planner.session.SessionState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -61,12 +63,21 @@ final class Operation implements QueryRunner {
   }
 
   ScriptAnalysis analyzeScript(String sql) {
-    return jobs.analyzeScript(session.createRequest(sql), session.getRecord().sqlState());
+    return jobs.analyzeScript(
+        session.createRequest(sql), session.createSqlState(session.getRecord()));
+  }
+
+  /** Returns the job that an earlier copy of the operation's request has started, or null. */
+  @Nullable JobStatus findJob() {
+    return Operation.<@Nullable JobStatus>callResumable(() -> jobs.findJobByKey(key));
   }
 
   /** Returns the operation's job, which an earlier copy of its request may have started. */
   JobStatus submitJob(String sql) {
-    return submitJob(sql, key);
+    // The earlier copy of a write may have discarded the cached rows that it read.
+    JobStatus earlierJob =
+        OperationKeys.isCommand(key) && !listCacheKeys().isEmpty() ? findJob() : null;
+    return earlierJob != null ? earlierJob.markAttached() : submitJob(sql, key);
   }
 
   /**
@@ -130,6 +141,11 @@ final class Operation implements QueryRunner {
   }
 
   @Override
+  public Set<String> listCacheKeys() {
+    return session.getRecord().caches().keySet();
+  }
+
+  @Override
   public byte[] readArtifact(String hash) {
     return session.store().readArtifact(session, hash);
   }
@@ -140,9 +156,8 @@ final class Operation implements QueryRunner {
   }
 
   private JobStatus submitJob(String sql, String submissionKey) {
+    SessionState state = new CacheFiller(this).fillCaches(sql);
     checkNotInterrupted();
-    return jobs.submitJob(
-        session.createRequest(sql).withSubmissionKey(submissionKey),
-        session.getRecord().sqlState());
+    return jobs.submitJob(session.createRequest(sql).withSubmissionKey(submissionKey), state);
   }
 }

@@ -38,6 +38,11 @@ final class OperationKeys {
     return key + COMMAND_SUFFIX;
   }
 
+  /** Returns the key of the job that fills a cache entry, for all operations that wait for it. */
+  static String formatCacheKey(Session session, String entryId) {
+    return formatKey(session, "cache-" + entryId, List.of());
+  }
+
   static boolean isCommand(String key) {
     return key.endsWith(COMMAND_SUFFIX);
   }

@@ -4,6 +4,7 @@ import io.lineal.client.JobStatus;
 import io.lineal.connect.session.ConnectException;
 import io.lineal.connect.session.Session;
 import io.lineal.connect.translation.PlanTranslator;
+import io.lineal.coordinator.common.Threads;
 import io.lineal.coordinator.service.SessionJobService;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -44,7 +45,9 @@ public final class Operations {
       Session session, ExecutePlanRequest request, Consumer<ExecutePlanResponse> sink) {
     // Without an id, a client's retry of a command could not be told from a new command.
     String operationId =
-        request.hasOperationId() || request.getPlan().hasCommand()
+        request.hasOperationId()
+                || (request.getPlan().hasCommand()
+                    && !request.getPlan().getCommand().hasRemoveCachedRemoteRelationCommand())
             ? request.getOperationId()
             : UUID.randomUUID().toString();
     String key = OperationKeys.formatKey(session, operationId, request.getTagsList());
@@ -86,7 +89,12 @@ public final class Operations {
 
   public AnalyzePlanResponse.Builder analyzePlan(Session session, AnalyzePlanRequest request) {
     String key = OperationKeys.formatKey(session, UUID.randomUUID().toString(), List.of());
-    return new PlanInspector(new Operation(jobs, session, key)).analyzePlan(request);
+    AnalyzePlanResponse.Builder response =
+        new PlanInspector(new Operation(jobs, session, key)).analyzePlan(request);
+    if (request.hasUnpersist()) {
+      deleteRetiredCaches(session);
+    }
+    return response;
   }
 
   /** Returns the ids of the operations that were running. */
@@ -148,5 +156,21 @@ public final class Operations {
       activeOperations.remove(operation);
       permits.release();
     }
+    deleteRetiredCaches(operation.session);
+  }
+
+  /** Waits for a later call while an action of the session runs, which may have planned a read. */
+  private void deleteRetiredCaches(Session session) {
+    Threads.runLoggingFailure(
+        () -> {
+          Set<String> retiredIds = session.getRecord().retiredCacheIds();
+          String prefix = OperationKeys.formatPrefix(session);
+          if (!retiredIds.isEmpty()
+              && activeOperations.stream().noneMatch(operation -> operation.key.startsWith(prefix))
+              && jobs.listRunningJobs().stream()
+                  .noneMatch(job -> String.valueOf(job.submissionKey()).startsWith(prefix))) {
+            session.deleteCaches(retiredIds);
+          }
+        });
   }
 }

@@ -3,7 +3,6 @@ package io.lineal.connect.execution;
 import io.lineal.client.JobStatus;
 import io.lineal.connect.arrow.ArrowReader;
 import io.lineal.connect.arrow.ArrowRows;
-import io.lineal.connect.session.SessionRecord;
 import io.lineal.connect.translation.PlanTranslator;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -12,7 +11,7 @@ import io.lineal.planner.ScriptAnalysis;
 import io.lineal.planner.parser.Statement;
 import io.lineal.planner.parser.TableStatement;
 import io.lineal.planner.parser.ViewStatement;
-import io.lineal.planner.session.SessionState;
+import io.lineal.planner.session.CacheUsage;
 import java.util.List;
 import org.apache.spark.connect.proto.Command;
 import org.apache.spark.connect.proto.ExecutePlanResponse.ObservedMetrics;
@@ -20,6 +19,7 @@ import org.apache.spark.connect.proto.Plan;
 import org.apache.spark.connect.proto.Relation;
 import org.apache.spark.connect.proto.SQL;
 import org.apache.spark.connect.proto.SqlCommand;
+import org.apache.spark.connect.proto.StorageLevel;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the plan of an operation: as a job, as a change of the session, or from the catalog. */
@@ -34,6 +34,20 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
   private record LazyQuery(Relation relation) implements Outcome {}
 
   void executePlan(Plan plan) {
+    if (plan.getCommand().hasCheckpointCommand()) {
+      responses.sendCheckpoint(
+          new Caching(operation)
+              .createCheckpoint(plan.getCommand().getCheckpointCommand().getRelation()));
+      return;
+    }
+    if (plan.getCommand().hasRemoveCachedRemoteRelationCommand()) {
+      new Caching(operation)
+          .releaseCheckpoint(
+              plan.getCommand().getRemoveCachedRemoteRelationCommand().getRelation());
+      // PySpark sends this as a unary call, which takes one response.
+      responses.sendCompletion();
+      return;
+    }
     switch (startOnce(plan)) {
       case Job(JobStatus status, List<ObservedMetrics> metrics) -> {
         responses.sendMetrics(status, metrics);
@@ -61,17 +75,12 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
     try {
       return Cancellation.runWithCheck(operation::checkNotInterrupted, () -> startPlan(plan));
     } catch (LinealException e) {
-      JobStatus earlierJob = plan.hasCommand() ? findEarlierJob() : null;
+      JobStatus earlierJob = plan.hasCommand() ? operation.findJob() : null;
       if (earlierJob == null) {
         throw e;
       }
       return new Job(earlierJob, List.of());
     }
-  }
-
-  private @Nullable JobStatus findEarlierJob() {
-    return Operation.<@Nullable JobStatus>callResumable(
-        () -> operation.jobs.findJobByKey(operation.key));
   }
 
   private Outcome startPlan(Plan plan) {
@@ -81,10 +90,9 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
     if (!plan.hasCommand()) {
       throw createRefusal("A compressed or empty plan");
     }
-    if (operation.session.getRecord().operationIds().contains(operation.getId())) {
-      return new Rows(ArrowRows.EMPTY);
-    }
+
     Command command = plan.getCommand();
+
     if (command.hasSqlCommand()) {
       return startSql(getInput(command.getSqlCommand()));
     }
@@ -138,24 +146,30 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
 
   /** The SET statements and views in the script of a job end with that job. */
   private Outcome startCommand(String sql, List<Statement> statements) {
-    if (!statements.stream().allMatch(this::isSessionStatement)) {
+    // A resent DROP VIEW no longer finds its temporary view.
+    boolean isResent = operation.session.getRecord().operationIds().contains(operation.getId());
+    if (!isResent && !statements.stream().allMatch(this::isSessionStatement)) {
       return startJob(sql);
     }
     operation.session.updateOnce(
-        operation.getId(),
-        record -> {
-          SessionState state = operation.analyzeScript(sql).session();
-          SessionRecord changed = record.withSqlState(state);
-          for (Statement statement : statements) {
-            if (statement instanceof Statement.Cache cache) {
-              changed = new Caching(operation).cacheTable(changed, cache.name().names);
-            } else if (statement instanceof Statement.Uncache uncache
-                && sql.matches("(?is).*\\bUNCACHE\\b.*")) {
-              changed = Caching.uncacheTable(changed, uncache.name().names);
-            }
-          }
-          return changed;
-        });
+        operation.getId(), record -> record.withSqlState(operation.analyzeScript(sql).session()));
+    Caching caching = new Caching(operation);
+    for (Statement statement : statements) {
+      if (statement instanceof Statement.Cache cache) {
+        String name = CatalogRequests.quoteName(cache.name().names);
+        caching.cacheTable(name, StorageLevel.getDefaultInstance());
+        if (!cache.isLazy()) {
+          new CacheFiller(operation).fillCaches("TABLE " + name);
+        }
+      } else if (statement instanceof Statement.Uncache uncache) {
+        CacheUsage.Name name = caching.resolveName(CatalogRequests.quoteName(uncache.name().names));
+        if (uncache.isRefresh()) {
+          new CacheInvalidation(operation).refreshRelation(name);
+        } else {
+          caching.removeEntry(name.key());
+        }
+      }
+    }
     return new Rows(ArrowRows.EMPTY);
   }
 

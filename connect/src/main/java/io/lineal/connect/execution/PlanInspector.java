@@ -1,7 +1,6 @@
 package io.lineal.connect.execution;
 
 import io.lineal.connect.arrow.ArrowRows;
-import io.lineal.connect.session.Session;
 import io.lineal.connect.translation.PlanTranslator;
 import io.lineal.core.table.ColumnDescription;
 import io.lineal.core.type.TypeKind;
@@ -22,7 +21,7 @@ record PlanInspector(Operation operation) {
 
   AnalyzePlanResponse.Builder analyzePlan(AnalyzePlanRequest request) {
     AnalyzePlanResponse.Builder response = AnalyzePlanResponse.newBuilder();
-    Session session = operation.session;
+
     return switch (request.getAnalyzeCase()) {
       case SCHEMA ->
           response.setSchema(
@@ -55,25 +54,21 @@ record PlanInspector(Operation operation) {
               AnalyzePlanResponse.DDLParse.newBuilder()
                   .setParsed(parseDdl(request.getDdlParse().getDdlString())));
       case PERSIST -> {
-        String sql = translateRelation(request.getPersist().getRelation());
-        session.updateRecord(
-            record ->
-                new Caching(operation)
-                    .cacheQuery(record, sql, request.getPersist().getStorageLevel()));
+        new Caching(operation)
+            .cacheRelation(
+                request.getPersist().getRelation(), request.getPersist().getStorageLevel());
         yield response.setPersist(AnalyzePlanResponse.Persist.getDefaultInstance());
       }
       case UNPERSIST -> {
-        String sql = translateRelation(request.getUnpersist().getRelation());
-        session.updateRecord(record -> Caching.uncacheQuery(record, sql));
+        new Caching(operation).uncacheRelation(request.getUnpersist().getRelation());
         yield response.setUnpersist(AnalyzePlanResponse.Unpersist.getDefaultInstance());
       }
       case GET_STORAGE_LEVEL ->
           response.setGetStorageLevel(
               AnalyzePlanResponse.GetStorageLevel.newBuilder()
                   .setStorageLevel(
-                      Caching.getStorageLevel(
-                          session.getRecord(),
-                          translateRelation(request.getGetStorageLevel().getRelation()))));
+                      new Caching(operation)
+                          .getStorageLevel(request.getGetStorageLevel().getRelation())));
       default -> throw PlanExecutor.createRefusal("The analysis " + request.getAnalyzeCase());
     };
   }
@@ -105,7 +100,7 @@ record PlanInspector(Operation operation) {
     return Explainer.formatText(
         operation.jobs.previewPlan(
             operation.session.createRequest(translateRelation(relation)),
-            operation.session.getRecord().sqlState(),
+            operation.session.createSqlState(operation.session.getRecord()),
             Instant.now()));
   }
 

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.spark.connect.proto.CachedRemoteRelation;
+import org.apache.spark.connect.proto.CheckpointCommandResult;
 import org.apache.spark.connect.proto.ExecutePlanResponse;
 import org.apache.spark.connect.proto.ExecutePlanResponse.ExecutionProgress;
 import org.apache.spark.connect.proto.LocalRelation;
@@ -76,6 +78,15 @@ record Responses(Operation operation, Consumer<ExecutePlanResponse> sink) {
             .build());
   }
 
+  void sendCheckpoint(CachedRemoteRelation relation) {
+    sendResponse(
+        FINAL_ID,
+        ExecutePlanResponse.newBuilder()
+            .setCheckpointCommandResult(
+                CheckpointCommandResult.newBuilder().setRelation(relation)));
+    sendCompletion();
+  }
+
   void sendMetrics(JobStatus job, List<ExecutePlanResponse.ObservedMetrics> metrics) {
     if (!metrics.isEmpty()) {
       sendResponse(
@@ -87,6 +98,9 @@ record Responses(Operation operation, Consumer<ExecutePlanResponse> sink) {
   /** Waits for the job, and sends its result from the row {@code startIndex}. */
   void sendJob(JobStatus firstStatus, long startIndex) {
     JobStatus job = operation.waitForSuccess(firstStatus, this::sendProgress);
+    if (OperationKeys.isCommand(operation.key)) {
+      new CacheInvalidation(operation).handleJob(job);
+    }
     List<Field> fields = job.resultSchema();
     if (fields == null || OperationKeys.isCommand(operation.key)) {
       sendCommandResult(

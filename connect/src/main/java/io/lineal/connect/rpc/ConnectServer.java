@@ -67,7 +67,7 @@ public final class ConnectServer implements AutoCloseable {
     SessionStore sessions =
         new SessionStore(
             coordinator.getStore(),
-            new StateLayout(stateUri).getSessionDirectory(),
+            new StateLayout(stateUri),
             coordinator.getJobService(),
             defaultWarehouse,
             InstantSource.system());

@@ -1,8 +1,14 @@
 package io.lineal.connect.session;
 
 import io.lineal.client.JobRequest;
+import io.lineal.core.Digests;
+import io.lineal.planner.session.CacheState;
+import io.lineal.planner.session.SessionState;
+import io.lineal.table.files.Globs;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +45,40 @@ public record Session(SessionStore store, String id, String key, String serverId
           change.accept(properties);
           return record.withProperties(properties);
         });
+  }
+
+  public void updateCaches(Consumer<Map<String, CacheEntry>> change) {
+    updateRecord(record -> record.updateCaches(change));
+  }
+
+  /** Deletes the tables of the entries with {@code retiredIds}, which no job may read. */
+  public void deleteCaches(Set<String> retiredIds) {
+    retiredIds.forEach(id -> store.getCacheFiles().deleteTable(key, id));
+    updateRecord(record -> record.removeRetiredCaches(retiredIds));
+  }
+
+  /** Returns what the planner needs of {@code record}. */
+  public SessionState createSqlState(SessionRecord record) {
+
+    JobRequest request =
+        SparkProperties.createRequest("", record.properties(), store.getDefaultWarehouse());
+    Map<String, CacheState.Entry> entries = new HashMap<>();
+    record
+        .caches()
+        .forEach(
+            (cacheKey, entry) -> {
+              String uri = store.getCacheFiles().getTableUri(key, entry.id());
+              entries.put(
+                  cacheKey,
+                  new CacheState.Entry(Globs.escapeText(uri) + "?format=iceberg", entry.layout()));
+            });
+    return record
+        .sqlState()
+        .withCaches(
+            new CacheState(
+                Digests.computeDigest(request.warehouse() + " " + new TreeMap<>(request.tables())),
+                entries,
+                null));
   }
 
   /** Returns the defaults, overridden by what the client has set. */

@@ -3,6 +3,7 @@ package io.lineal.connect.session;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Striped;
+import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.coordinator.service.SessionJobService;
 import io.lineal.core.Digests;
@@ -43,6 +44,7 @@ public final class SessionStore {
 
   private final Store store;
   private final String directoryUri;
+  private final CacheFiles cacheFiles;
   private final SessionJobService jobs;
   private final @Nullable String defaultWarehouse;
   private final InstantSource clock;
@@ -57,12 +59,13 @@ public final class SessionStore {
 
   public SessionStore(
       Store store,
-      String directoryUri,
+      StateLayout layout,
       SessionJobService jobs,
       @Nullable String defaultWarehouse,
       InstantSource clock) {
     this.store = store;
-    this.directoryUri = directoryUri;
+    this.directoryUri = layout.getSessionDirectory();
+    this.cacheFiles = new CacheFiles(store, layout.getSessionCacheDirectory());
     this.jobs = jobs;
     this.defaultWarehouse = defaultWarehouse;
     this.clock = clock;
@@ -93,15 +96,29 @@ public final class SessionStore {
   }
 
   public void deleteSession(Session session) {
+    Set<String> cacheIds = listCacheIds(session.key());
     deleteIfUnusedSince(session.key(), Long.MAX_VALUE);
+    cacheIds.forEach(id -> cacheFiles.deleteTable(session.key(), id));
   }
 
-  /** Deletes the sessions that no client has used within the idle timeout. */
+  /**
+   * Deletes the sessions that no client has used within the idle timeout, and the caches of no
+   * session.
+   */
   public void deleteIdleSessions() {
     List<String> directoryUris = store.listDirectory(directoryUri).directoryUris();
     sessionCount.set(directoryUris.size());
     long minTimeMillis = clock.millis() - IDLE_TIMEOUT.plus(RENEWAL_INTERVAL).toMillis();
     directoryUris.forEach(uri -> deleteIfUnusedSince(Uris.getFileName(uri), minTimeMillis));
+    // An entry is recorded before its table is written. A former leader may not know a new entry.
+    cacheFiles.deleteUnknownTables(
+        (key, id) -> {
+          boolean isKnown = listCacheIds(key).contains(id);
+          if (!isKnown) {
+            jobs.checkLeadership();
+          }
+          return isKnown;
+        });
   }
 
   /** Stores {@code content} under its SHA-256, and returns that. */
@@ -166,6 +183,10 @@ public final class SessionStore {
     return content;
   }
 
+  CacheFiles getCacheFiles() {
+    return cacheFiles;
+  }
+
   @Nullable String getDefaultWarehouse() {
     return defaultWarehouse;
   }
@@ -199,6 +220,11 @@ public final class SessionStore {
     } finally {
       lock.unlock();
     }
+  }
+
+  private Set<String> listCacheIds(String key) {
+    Version version = this.<@Nullable Version>callLocked(key, () -> findVersion(key));
+    return version == null ? Set.of() : version.record().listCacheIds();
   }
 
   private Version checkIdentity(String sessionId, @Nullable Version version, String serverId) {

@@ -35,6 +35,12 @@ public final class PlanTranslator {
     return relations.formatQuery(relations.addRelation(relation));
   }
 
+  /** Returns a query whose result has the cache key {@code key}. */
+  public String translateKeyed(Relation relation, String key) {
+    return relations.formatQuery(
+        relations.addStep(Step.createIdentity(relations.addRelation(relation)).addKey(key)));
+  }
+
   /** Returns a script. */
   public String translateCommand(Command command) {
     WriteTranslator writes = new WriteTranslator(relations);
@@ -53,7 +59,7 @@ public final class PlanTranslator {
         .formatted(
             view.getReplace() ? "OR REPLACE " : "",
             Names.quotePath(view.getName()),
-            relations.formatQuery(relations.addRelation(view.getInput())));
+            relations.formatQuery(relations.addViewRelation(view.getInput())));
   }
 
   /**

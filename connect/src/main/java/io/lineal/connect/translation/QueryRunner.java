@@ -3,6 +3,7 @@ package io.lineal.connect.translation;
 import io.lineal.connect.arrow.ArrowRows;
 import io.lineal.core.table.ColumnDescription;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.spark.connect.proto.Catalog;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,9 @@ public interface QueryRunner {
    * Returns the result of a {@code spark.catalog} request that is the input of another relation.
    */
   ArrowRows readCatalog(Catalog request);
+
+  /** Returns the keys of the session's cached relations. */
+  Set<String> listCacheKeys();
 
   /** Returns the data that the client has uploaded under the SHA-256 {@code hash}. */
   byte[] readArtifact(String hash);

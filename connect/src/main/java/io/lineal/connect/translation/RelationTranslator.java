@@ -39,6 +39,7 @@ final class RelationTranslator {
   private final Set<Long> openReferences = new HashSet<>();
   private final List<Observation> observations = new ArrayList<>();
   private final QueryRunner runner;
+  private boolean keysAllSteps;
 
   RelationTranslator(QueryRunner runner) {
     this.runner = runner;
@@ -81,7 +82,20 @@ final class RelationTranslator {
       return addStep(createStep(relation));
     }
     String id = steps.getId(relation.getCommon().getPlanId());
-    return steps.hasStep(id) ? id : steps.putStep(id, createStep(relation));
+    return steps.hasStep(id) ? id : steps.putStep(id, addCacheKey(createStep(relation), relation));
+  }
+
+  /** A view's steps need keys, because the client can cache any of them later. */
+  String addViewRelation(Relation relation) {
+    keysAllSteps = true;
+    return addRelation(relation);
+  }
+
+  private Step addCacheKey(Step step, Relation relation) {
+    String prefix = CacheKeys.formatFramePrefix(relation);
+    return keysAllSteps || runner.listCacheKeys().stream().anyMatch(key -> key.startsWith(prefix))
+        ? step.addKey(CacheKeys.formatFrameKey(relation))
+        : step;
   }
 
   private String readReference(long planId) {
@@ -99,6 +113,12 @@ final class RelationTranslator {
       case READ -> ReadTranslator.translateRead(relation.getRead(), this);
       case LOCAL_RELATION, CACHED_LOCAL_RELATION, CHUNKED_CACHED_LOCAL_RELATION ->
           new UploadTranslator(this, runner).translateRelation(relation);
+      case CACHED_REMOTE_RELATION ->
+          new Step("checkpoint")
+              .addStrings(
+                  List.of(
+                      CacheKeys.formatCheckpointKey(
+                          relation.getCachedRemoteRelation().getRelationId())));
       case CATALOG -> LocalRows.createStep(runner.readCatalog(relation.getCatalog()));
       case RANGE -> translateRange(relation.getRange());
       case SQL -> Step.createQuery(getQuery(relation.getSql()));

@@ -8,7 +8,7 @@ import org.apache.spark.connect.proto.StatSampleBy;
 
 /**
  * Translates samples to seeded draws, which are equal in every job that reads the same rows. The
- * parts of {@code randomSplit} are therefore disjoint and complete, and other inputs are refused.
+ * parts of {@code randomSplit} filter one stored draw, so they are disjoint and complete.
  */
 record SampleTranslator(RelationTranslator relations) {
   /** The weights of a split can add up to slightly less than 1. */
@@ -28,11 +28,19 @@ record SampleTranslator(RelationTranslator relations) {
         && upperBound <= 1 + ROUNDING_ERROR)) {
       throw Refusals.createInvalid("The fraction of a sample must be 0 to 1, not " + upperBound);
     }
-    if (sample.getDeterministicOrder()) {
-      input = relations.addStep(new Step("repeatable", input).addList("'randomSplit'"));
+    String lower = formatBound(sample.getLowerBound());
+    if (!sample.getDeterministicOrder()) {
+      return new Step("sample", input).addList(draw, lower, formatBound(upperBound));
     }
-    return new Step("sample", input)
-        .addList(draw, formatBound(sample.getLowerBound()), formatBound(upperBound));
+    String drawn =
+        relations.addStep(
+            new Step("with_columns", input)
+                .addKey(CacheKeys.formatSplitKey(sample.getInput(), sample.getSeed()))
+                .addList(draw + " AS `(draw)`"));
+    String part =
+        relations.addStep(
+            new Step("sample", drawn).addList("`(draw)`", lower, formatBound(upperBound)));
+    return new Step("drop", part).addList("'(draw)'");
   }
 
   private static String formatBound(double bound) {

@@ -2,17 +2,20 @@ package io.lineal.connect.translation;
 
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.SqlText;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 
 /** The text of one step of a DataFrame plan: an operator, its inputs and lists of arguments. */
 final class Step {
-  private final StringBuilder text;
+  private final String operator;
+  private final List<String> inputs;
+  private final StringBuilder text = new StringBuilder();
 
   Step(String operator, String... inputIds) {
-    text = new StringBuilder(operator);
-    addAll(List.of(inputIds));
+    this.operator = operator;
+    this.inputs = new ArrayList<>(List.of(inputIds));
   }
 
   /** Creates a step without inputs from a SQL query. */
@@ -22,6 +25,12 @@ final class Step {
 
   static Step createIdentity(String inputId) {
     return new Step("rename", inputId);
+  }
+
+  /** Sets the key by which the session can cache the step's rows. */
+  Step addKey(String key) {
+    inputs.add(SqlText.quoteString(key));
+    return this;
   }
 
   Step addList(Object... items) {
@@ -39,6 +48,6 @@ final class Step {
 
   @Override
   public String toString() {
-    return text.toString();
+    return operator + "(" + String.join(", ", inputs) + ")" + text;
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.service.SessionJobService;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -103,7 +104,7 @@ class SessionStoreTest {
             });
     return new SessionStore(
         store,
-        Uris.normalizeUri(directory.toString()),
+        new StateLayout(Uris.normalizeUri(directory.toString())),
         jobs,
         null,
         () -> Instant.now().plus(clockShift));

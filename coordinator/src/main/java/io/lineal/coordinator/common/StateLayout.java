@@ -14,6 +14,7 @@ public record StateLayout(String rootUri) {
         getSplitOwnerDirectory(),
         getCatalogRequestDirectory(),
         getSessionDirectory(),
+        getSessionCacheDirectory(),
         getJarDirectory());
   }
 
@@ -47,6 +48,10 @@ public record StateLayout(String rootUri) {
 
   public String getSessionDirectory() {
     return Uris.resolveUri(rootUri, "sessions-v1");
+  }
+
+  public String getSessionCacheDirectory() {
+    return Uris.resolveUri(rootUri, "session-caches-v1");
   }
 
   public String getJarDirectory() {

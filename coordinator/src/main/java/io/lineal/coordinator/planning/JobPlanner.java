@@ -187,11 +187,9 @@ public final class JobPlanner {
   }
 
   private static SessionState applySettings(JobRequest request, SessionState session) {
-    return new SessionState(
+    return session.withSettings(
         ScriptSettings.applyTimeZone(
-            request.sql(), request.parameters(), Settings.parse(request.settings())),
-        session.currentNamespace(),
-        session.temporaryViews());
+            request.sql(), request.parameters(), Settings.parse(request.settings())));
   }
 
   private WarehouseCatalog openCatalog(JobRequest request, SessionState session) {

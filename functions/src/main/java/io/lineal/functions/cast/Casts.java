@@ -27,10 +27,11 @@ public final class Casts {
   public static Node createNode(CallSite site) {
     DataType source = site.getType(0);
     DataType target = site.resultType();
-    if (!TypeCoercion.canCast(source, target)) {
+    // Only the planner casts to the type NULL, to restore values that it has stored as strings.
+    if (!TypeCoercion.canCast(source, target) && !containsNullType(target)) {
       throw new LinealException(ErrorCode.SQL_INVALID, "Cannot cast " + source + " to " + target);
     }
-    if (source.kind() == TypeKind.NULL) {
+    if (source.kind() == TypeKind.NULL || target.kind() == TypeKind.NULL) {
       // The operand can be a call such as raise_error, so it is evaluated despite its known value.
       Node operand = site.getNode(0);
       return frame -> ConstantColumn.createNulls(target, operand.evaluate(frame).rowCount());
@@ -52,6 +53,11 @@ public final class Casts {
             site.environment(),
             site.nullOnError(),
             site.context()));
+  }
+
+  private static boolean containsNullType(DataType type) {
+    return type.kind() == TypeKind.NULL
+        || type.children().stream().anyMatch(field -> containsNullType(field.type()));
   }
 
   private static boolean hasSameRepresentation(DataType source, DataType target) {

@@ -72,7 +72,7 @@ final class FrameAnalyzer {
       if (!openIds.add(id)) {
         throw SqlErrors.createInvalid(reference, "Step " + id + " reads itself");
       }
-      FrameRows rows = analyzeStep(new FrameStep(step, this, context)).addPlanId(id);
+      FrameRows rows = analyzeCacheableStep(new FrameStep(step, this, context)).addPlanId(id);
       openIds.remove(id);
       if (!isRepeated(step) || !Plans.findOuterColumns(rows.getPlan()).isEmpty()) {
         return rows;
@@ -94,6 +94,16 @@ final class FrameAnalyzer {
         : read;
   }
 
+  /** The columns that a cached step has dropped are not stored, so no reader can use them. */
+  private FrameRows analyzeCacheableStep(FrameStep step) {
+    FrameRows rows = analyzeStep(step);
+    CachedRelations caches = step.context().namespace().getCaches();
+    String key = step.syntax().findKey();
+    return caches.isCached(key)
+        ? new FrameRows(caches.substituteRows(key, rows.relation(), step.getNode(), step.context()))
+        : rows;
+  }
+
   private FrameRows analyzeStep(FrameStep step) {
     QueryContext context = step.context();
     return switch (step.syntax().operator()) {
@@ -105,6 +115,12 @@ final class FrameAnalyzer {
                   .namespace()
                   .readLocation(step.getString(1, 0), step.getNode(), context.registry()),
               context);
+      case "checkpoint" ->
+          new FrameRows(
+              context
+                  .namespace()
+                  .getCaches()
+                  .readCheckpoint(step.getString(1, 0), step.getNode(), context));
       case "local" -> new FrameRows(analyzeLocalRows(step));
       case "alias" -> {
         Relation input = step.readInput().relation();

@@ -115,11 +115,12 @@ final class FrameRowOperators {
     FrameRows input = step.readInput();
     Set<ColumnReference> observed = step.getItems(1).size() > 1 ? findSources(step, input) : null;
     String origin = RepeatableRows.findOrigin(input.getPlan(), observed);
-    if (origin != null) {
+    // The analysis is repeated once the cached inputs are stored.
+    if (origin != null && !step.context().namespace().getCaches().hasUnstoredRead()) {
       throw SqlErrors.create(
           ErrorCode.SQL_UNSUPPORTED,
           SqlErrors.getPosition(step.getNode()),
-          "%s needs the same rows in several jobs, but its input depends on %s. Write the input to a table first"
+          "%s needs the same rows in several jobs, but its input depends on %s. Cache the input first"
               .formatted(step.getString(1, 0), origin));
     }
     List<LogicalNode> nodes = Plans.listAllNodes(List.of(input.getPlan()));

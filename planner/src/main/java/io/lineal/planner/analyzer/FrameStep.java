@@ -29,7 +29,9 @@ record FrameStep(Step syntax, FrameAnalyzer frame, QueryContext context) {
   /** Returns the first input if it has {@code operator} and no other reader. */
   @Nullable FrameStep findExclusiveInput(String operator) {
     Step input = frame.getStep(getExpression(0, 0));
-    return input.operator().equals(operator) && !frame.isRepeated(input)
+    return input.operator().equals(operator)
+            && !frame.isRepeated(input)
+            && !context.namespace().getCaches().isCached(input.findKey())
         ? new FrameStep(input, frame, context)
         : null;
   }

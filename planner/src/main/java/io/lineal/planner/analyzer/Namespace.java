@@ -14,6 +14,7 @@ import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.parser.PathTables;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Statement;
+import io.lineal.planner.session.CacheUsage;
 import io.lineal.planner.session.SessionState;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,6 +42,7 @@ final class Namespace {
 
   private final Catalog catalog;
   private final NameResolver names;
+  private final CachedRelations caches;
   private final Map<String, View> views = new HashMap<>();
   private final Map<String, View> persistentViews = new HashMap<>();
   private final Map<View, ResolvedView> resolvedViews = new HashMap<>();
@@ -78,7 +80,16 @@ final class Namespace {
     this.catalog = catalog;
     this.names = new NameResolver(catalog.findMetastore(), session.currentNamespace());
     this.readListener = readListener;
+    this.caches = new CachedRelations(session.caches());
     session.temporaryViews().forEach((key, view) -> views.put(key, View.restoreView(key, view)));
+  }
+
+  CachedRelations getCaches() {
+    return caches;
+  }
+
+  @Nullable View findTemporaryView(SqlIdentifier givenName) {
+    return views.get(getKey(givenName));
   }
 
   NameResolver getNames() {
@@ -330,9 +341,13 @@ final class Namespace {
       if (reader != null) {
         reader.viewKeys.add(getKey(givenName));
       }
-      return readView(
-          replaced != null ? replaced : Objects.requireNonNull(views.get(getKey(givenName))),
-          context);
+      return replaced != null
+          ? readView(replaced, context)
+          : caches.substituteRows(
+              CacheUsage.VIEW_PREFIX + getKey(givenName),
+              readView(Objects.requireNonNull(findTemporaryView(givenName)), context),
+              givenName,
+              context);
     }
     if (reader != null) {
       reader.tableKeys.add(getKey(givenName));
@@ -340,6 +355,14 @@ final class Namespace {
     SqlIdentifier name = names.applyAuditBranch(names.resolveName(givenName, reader));
     namesByKey.putIfAbsent(Dependency.getPinKey(name), name);
     addDependencies(Set.of(new Dependency(Dependency.getPinKey(name), false)));
+    return caches.substituteRows(
+        caches.formatTableKey(getKey(name)),
+        readCatalogRelation(name, context),
+        givenName,
+        context);
+  }
+
+  private Relation readCatalogRelation(SqlIdentifier name, QueryContext context) {
     Relation table = findTable(name, context.registry());
     if (table != null) {
       return table;

@@ -40,17 +40,15 @@ final class Nullability {
           replace split md5 sha1 shiftleft shiftright array_distinct sort_array sequence transform
           filter array_repeat date_add date_sub datediff year month dayofmonth pow instr""");
 
-  private final Set<ColumnReference> nullableValues;
+  private final Namespace namespace;
   private final Map<SharedPlan, Set<ColumnReference>> sharedColumns = new HashMap<>();
 
-  private Nullability(Set<ColumnReference> nullableValues) {
-    this.nullableValues = nullableValues;
+  private Nullability(Namespace namespace) {
+    this.namespace = namespace;
   }
 
-  /** {@code nullableValues} are the columns of local data that are declared nullable. */
-  static List<ColumnDescription> describeColumns(
-      Relation relation, Set<ColumnReference> nullableValues) {
-    Set<ColumnReference> required = new Nullability(nullableValues).findRequired(relation.plan());
+  static List<ColumnDescription> describeColumns(Relation relation, Namespace namespace) {
+    Set<ColumnReference> required = new Nullability(namespace).findRequired(relation.plan());
     return Lists.map(
         relation.getVisibleColumns(),
         named ->
@@ -70,7 +68,7 @@ final class Nullability {
       case LogicalNode.Range range -> required.add(range.column());
       case LogicalNode.Values values -> {
         addRequired(values.columns(), values.rows(), required);
-        required.removeAll(nullableValues);
+        required.removeAll(namespace.getNullableValues());
       }
       case LogicalNode.SharedRead read -> {
         Set<ColumnReference> source = sharedColumns.get(read.source());
@@ -82,8 +80,14 @@ final class Nullability {
             Lists.select(
                 read.columns(), Lists.findIndexes(read.sourceColumns(), source::contains)));
       }
-      case LogicalNode.Project project ->
-          addRequired(project.getColumns(), List.of(project.getExpressions()), required);
+      case LogicalNode.Project project -> {
+        addRequired(project.getColumns(), List.of(project.getExpressions()), required);
+        if (project.input() instanceof LogicalNode.Scan) {
+          required.addAll(
+              Lists.filter(
+                  project.getColumns(), namespace.getCaches().getNotNullColumns()::contains));
+        }
+      }
       case LogicalNode.Expand expand ->
           addRequired(expand.columns(), expand.projections(), required);
       case LogicalNode.Union union -> {

@@ -22,6 +22,7 @@ import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Statement;
 import io.lineal.planner.parser.TableStatement;
 import io.lineal.planner.parser.ViewStatement;
+import io.lineal.planner.session.CacheUsage;
 import io.lineal.planner.session.SessionState;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -120,10 +121,14 @@ public final class ScriptAnalyzer {
           SqlErrors.runAt(definition.name(), () -> analyzeDefinition(definition));
       case Statement.CreateView view -> namespace.defineView(view, context);
       case Statement.Cache cache -> {
+        namespace.getCaches().addName(cache.name(), namespace);
         caches.addCache(cache, commitGroup);
         writes.addQuery(commitGroup);
       }
-      case Statement.Uncache uncache -> caches.removeCache(uncache);
+      case Statement.Uncache uncache -> {
+        namespace.getCaches().addName(uncache.name(), namespace);
+        caches.removeCache(uncache);
+      }
       case Statement.DeclareVariable declaration ->
           evaluateVariable(namespace.variables.declareVariable(declaration, context));
       case Statement.SetVariable set ->
@@ -152,7 +157,7 @@ public final class ScriptAnalyzer {
     }
     return resultRows == null
         ? List.of()
-        : Nullability.describeColumns(resultRows, context.namespace().getNullableValues());
+        : Nullability.describeColumns(resultRows, context.namespace());
   }
 
   /**
@@ -170,6 +175,10 @@ public final class ScriptAnalyzer {
         context.namespace().describeViews());
   }
 
+  public CacheUsage describeCacheUsage() {
+    return context.namespace().getCaches().describeUsage(context);
+  }
+
   /** Returns the rows of the script's SHOW or DESCRIBE. */
   public @Nullable ResultRows findInspectionResult() {
     return inspectionResult;
@@ -177,6 +186,10 @@ public final class ScriptAnalyzer {
 
   /** Ends the script. A stage belongs to the group of its first reader, so groups are in order. */
   public List<QueryOutput> createOutputs() {
+    QueryOutput cacheWrite = context.namespace().getCaches().createTargetWrite(catalog, context);
+    if (cacheWrite != null) {
+      return List.of(cacheWrite);
+    }
     if (resultNode == null && callResult != null) {
       addResult(callResult.node(), callResult.createRows(context));
       Optional.ofNullable(callResult.origin())

@@ -7,10 +7,12 @@ import io.lineal.core.table.ColumnDescription;
 import io.lineal.core.table.ViewDefinition;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.Lists;
+import io.lineal.planner.parser.Frame;
 import io.lineal.planner.parser.ScriptParser;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.SqlText;
 import io.lineal.planner.parser.Statement;
+import io.lineal.planner.parser.Syntax;
 import io.lineal.planner.session.SessionState;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -108,6 +110,16 @@ final class View {
     if (text.startsWith("TABLE DATAFRAME")) {
       replacedViews.putIfAbsent(key, old);
     }
+  }
+
+  /** Returns the cache key of the DataFrame that defines the view, or null for another view. */
+  @Nullable String findStepKey() {
+    return text.startsWith("TABLE DATAFRAME")
+            && ScriptParser.parseScript(text, Map.of()).getFirst()
+                instanceof Statement.Query(SqlNode node)
+            && Syntax.unwrap(node) instanceof Syntax.DataFrame(Frame frame)
+        ? frame.result().findKey()
+        : null;
   }
 
   /** Removes the name that the view's author had for the catalog. */

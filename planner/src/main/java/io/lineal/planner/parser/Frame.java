@@ -1,5 +1,6 @@
 package io.lineal.planner.parser;
 
+import io.lineal.core.column.JavaValues;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An unresolved DataFrame plan, such as {@code TABLE DATAFRAME($1 = query()((TABLE t)), $2 =
@@ -29,6 +31,16 @@ public record Frame(Map<String, Step> steps, Step result, Set<String> repeatedId
     /** Returns an empty list for an omitted group. */
     public List<SqlNode> getItems(int groupIndex) {
       return groupIndex < groups.size() ? groups.get(groupIndex) : List.of();
+    }
+
+    /** Returns the key by which a session can cache the step: a string after the inputs. */
+    public @Nullable String findKey() {
+      List<SqlNode> inputs = getExpressions(0);
+      return !inputs.isEmpty()
+              && Syntax.unwrap(inputs.getLast()) instanceof Syntax.Constant key
+              && JavaValues.getValue(key.literal()) instanceof String text
+          ? text
+          : null;
     }
 
     /** Returns the items without their aliases. */

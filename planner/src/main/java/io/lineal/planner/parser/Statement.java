@@ -111,7 +111,7 @@ public sealed interface Statement {
   record Cache(SqlIdentifier name, boolean isLazy) implements Statement {}
 
   /** UNCACHE TABLE or REFRESH TABLE. */
-  record Uncache(SqlIdentifier name, boolean ifExists) implements Statement {}
+  record Uncache(SqlIdentifier name, boolean ifExists, boolean isRefresh) implements Statement {}
 
   /** A change of the catalog other than CREATE TABLE. */
   sealed interface Definition extends Statement

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 public record SessionState(
     Settings settings,
     @Nullable List<String> currentNamespace,
-    Map<String, TemporaryView> temporaryViews) {
+    Map<String, TemporaryView> temporaryViews,
+    CacheState caches) {
   /**
    * {@code tableKeys} are the names that denote tables in the view, even if a later view has one,
    * and {@code viewKeys} those that denote views. {@code replacedViews} has the earlier definitions
@@ -40,12 +41,23 @@ public record SessionState(
     temporaryViews = Map.copyOf(temporaryViews);
   }
 
+  public SessionState(
+      Settings settings,
+      @Nullable List<String> currentNamespace,
+      Map<String, TemporaryView> temporaryViews) {
+    this(settings, currentNamespace, temporaryViews, CacheState.EMPTY);
+  }
+
   /** Creates the state before the first statement. */
   public SessionState(Settings settings) {
     this(settings, null, Map.of());
   }
 
   public SessionState withSettings(Settings newSettings) {
-    return new SessionState(newSettings, currentNamespace, temporaryViews);
+    return new SessionState(newSettings, currentNamespace, temporaryViews, caches);
+  }
+
+  public SessionState withCaches(CacheState newCaches) {
+    return new SessionState(settings, currentNamespace, temporaryViews, newCaches);
   }
 }

@@ -26,6 +26,27 @@ class DataFrameTest {
     runProgram("test_dataframes.py", "ColumnTest", "ReaderTest", "WriterTest");
   }
 
+  @Test
+  void keepsCachedRows() {
+    runProgram("test_cache.py", "CacheTest");
+  }
+
+  @Test
+  void keepsCachedRowsThroughKills() {
+    try (ProcessCluster cluster =
+        new ProcessCluster(
+            LinealCommand.DEFAULT,
+            directory,
+            "--coordinators=2",
+            "--workers=2",
+            "--worker-cores=1",
+            "--worker-memory=512m",
+            "--restart-delay=100ms")) {
+      new SparkClients(cluster, directory)
+          .runPython(PROGRAMS.resolve("test_cache.py"), "FaultTest");
+    }
+  }
+
   /** {@code bin/pyspark-differential} runs all doctests, and records the digests. */
   @Test
   void hasTheResultsOfSpark() {

@@ -1,0 +1,95 @@
+package io.lineal.connect.execution;
+
+import io.lineal.client.JobStatus;
+import io.lineal.connect.session.CacheEntry;
+import io.lineal.connect.session.Session;
+import io.lineal.connect.session.SessionRecord;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.planner.session.CacheState;
+import io.lineal.planner.session.CacheUsage;
+import io.lineal.planner.session.SessionState;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+
+/**
+ * Stores the cached relations that a script reads, each by one job. Its submission key is the
+ * entry's id, so concurrent actions and later leaders follow the same job.
+ */
+record CacheFiller(Operation operation) {
+  /** Returns a state in which all cached relations that {@code sql} reads are stored. */
+  SessionState fillCaches(String sql) {
+    Session session = operation.session;
+    while (true) {
+      operation.checkNotInterrupted();
+      SessionRecord record = session.getRecord();
+      SessionState state = session.createSqlState(record);
+      CacheUsage.Missing missing =
+          mayReadUnstored(record, sql)
+              ? operation
+                  .jobs
+                  .analyzeScript(session.createRequest(sql), state)
+                  .cacheUsage()
+                  .missing()
+              : null;
+      if (missing == null) {
+        return state;
+      }
+      CacheEntry entry = record.caches().get(missing.key());
+      if (entry != null) {
+        fillEntry(sql, state, entry.id(), missing);
+      } else {
+        session.updateCaches(
+            entries ->
+                entries.putIfAbsent(
+                    missing.key(), CacheEntry.createEmpty(CacheEntry.Kind.SPLIT, "", null)));
+      }
+    }
+  }
+
+  private static boolean mayReadUnstored(SessionRecord record, String sql) {
+    return record.caches().values().stream().anyMatch(entry -> entry.layout() == null)
+        || sql.contains(CacheState.SPLIT_PREFIX)
+        || record.hasViewWith(CacheState.SPLIT_PREFIX);
+  }
+
+  /** A write that ends during the job finds the sources, and so gives the entry another id. */
+  private void fillEntry(String sql, SessionState state, String id, CacheUsage.Missing missing) {
+    if (!updateEntry(
+        missing.key(), id, entry -> entry.withContent(missing.sources(), entry.layout()))) {
+      return;
+    }
+    Session session = operation.session;
+    JobStatus job =
+        operation.jobs.submitJob(
+            session
+                .createRequest("/* Stores a cached part of: */ " + sql)
+                .withSubmissionKey(OperationKeys.formatCacheKey(session, id)),
+            state.withCaches(state.caches().withTarget(missing.key())));
+    try {
+      operation.waitForSuccess(job, _ -> {});
+    } catch (JobFailedException e) {
+      updateEntry(missing.key(), id, entry -> entry.layout() == null ? entry.discardRows() : entry);
+      // Neither an earlier failure nor another action's interruption is this action's result.
+      if (job.attached() && (job.state().isTerminal() || e.getCode() == ErrorCode.CANCELLED)) {
+        return;
+      }
+      throw e;
+    }
+    updateEntry(
+        missing.key(),
+        id,
+        entry ->
+            entry.withContent(
+                entry.sources(), Objects.requireNonNullElse(entry.layout(), missing.layout())));
+  }
+
+  /** Returns false if the entry no longer has {@code id}. */
+  private boolean updateEntry(String key, String id, UnaryOperator<CacheEntry> change) {
+    operation.session.updateCaches(
+        entries ->
+            entries.computeIfPresent(
+                key, (_, entry) -> entry.id().equals(id) ? change.apply(entry) : entry));
+    CacheEntry entry = operation.session.getRecord().caches().get(key);
+    return entry != null && entry.id().equals(id);
+  }
+}

@@ -1,0 +1,92 @@
+package io.lineal.connect.execution;
+
+import io.lineal.client.JobStatus;
+import io.lineal.connect.session.CacheEntry;
+import io.lineal.planner.ScriptAnalysis;
+import io.lineal.planner.parser.Statement;
+import io.lineal.planner.parser.TableStatement;
+import io.lineal.planner.parser.ViewStatement;
+import io.lineal.planner.session.CacheUsage;
+import io.lineal.storage.Uris;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * As in Spark, a session's own write or REFRESH discards the cached rows that derive from its
+ * target, and the next read computes them again. Other changes of a source have no effect.
+ */
+record CacheInvalidation(Operation operation) {
+  /** Call it before the client learns of the job's success. */
+  void handleJob(JobStatus job) {
+    if (operation.session.getRecord().caches().isEmpty()) {
+      return;
+    }
+    Set<String> changed = new HashSet<>();
+    Set<String> removed = new HashSet<>();
+    for (JobStatus.Output output : job.outputs()) {
+      changed.add(output.location());
+      // The name of an export is its directory.
+      changed.add(output.table());
+    }
+    for (Statement statement : ScriptAnalysis.parseScript(job.sql())) {
+      boolean removes =
+          statement instanceof TableStatement.Drop
+              || statement instanceof TableStatement.Rename
+              || statement instanceof ViewStatement.Drop
+              || statement instanceof ViewStatement.Rename
+              || (statement instanceof ViewStatement.Create create && create.view().replace());
+      if (removes && statement instanceof Statement.Definition definition) {
+        String name =
+            new Caching(operation)
+                .resolveName(CatalogRequests.quoteName(definition.name().names))
+                .name();
+        removed.add(CacheUsage.TABLE_PREFIX + name);
+        changed.addAll(listSources(name));
+      }
+    }
+    discardRows(changed, removed);
+  }
+
+  void refreshRelation(CacheUsage.Name name) {
+    discardRows(listSources(name.name()), Set.of(), name.key());
+  }
+
+  void refreshPath(String path) {
+    discardRows(Set.of(Uris.normalizeUri(path.replaceFirst("^s3[an]://", "s3://"))), Set.of());
+  }
+
+  private static Set<String> listSources(String name) {
+    return Set.of(CacheUsage.TABLE_PREFIX + name, CacheUsage.VIEW_PREFIX + name);
+  }
+
+  /** A resent request must not discard the rows that a later action has stored. */
+  private void discardRows(Set<String> changed, Set<String> removedOwners, String... keys) {
+    operation.session.updateOnce(
+        operation.getId() + "/invalidation",
+        record ->
+            record.updateCaches(
+                entries -> {
+                  entries
+                      .values()
+                      .removeIf(
+                          entry ->
+                              entry.ownerName() != null
+                                  && removedOwners.contains(entry.ownerName()));
+                  entries.replaceAll(
+                      (key, entry) ->
+                          entry.kind() == CacheEntry.Kind.CACHE
+                                  && (Set.of(keys).contains(key) || readsAny(entry, changed))
+                              ? entry.discardRows()
+                              : entry);
+                }));
+  }
+
+  private static boolean readsAny(CacheEntry entry, Set<String> changed) {
+    return entry.sources().stream()
+        .anyMatch(
+            source ->
+                changed.stream()
+                    .anyMatch(
+                        target -> (source + "/").startsWith(target.replaceFirst("/*$", "/"))));
+  }
+}

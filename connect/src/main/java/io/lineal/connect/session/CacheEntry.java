@@ -1,0 +1,50 @@
+package io.lineal.connect.session;
+
+import io.lineal.planner.session.CacheState.Layout;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A relation whose rows a session keeps.
+ *
+ * @param id names the table and the job that fills it, so other rows always get another id
+ * @param storageLevel in hexadecimal; it is only reported back
+ * @param ownerName the view or table by whose name the relation was cached
+ * @param sources what the rows derive from, which is known before their job starts
+ * @param layout null until the table has the rows
+ */
+public record CacheEntry(
+    String id,
+    Kind kind,
+    String storageLevel,
+    @Nullable String ownerName,
+    Set<String> sources,
+    @Nullable Layout layout) {
+  /** Only the rows of a {@code CACHE} follow the session's writes. */
+  public enum Kind {
+    CACHE,
+    SPLIT,
+    CHECKPOINT,
+    /** The client has no DataFrame of it, but a temporary view may read it. */
+    RELEASED_CHECKPOINT
+  }
+
+  public static CacheEntry createEmpty(Kind kind, String storageLevel, @Nullable String ownerName) {
+    return new CacheEntry(
+        UUID.randomUUID().toString(), kind, storageLevel, ownerName, Set.of(), null);
+  }
+
+  /** Returns an entry that the next read fills again. */
+  public CacheEntry discardRows() {
+    return createEmpty(kind, storageLevel, ownerName);
+  }
+
+  public CacheEntry withKind(Kind newKind) {
+    return new CacheEntry(id, newKind, storageLevel, ownerName, sources, layout);
+  }
+
+  public CacheEntry withContent(Set<String> newSources, @Nullable Layout newLayout) {
+    return new CacheEntry(id, kind, storageLevel, ownerName, newSources, newLayout);
+  }
+}

@@ -1,0 +1,34 @@
+# A cache that keeps its rows
+
+## Problem
+
+Each action is a job, and the consistency promise covers one job. The first `cache()` stored nothing, and so had to refuse every query with a draw, which is the case that needs it most.
+
+## Storage
+
+| Option | Verdict |
+| --- | --- |
+| A query's result files | They hold every type, but expire after 10 minutes, and the leader would list and copy each one. Not built |
+| An export | Needs an atomic rename, which S3 lacks. Not built |
+| **An Iceberg table in the state directory** | Chosen. The commit, the cleanup of failed attempts, manifests and pruning exist. Types that Iceberg lacks are cast and cast back |
+
+The entry's random id names the table and is the job's submission key, so concurrent actions and later leaders follow one job. Discarding the rows means giving the entry another id.
+
+## Matching
+
+| Option | Verdict |
+| --- | --- |
+| Equal plans, as in Spark | Spark seeds each `rand()` during analysis. Here two separately built samples would have equal text, and would share one draw |
+| Substitution in the translator | Misses SQL, and views that were defined before `cache()` |
+| The client's plan id | A second process in the same session counts from 0 again |
+| **Plan id and digest, substituted in the analyzer** | Chosen. A view stores a key in each step; other requests only where the session has an entry |
+
+No definition is stored. The job that fills an entry is the reader's own script, planned with one output: the first unstored relation that its analysis meets.
+
+## Invalidation
+
+Comparing source versions at each read would redraw between two writes whenever another process commits. So, as in Spark, only the session's own writes and `REFRESH` discard rows. The sources are recorded before the job starts, so that a write that ends during it is noticed.
+
+## `randomSplit`
+
+The first plan was to store only nondeterministic inputs. But a seeded draw depends on the row's file and position, so `cache()` or `unpersist()` between two parts would have made them overlap. The input is now always stored, with its draw. That costs one copy.

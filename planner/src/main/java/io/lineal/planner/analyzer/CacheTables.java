@@ -1,0 +1,138 @@
+package io.lineal.planner.analyzer;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.table.Catalog;
+import io.lineal.core.table.ColumnDescription;
+import io.lineal.core.table.TableTarget;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import io.lineal.core.type.TypeKind;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.Ordering;
+import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.QueryOutput;
+import io.lineal.planner.session.CacheState.Layout;
+import io.lineal.planner.session.CacheState.SortKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlNode;
+
+/** Converts between a relation and the Iceberg table that stores its rows. */
+final class CacheTables {
+  private CacheTables() {}
+
+  static Layout describeLayout(Relation rows, QueryContext context) {
+    Relation stored = selectStoredColumns(rows);
+    List<ColumnReference> columns = stored.getColumns();
+    return new Layout(
+        Nullability.describeColumns(stored, context.namespace()),
+        rows.namedColumns().size(),
+        Lists.map(
+            Plans.findTaskOrderings(rows.plan()),
+            key -> new SortKey(columns.indexOf(key.column()), key.descending(), key.nullsFirst())),
+        !Plans.findOrderings(rows.plan()).isEmpty());
+  }
+
+  static QueryOutput createWrite(
+      Relation rows, String location, Catalog catalog, QueryContext context) {
+    List<Expression> values =
+        new ArrayList<>(
+            Lists.map(
+                selectStoredColumns(rows).getColumns(),
+                column -> context.factory().createCast(column, getStoredType(column.type()))));
+    if (values.isEmpty()) {
+      // A table needs a column.
+      values.add(Expressions.createInt(0));
+    }
+    List<Field> fields = nameByPosition(Lists.map(values, Expression::type));
+    Relation stored =
+        RewrittenTable.projectValues(rows, Lists.map(fields, Field::name), values, context);
+    TableTarget target =
+        catalog.planWrite(
+            catalog.declareTable(location), TableTarget.WriteMode.REPLACE, fields, null, false);
+    return new QueryOutput(
+        stored.plan(), stored.getColumns(), new StageOutput.TableWrite(target), 0);
+  }
+
+  /** A scan is unordered, so the read repeats the relation's sort. */
+  static Relation readTable(String location, Layout layout, SqlNode node, QueryContext context) {
+    Relation table;
+    try {
+      table = context.namespace().readLocation(location, node, context.registry());
+    } catch (LinealException e) {
+      throw e.getCode() == ErrorCode.TABLE_NOT_FOUND ? createMissingError(location) : e;
+    }
+    List<ColumnReference> stored = table.getColumns();
+    List<Expression> values = new ArrayList<>();
+    List<ColumnReference> columns = new ArrayList<>();
+    for (ColumnDescription column : layout.columns()) {
+      values.add(
+          column.type().kind() == TypeKind.NULL
+              ? new Expression.Literal(null, DataType.NULL)
+              : context.factory().createCast(stored.get(values.size()), column.type()));
+      columns.add(context.registry().createColumn(column.name(), values.getLast()));
+      if (column.isNotNull()) {
+        context.namespace().getCaches().getNotNullColumns().add(columns.getLast());
+      }
+    }
+    LogicalNode plan = Plans.renameColumns(table.plan(), values, columns);
+    List<Ordering> orderings =
+        Lists.map(
+            layout.order(),
+            key ->
+                new Ordering(columns.get(key.columnIndex()), key.descending(), key.nullsFirst()));
+    return Relation.create(
+        orderings.isEmpty() ? plan : new LogicalNode.Sort(plan, orderings, layout.isOrderGlobal()),
+        Lists.map(layout.columns().subList(0, layout.namedCount()), ColumnDescription::name),
+        columns);
+  }
+
+  static LinealException createMissingError(String subject) {
+    return new LinealException(
+        ErrorCode.INPUT_CHANGED,
+        "The stored rows of a cache or checkpoint are deleted (%s); call unpersist, or create it again"
+            .formatted(subject));
+  }
+
+  /** Includes the keys that USING has hidden, and the sort keys. */
+  private static Relation selectStoredColumns(Relation rows) {
+    List<String> names = new ArrayList<>(Lists.map(rows.namedColumns(), NamedColumn::name));
+    List<ColumnReference> columns =
+        new ArrayList<>(Lists.map(rows.namedColumns(), NamedColumn::column));
+    for (Ordering key : Plans.findTaskOrderings(rows.plan())) {
+      if (!columns.contains(key.column())) {
+        names.add("(sort key)");
+        columns.add(key.column());
+      }
+    }
+    return Relation.create(rows.plan(), names, columns);
+  }
+
+  /** Returns a type of Iceberg from which a cast restores each value of {@code type}. */
+  private static DataType getStoredType(DataType type) {
+    return switch (type.kind()) {
+      case NULL, INTERVAL_DAY_TIME, INTERVAL_YEAR_MONTH -> DataType.STRING;
+      case TINYINT, SMALLINT -> DataType.INT;
+      case STRUCT ->
+          DataType.createStruct(
+              nameByPosition(Lists.map(type.children(), field -> getStoredType(field.type()))));
+      case ARRAY -> DataType.createArray(getStoredType(type.getElementType()));
+      case MAP ->
+          DataType.createMap(getStoredType(type.getKeyType()), getStoredType(type.getValueType()));
+      default -> type;
+    };
+  }
+
+  private static List<Field> nameByPosition(List<DataType> types) {
+    return IntStream.range(0, types.size())
+        .mapToObj(i -> new Field("c" + i, types.get(i)))
+        .toList();
+  }
+}

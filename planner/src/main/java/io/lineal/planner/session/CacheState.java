@@ -1,0 +1,36 @@
+package io.lineal.planner.session;
+
+import io.lineal.core.table.ColumnDescription;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The relations whose rows a session keeps in hidden tables. A key is that of a DataFrame step, of
+ * a temporary view or of a table.
+ *
+ * @param scope is part of a table's key, because the session can change its warehouse
+ * @param targetKey if set, the job does not run its script, but only stores this relation of it
+ */
+public record CacheState(String scope, Map<String, Entry> entries, @Nullable String targetKey) {
+  public static final CacheState EMPTY = new CacheState("", Map.of(), null);
+
+  /** A step with such a key is stored at its first read, although no client has cached it. */
+  public static final String SPLIT_PREFIX = "split:";
+
+  /** {@code layout} is null until the table at {@code location} has the rows. */
+  public record Entry(String location, @Nullable Layout layout) {}
+
+  /** The first {@code namedCount} columns are those of the relation; the others are sort keys. */
+  public record Layout(
+      List<ColumnDescription> columns,
+      int namedCount,
+      List<SortKey> order,
+      boolean isOrderGlobal) {}
+
+  public record SortKey(int columnIndex, boolean descending, boolean nullsFirst) {}
+
+  public CacheState withTarget(String key) {
+    return new CacheState(scope, entries, key);
+  }
+}

@@ -1,0 +1,300 @@
+"""Caches, checkpoints and splits. Each query is random, so a second computation would show."""
+
+import concurrent.futures
+import contextlib
+import gc
+import json
+import os
+import pathlib
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import unittest
+import urllib.request
+
+from pyspark import StorageLevel, errors
+from pyspark.sql import SparkSession
+from pyspark.sql import functions as F
+
+EXAMPLES = pathlib.Path(os.environ["LINEAL"]).parent.parent / "examples"
+sys.path.append(str(EXAMPLES))
+import attribution
+
+CLUSTER_DIRECTORY = pathlib.Path(os.environ["CLUSTER_DIRECTORY"])
+
+
+def read_rows(frame):
+    return sorted((tuple(row) for row in frame.collect()), key=repr)
+
+
+def add_draw(frame):
+    return frame.withColumn("draw", F.expr("rand()"))
+
+
+def list_cache_tables():
+    return {path for path in CLUSTER_DIRECTORY.glob("state/session-caches-v1/*") if path.is_dir()}
+
+
+def wait_until(find_result):
+    deadline = time.monotonic() + 120
+    while not (result := find_result()):
+        assert time.monotonic() < deadline, "timeout"
+        time.sleep(0.01)
+    return result
+
+
+def run_lineal(*arguments):
+    return subprocess.run([os.environ["LINEAL"], *arguments], check=True, capture_output=True).stdout
+
+
+def get_status():
+    return json.loads(run_lineal("cluster", "status", "--format=json", f"--directory={CLUSTER_DIRECTORY}"))
+
+
+class SessionTest(unittest.TestCase):
+    def setUp(self):
+        self.directory = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.earlier_tables = list_cache_tables()
+        self.spark = self.create_session()
+
+    def create_session(self):
+        spark = SparkSession.builder.create()
+        self.addCleanup(spark.stop)
+        spark.conf.set("spark.sql.warehouse.dir", str(self.directory / "warehouse"))
+        return spark
+
+    def list_tables(self):
+        return list_cache_tables() - self.earlier_tables
+
+    def create_draws(self, row_count=100):
+        return add_draw(self.spark.range(0, row_count, 1, 4))
+
+
+class CacheTest(SessionTest):
+    def test_derived_plans_and_views_read_the_cached_rows(self):
+        source = self.spark.range(0, 100, 1, 4)
+        frame = add_draw(source)
+        frame.where("id >= 0").createTempView("earlier")
+        schema = frame.schema
+        frame.persist(StorageLevel.DISK_ONLY).createTempView("later")
+        self.assertEqual((frame.schema, self.list_tables()), (schema, set()))
+        rows = read_rows(self.spark.table("earlier"))
+
+        for reader in [frame, frame.select(source.id, frame.draw), frame.union(frame).distinct(), self.spark.table("later"),
+                       self.spark.sql("SELECT * FROM {frame}", frame=frame)]:
+            self.assertEqual(read_rows(reader), rows)
+        self.assertEqual((frame.schema, frame.storageLevel), (schema, StorageLevel.DISK_ONLY))
+        self.assertTrue(self.spark.catalog.isCached("later"))
+        self.assertNotEqual(read_rows(add_draw(source).cache()), rows)
+        self.assertEqual(frame.unpersist().storageLevel, StorageLevel.NONE)
+        self.assertNotEqual(read_rows(frame), rows)
+
+    def test_keeps_types_names_order_and_hidden_keys(self):
+        typed = self.spark.sql("""
+            SELECT rand() AS a, 1Y AS a, NULL, array(2S), array(), map(1Y, named_struct('x', 1, 'x', INTERVAL '1.000001' SECOND)),
+              INTERVAL '-3' DAY, X'00FF', 1.5F, 1.25BD, TIMESTAMP_NTZ '2026-01-02 03:04:05', current_timestamp()""")
+        schema, expected = typed.schema, typed.collect()[0][1:-1]
+        for kept in [typed.cache(), typed.checkpoint()]:
+            self.assertEqual((kept.select("*").schema, kept.collect()[0][1:-1]), (schema, expected))
+            self.assertEqual(kept.collect(), typed.collect())
+        ordered = self.spark.range(0, 3000, 1, 4).orderBy(F.expr("rand()")).cache()
+        self.assertEqual(ordered.limit(5).collect(), ordered.collect()[:5])
+        self.assertEqual(ordered.localCheckpoint().collect(), ordered.collect())
+        self.assertEqual([self.spark.range(count).select().cache().count() for count in [0, 7]], [0, 7])
+        left, right = self.spark.range(2), self.spark.range(1)
+        joined = left.join(right, "id", "left").cache()
+        self.assertEqual(read_rows(joined.select(right.id)), [(0,), (None,)])
+
+    def test_concurrent_first_actions_agree(self):
+        frame = self.create_draws(2_000_000).cache()
+        with concurrent.futures.ThreadPoolExecutor(6) as pool:
+            digests = set(pool.map(lambda _: frame.select(F.bit_xor(F.xxhash64("id", "draw"))).first(), range(6)))
+        self.assertEqual((len(digests), len(self.list_tables())), (1, 1))
+
+    def test_caches_by_name(self):
+        self.spark.sql("CREATE TEMP VIEW numbers AS SELECT * FROM range(5)")
+        self.spark.sql("CACHE TABLE kept AS SELECT id, rand() FROM numbers")
+        self.assertEqual(len(self.list_tables()), 1)
+        kept = self.spark.table("kept")
+        self.assertEqual(read_rows(self.spark.sql("SELECT * FROM kept")), read_rows(kept))
+        self.spark.sql("CREATE OR REPLACE TEMP VIEW numbers AS SELECT * FROM range(6)")
+        rows = read_rows(kept)
+        self.assertEqual((len(rows), read_rows(kept)), (6, rows))
+        self.spark.sql("UNCACHE TABLE kept")
+        self.assertNotEqual(read_rows(kept), rows)
+        self.spark.catalog.cacheTable("kept")
+        self.assertEqual(read_rows(kept), read_rows(kept))
+        self.spark.sql("CREATE OR REPLACE TEMP VIEW kept AS SELECT 1")
+        self.assertEqual((read_rows(kept), self.spark.catalog.isCached("kept")), ([(1,)], False))
+        wait_until(lambda: not self.list_tables())
+
+    def test_only_the_sessions_writes_and_refresh_discard_rows(self):
+        other = self.create_session()
+        self.spark.sql("CREATE TABLE source AS SELECT 1 AS id")
+        table = self.spark.table("source").cache()
+        frame = add_draw(table).cache()
+        checkpoint = frame.checkpoint()
+        rows = read_rows(frame)
+        other.sql("INSERT INTO source VALUES 2")
+        frame.write.saveAsTable("source2")
+        self.assertEqual((read_rows(frame), table.count()), (rows, 1))
+
+        # The statement must change the table's rows, and not the cached ones.
+        self.spark.sql("UPDATE source SET id = id + 10")
+        self.assertEqual(read_rows(frame.select("id")), [(11,), (12,)])
+        first_snapshot = other.sql("SELECT snapshot_id FROM source.snapshots ORDER BY committed_at").first()[0]
+        other.sql("INSERT INTO source VALUES 3")
+        for statement, row_count in [
+            ("REFRESH TABLE source", 3), ("DELETE FROM source WHERE id = 3", 2), ("TRUNCATE TABLE source", 0),
+            (f"CALL system.rollback_to_snapshot('source', {first_snapshot})", 1),
+        ]:
+            self.spark.sql(statement)
+            self.assertEqual(frame.count(), row_count, statement)
+        self.spark.sql("DROP TABLE source")
+        other.sql("CREATE TABLE source AS SELECT explode(array(5, 6)) AS id")
+        self.assertEqual((frame.count(), self.spark.catalog.isCached("source")), (2, False))
+        self.assertEqual(read_rows(checkpoint), rows)
+
+    def test_a_write_or_refresh_of_a_directory_discards_rows(self):
+        path = str(self.directory / "files")
+        self.spark.range(3).write.parquet(path)
+        frame = self.spark.read.parquet(path).cache()
+        self.assertEqual(frame.count(), 3)
+        self.spark.range(4).write.parquet(path, mode="overwrite")
+        self.assertEqual(frame.count(), 4)
+        self.create_session().range(5).write.parquet(path, mode="overwrite")
+        self.assertEqual(frame.count(), 4)
+        self.spark.catalog.refreshByPath(path)
+        self.assertEqual(frame.count(), 5)
+
+    def test_an_audit_does_not_divert_the_rows(self):
+        self.spark.conf.set("spark.wap.branch", "audit")
+        self.assertEqual(self.create_draws().cache().count(), 100)
+
+    def test_a_failed_computation_is_tried_again(self):
+        self.spark.sql("CREATE TABLE divisors AS SELECT 0 AS n")
+        frame = self.spark.sql("SELECT 1 / n FROM divisors").cache()
+        self.assertRaises(errors.ArithmeticException, frame.count)
+        self.create_session().sql("UPDATE divisors SET n = 1")
+        self.assertEqual(read_rows(frame), [(1.0,)])
+
+    def test_lost_files_are_an_error(self):
+        for pattern in ["data/**/*.parquet", "metadata/*.*"]:
+            earlier_tables = self.list_tables()
+            frame = self.create_draws().cache()
+            frame.count()
+            (table,) = self.list_tables() - earlier_tables
+            for path in table.glob(pattern):
+                path.unlink()
+            self.assertRaisesRegex(errors.PySparkException, "INPUT_CHANGED", frame.collect)
+
+    def test_deletes_files_when_nothing_reads_them(self):
+        frame = self.create_draws().cache()
+        checkpoint = frame.localCheckpoint(eager=False)
+        checkpoint.createTempView("kept")
+        rows = read_rows(frame)
+        self.assertEqual(len(self.list_tables()), 2)
+        frame.unpersist()
+        del checkpoint
+        wait_until(lambda: len(self.list_tables()) == 1)
+        self.assertEqual(read_rows(self.spark.table("kept")), rows)
+        self.spark.catalog.dropTempView("kept")
+        wait_until(lambda: not self.list_tables())
+        frame.cache().count()
+        self.spark.stop()
+        self.assertEqual(self.list_tables(), set())
+
+    def test_splits_are_disjoint_and_complete(self):
+        rows = self.spark.range(0, 1000, 1, 4)
+        shuffled = rows.orderBy(F.expr("rand()")).limit(1000)
+        for frame, seed in [(shuffled, None), (shuffled, 42), (add_draw(rows).repartition(3, "draw"), 42), (rows, 42)]:
+            first, second = frame.randomSplit([1.0, 3.0], seed)
+            first_ids = [row.id for row in first.collect()]
+            frame.cache()
+            self.assertAlmostEqual(len(first_ids), 250, delta=100)
+            self.assertEqual(sorted(first_ids + [row.id for row in second.collect()]), list(range(1000)))
+        again = self.create_session().range(0, 1000, 1, 4).randomSplit([1.0, 3.0], 42)[0]
+        self.assertEqual(read_rows(again), read_rows(first))
+
+    def test_a_method_with_several_jobs_accepts_a_cached_input(self):
+        frame = self.create_draws().where("draw < 0.5")
+        self.assertRaisesRegex(errors.AnalysisException, "Cache the input first", frame.tail, 3)
+        self.assertEqual(set(frame.cache().tail(100)), set(frame.collect()))
+
+
+class FaultTest(SessionTest):
+    """Needs two coordinators and two workers."""
+
+    def find_running_job(self, status, is_cache_job):
+        token = os.environ["SPARK_REMOTE"].split("token=")[1]
+        for url in status["url"].split(","):
+            request = urllib.request.Request(url + "/api/v1/jobs?limit=1", headers={"Authorization": "Bearer " + token})
+            with contextlib.suppress(OSError):
+                job = json.load(urllib.request.urlopen(request))[0]
+                if job["state"] == "RUNNING" and ("Stores a cached" in job["description"]) == is_cache_job:
+                    return job
+        return None
+
+    def run_with_fault(self, action, is_cache_job, inject_fault):
+        """Pauses a worker that has run a task, so that the job cannot end before the fault."""
+        status = wait_until(lambda: (status := get_status()) and len(status["workers"]) == 2 and status)
+        worker_pids = [worker["pid"] for worker in status["workers"]]
+        with concurrent.futures.ThreadPoolExecutor(1) as pool:
+            result = pool.submit(action)
+            wait_until(lambda: (self.find_running_job(status, is_cache_job) or {}).get("completed_task_count") or result.done())
+            for pid in worker_pids:
+                os.kill(pid, signal.SIGSTOP)
+            try:
+                self.assertIsNotNone(self.find_running_job(status, is_cache_job), "the job ended before the fault")
+                inject_fault(status)
+            finally:
+                for pid in worker_pids:
+                    with contextlib.suppress(ProcessLookupError):
+                        os.kill(pid, signal.SIGCONT)
+            return result.result()
+
+    def test_the_attribution_job_feeds_two_tables(self):
+        logs = self.directory / "logs"
+        run_lineal("generate", "--clicks=300000", "--data=realistic", "--worker-cores=2", f"--output={logs}")
+        names = ["clicks", "orders", "hot_visitors", "salts"]
+        tables = [self.spark.read.parquet(str(logs / name)) for name in names]
+        for name, table in zip(names, tables):
+            table.createTempView(name)
+        self.spark.conf.set("spark.lineal.scan.tasks", 64)
+        result = attribution.attribute_clicks(*tables, F.expr("rand()"))
+        result = add_draw(result).cache()
+
+        def kill_worker(status):
+            os.kill(status["workers"][0]["pid"], signal.SIGKILL)
+
+        def kill_worker_and_leader(status):
+            kill_worker(status)
+            os.kill(next(entry["pid"] for entry in status["coordinators"] if entry["role"] == "leader"), signal.SIGKILL)
+
+        self.run_with_fault(result.writeTo("first").create, True, kill_worker_and_leader)
+        self.run_with_fault(result.repartition(64).writeTo("second").create, False, kill_worker_and_leader)
+        self.assertEqual(len(self.list_tables()), 1)
+
+        def unpersist_rows(status):
+            result.unpersist()
+            self.assertEqual(len(self.list_tables()), 1)
+            # The recomputed tasks read the files again.
+            kill_worker(status)
+
+        self.run_with_fault(result.repartition(64).writeTo("third").create, False, unpersist_rows)
+        wait_until(lambda: not self.list_tables())
+
+        first = self.spark.table("first")
+        first.createTempView("attributed_clicks")
+        self.assertEqual(read_rows(self.spark.sql((EXAMPLES / "attribution_check.sql").read_text())), [(0, 1)])
+        self.assertGreater(first.select("draw").distinct().count(), 200000)
+        summary = [F.count("*"), F.bit_xor(F.xxhash64(*first.columns))]
+        for name in ["second", "third"]:
+            self.assertEqual(self.spark.table(name).select(summary).first(), first.select(summary).first())
+
+
+# The finalizers of PySpark can deadlock with several sessions.
+gc.disable()
+unittest.main()
