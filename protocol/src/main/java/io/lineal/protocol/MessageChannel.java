@@ -90,11 +90,16 @@ public final class MessageChannel implements Closeable {
 
   /** Blocks until the next message arrives. */
   public <T> T receiveMessage(Class<T> type) throws IOException {
+    return Serialization.BINARY.readValue(receiveEncoded(), type);
+  }
+
+  /** Like {@link #receiveMessage}, and returns the result of {@link #encodeMessage}. */
+  public byte[] receiveEncoded() throws IOException {
     byte[] frame;
     do {
       frame = connection.receiveFrame(MAX_MESSAGE_SIZE);
     } while (frame.length == 0);
-    return Serialization.BINARY.readValue(decompressFrame(frame, MAX_COMPRESSED_BYTES), type);
+    return decompressFrame(frame, MAX_COMPRESSED_BYTES);
   }
 
   /** Returns an uncompressed frame as it is, and the first {@code maxBytes} of a compressed one. */

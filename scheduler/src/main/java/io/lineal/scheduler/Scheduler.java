@@ -145,6 +145,10 @@ public final class Scheduler {
     return getLeader().getEndedJobBytes();
   }
 
+  public boolean hasRunningJob() {
+    return !jobTable.getRunningJobs().isEmpty();
+  }
+
   public List<JobSubmission> getRunningSubmissions() {
     return jobTable.getRunningJobs().stream().map(DurableJob::getSubmission).toList();
   }

@@ -1,5 +1,7 @@
 package io.lineal.coordinator.election;
 
+import com.google.common.collect.Sets;
+import java.util.Set;
 import io.lineal.client.ClusterStatus;
 import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.coordinator.common.Threads;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class ElectedLeadership implements Leadership {
   private static final System.Logger LOG = System.getLogger(ElectedLeadership.class.getName());
   private static final Duration FAILURE_DELAY = Duration.ofSeconds(1);
+  private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMillis(25);
   private static final Duration EXPIRY_INTERVAL = Duration.ofMinutes(10);
 
   private final CoordinatorConfig config;
@@ -38,6 +41,9 @@ public final class ElectedLeadership implements Leadership {
   private final ExecutorService electionExecutor = Threads.createBoundedExecutor("election", 1);
   private final ScheduledExecutorService expiryExecutor = Threads.createScheduledExecutor("expiry");
   private final ScheduledExecutorService probeExecutor = Threads.createScheduledExecutor("probe");
+  private final ScheduledExecutorService followExecutor = Threads.createScheduledExecutor("follow");
+  private final IdleHeartbeats heartbeats = new IdleHeartbeats();
+  private final IdleSchedule pollSchedule = new IdleSchedule();
   private final WriteProbe writeProbe;
   private volatile @Nullable Leader leader;
   private volatile String leaderId = "";
@@ -62,8 +68,9 @@ public final class ElectedLeadership implements Leadership {
 
   /** Fails at once if the store is unusable; later failures are retried. */
   public void startElection() {
-    publisher.startPublishing(PeerDirectory.POLL_INTERVAL, this::isLogFailing);
+    publisher.startPublishing(PeerDirectory.POLL_INTERVAL, this::isLogFailing, this::isIdle);
     electionExecutor.execute(this::runElectionLoop);
+    Threads.repeatTask(followExecutor, Duration.ZERO, PeerDirectory.POLL_INTERVAL, this::followLeader);
     Threads.repeatTask(expiryExecutor, EXPIRY_INTERVAL, EXPIRY_INTERVAL, this::expireHistory);
     Threads.repeatTask(
         probeExecutor, PeerDirectory.POLL_INTERVAL, PeerDirectory.POLL_INTERVAL, this::probeTables);
@@ -109,6 +116,7 @@ public final class ElectedLeadership implements Leadership {
   /** Deleting the presence lets a standby take over at its next poll. */
   @Override
   public void close() {
+    followExecutor.shutdownNow();
     electionExecutor.shutdownNow();
     electionExecutor.close();
     expiryExecutor.close();
@@ -140,10 +148,19 @@ public final class ElectedLeadership implements Leadership {
         new Standby(context, JobPlanner.createForCoordinator(config, context.store()));
     TakeoverPolicy policy = new TakeoverPolicy(peers, config.workerSecurity());
     while (true) {
-      standby.replayLog();
-      leaderId = standby.getLeaderId();
-      // Polled after the log: a leader writes its presence before its takeover entry.
-      peers.pollPeers();
+      boolean isIdle = isIdle();
+      pollSchedule.runIfDue(
+          isIdle,
+          () -> {
+            standby.replayLog();
+            leaderId = standby.getLeaderId();
+            // Polled after the log: a leader writes its presence before its takeover entry.
+            peers.pollPeers(isIdle);
+          });
+      if (isIdle) {
+        Thread.sleep(IDLE_CHECK_INTERVAL);
+        continue;
+      }
       long epoch = standby.getEpoch();
       String reason =
           leaderId.equals(context.coordinatorId())
@@ -177,11 +194,14 @@ public final class ElectedLeadership implements Leadership {
   private void leadUntilEnd(Leader term) throws InterruptedException {
     Throwable cause;
     try {
-      term.startTerm(controlServer);
+      term.startTerm(controlServer, channel -> heartbeats.serveStandby(channel, term.getActivity(), this::isIdle));
       leaderId = context.coordinatorId();
       leader = term;
       while ((cause = term.awaitEnd(PeerDirectory.POLL_INTERVAL)) == null) {
-        Threads.runLoggingFailure(peers::pollPeers);
+        // A new standby ends the idle period by its heartbeats.
+        if (!isIdle()) {
+          Threads.runLoggingFailure(peers::pollPeers);
+        }
       }
     } finally {
       leader = null;
@@ -203,6 +223,33 @@ public final class ElectedLeadership implements Leadership {
   private boolean isLogFailing() {
     Leader current = leader;
     return current == null ? leaderId.equals(context.coordinatorId()) : current.isLogFailing();
+  }
+
+  /** Returns whether no coordinator needs frequent heartbeats in the store. */
+  private boolean isIdle() {
+    Leader current = leader;
+    if (current == null) {
+      return heartbeats.isLeaderIdle();
+    }
+    return current.isIdle()
+        && !publisher.isOverdue()
+        && heartbeats.areAllFollowing(
+            Sets.difference(peers.getPeerIds(), Set.of(context.coordinatorId())),
+            controlServer.getConnectionCount());
+  }
+
+  private void followLeader() {
+    heartbeats.followLeader(
+        this::findOtherLeader,
+        config.workerSecurity(),
+        () -> new IdleHeartbeats.Query(context.coordinatorId(), controlServer.getConnectionCount()));
+  }
+
+  private @Nullable Presence findOtherLeader() {
+    PeerDirectory.Peer peer = peers.findPeer(leaderId);
+    return peer == null || leaderId.equals(context.coordinatorId()) || followExecutor.isShutdown()
+        ? null
+        : peer.presence();
   }
 
   private void probeTables() {

@@ -1,5 +1,6 @@
 package io.lineal.coordinator.election;
 
+import java.util.Set;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.storage.Store;
 import java.time.Duration;
@@ -37,6 +38,11 @@ public final class PeerDirectory {
 
   /** Reads all presence objects, and deletes those of long-dead coordinators. */
   public void pollPeers() {
+    pollPeers(false);
+  }
+
+  /** {@code isIdle} says that the peers write rarely, so that an unchanged one is not silent. */
+  void pollPeers(boolean isIdle) {
     Map<String, Peer> current = new TreeMap<>();
     for (Store.ObjectInfo object : store.listObjects(directoryUri)) {
       Presence presence =
@@ -48,7 +54,7 @@ public final class PeerDirectory {
       }
       Peer previous = peers.get(presence.coordinatorId());
       int silentPollCount =
-          previous != null && previous.presence().equals(presence)
+          !isIdle && previous != null && previous.presence().equals(presence)
               ? previous.silentPollCount() + 1
               : 0;
       if (silentPollCount > MAX_RETAINED_SILENT_POLLS) {
@@ -68,6 +74,10 @@ public final class PeerDirectory {
         .filter(peer -> peer.isWrittenHere() && peer.silentPollCount() <= MAX_LIVE_SILENT_POLLS)
         .map(Peer::presence)
         .toList();
+  }
+
+  Set<String> getPeerIds() {
+    return peers.keySet();
   }
 
   @Nullable Peer findPeer(String coordinatorId) {

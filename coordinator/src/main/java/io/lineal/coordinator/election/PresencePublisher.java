@@ -19,6 +19,7 @@ public final class PresencePublisher implements AutoCloseable {
   private final String uri;
   private final LongFunction<Presence> presenceFactory;
   private final ScheduledExecutorService executor = Threads.createScheduledExecutor("presence");
+  private final IdleSchedule schedule = new IdleSchedule();
   private long sequence;
 
   public PresencePublisher(Store store, String uri, LongFunction<Presence> presenceFactory) {
@@ -27,8 +28,11 @@ public final class PresencePublisher implements AutoCloseable {
     this.presenceFactory = presenceFactory;
   }
 
-  /** Returns once the first heartbeat is durable. Later ones are omitted while {@code isPaused}. */
-  public void startPublishing(Duration interval, BooleanSupplier isPaused) {
+  /**
+   * Returns once the first heartbeat is durable. Later ones are omitted while {@code isPaused}, and
+   * are rare while {@code isIdle}.
+   */
+  public void startPublishing(Duration interval, BooleanSupplier isPaused, BooleanSupplier isIdle) {
     writePresence();
     Threads.repeatTask(
         executor,
@@ -36,9 +40,13 @@ public final class PresencePublisher implements AutoCloseable {
         interval,
         () -> {
           if (!isPaused.getAsBoolean()) {
-            writePresence();
+            schedule.runIfDue(isIdle.getAsBoolean(), this::writePresence);
           }
         });
+  }
+
+  boolean isOverdue() {
+    return schedule.isOverdue();
   }
 
   @Override

@@ -39,7 +39,7 @@ public final class TakeoverPolicy {
     if (leader == null) {
       return "there is no leader";
     }
-    boolean outnumbered = workerCount > 2 * leader.presence().workerCount();
+    boolean outnumbered = isOutnumbered(leader.presence().workerCount(), workerCount);
     outnumberedPollCount = outnumbered ? outnumberedPollCount + 1 : 0;
     if (outnumberedPollCount >= ISOLATED_POLL_COUNT) {
       return "most workers cannot reach leader " + leaderId;
@@ -52,6 +52,10 @@ public final class TakeoverPolicy {
       return "leader " + leaderId + " is silent and unreachable";
     }
     return null;
+  }
+
+  static boolean isOutnumbered(int leaderWorkerCount, int standbyWorkerCount) {
+    return standbyWorkerCount > 2 * leaderWorkerCount;
   }
 
   /** A slow fsync delays heartbeats, but not the announcement on the control port. */

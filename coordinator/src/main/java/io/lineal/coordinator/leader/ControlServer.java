@@ -1,5 +1,7 @@
 package io.lineal.coordinator.leader;
 
+import io.lineal.core.Serialization;
+import java.util.Arrays;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.protocol.Connection;
 import io.lineal.protocol.LeaderAnnouncement;
@@ -25,9 +27,18 @@ public final class ControlServer implements AutoCloseable {
     void onDisconnected(MessageChannel channel);
   }
 
-  private record Term(long epoch, Handler handler) {}
+  /** Serves the connection of a standby until it fails. */
+  public interface StandbyHandler {
+    void serveStandby(MessageChannel channel) throws IOException;
+  }
+
+  private record Term(long epoch, Handler handler, StandbyHandler standbyHandler) {}
+
+  /** The first message of a standby, in place of a worker's registration. */
+  public static final String STANDBY_GREETING = "standby";
 
   private final Set<MessageChannel> channels = new HashSet<>();
+  private final Set<MessageChannel> standbyChannels = new HashSet<>();
   private @Nullable Term term;
   private final Supplier<Thread.Builder> threadBuilder;
   private final Listener listener;
@@ -48,11 +59,11 @@ public final class ControlServer implements AutoCloseable {
   }
 
   public synchronized int getConnectionCount() {
-    return channels.size();
+    return channels.size() - standbyChannels.size();
   }
 
-  synchronized void startTerm(long epoch, Handler handler) {
-    term = new Term(epoch, handler);
+  synchronized void startTerm(long epoch, Handler handler, StandbyHandler standbyHandler) {
+    term = new Term(epoch, handler, standbyHandler);
     channels.forEach(channel -> channel.sendMessage(new LeaderAnnouncement(epoch)));
   }
 
@@ -61,6 +72,7 @@ public final class ControlServer implements AutoCloseable {
     term = null;
     channels.forEach(MessageChannel::close);
     channels.clear();
+    standbyChannels.clear();
   }
 
   @Override
@@ -72,10 +84,14 @@ public final class ControlServer implements AutoCloseable {
     try (MessageChannel channel = new MessageChannel(connection, threadBuilder.get())) {
       addChannel(channel);
       try {
-        WorkerMessage registration = channel.receiveMessage(WorkerMessage.class);
-        Handler handler = findHandler(channel);
-        if (handler != null) {
-          forwardMessages(channel, registration, handler);
+        byte[] first = channel.receiveEncoded();
+        boolean isStandby = Arrays.equals(first, MessageChannel.encodeMessage(STANDBY_GREETING));
+        Term current = joinTerm(channel, isStandby);
+        if (current != null && isStandby) {
+          current.standbyHandler().serveStandby(channel);
+        } else if (current != null) {
+          forwardMessages(
+              channel, Serialization.BINARY.readValue(first, WorkerMessage.class), current.handler());
         }
       } finally {
         removeChannel(channel);
@@ -101,11 +117,19 @@ public final class ControlServer implements AutoCloseable {
     }
   }
 
-  private synchronized @Nullable Handler findHandler(MessageChannel channel) {
-    return term != null && channels.contains(channel) ? term.handler() : null;
+  /** Returns null if no term has been announced on {@code channel}. */
+  private synchronized @Nullable Term joinTerm(MessageChannel channel, boolean isStandby) {
+    if (term == null || !channels.contains(channel)) {
+      return null;
+    }
+    if (isStandby) {
+      standbyChannels.add(channel);
+    }
+    return term;
   }
 
   private synchronized void removeChannel(MessageChannel channel) {
     channels.remove(channel);
+    standbyChannels.remove(channel);
   }
 }

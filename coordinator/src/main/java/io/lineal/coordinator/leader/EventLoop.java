@@ -30,6 +30,7 @@ final class EventLoop {
 
   private final Scheduler scheduler;
   private final CoordinatorMetrics metrics;
+  private final TermActivity activity;
   private final BlockingQueue<Runnable> queue = new LinkedBlockingQueue<>();
   private final List<Runnable> deferredQueries = new ArrayList<>();
   private final long startMillis = System.currentTimeMillis();
@@ -38,7 +39,8 @@ final class EventLoop {
   private boolean tickDeferred;
   private volatile int slotCount;
 
-  EventLoop(Scheduler scheduler, CoordinatorMetrics metrics) {
+  EventLoop(Scheduler scheduler, CoordinatorMetrics metrics, TermActivity activity) {
+    this.activity = activity;
     this.scheduler = scheduler;
     this.metrics = metrics;
   }
@@ -71,6 +73,7 @@ final class EventLoop {
       }
       round.forEach(Runnable::run);
       tickIfDue();
+      activity.setHasRunningJob(scheduler.hasRunningJob());
       scheduler.takeCommands().forEach(commandSink);
       logWriter.appendRecords(scheduler.takeLogRecords(), scheduler::createSnapshot);
       deferredQueries.forEach(Runnable::run);

@@ -57,6 +57,7 @@ public final class Leader implements AutoCloseable {
   private final SplitManifestStore splitManifests;
   private final TransactionTasks transactionTasks;
   private final CleanupTasks cleanupTasks;
+  private final TermActivity activity = new TermActivity();
   private final CpuMeter cpuMeter = new CpuMeter();
   private final JobAdmission admission = new JobAdmission(this::readLogUsage);
   private final AtomicLong lastRequestId = new AtomicLong();
@@ -74,7 +75,7 @@ public final class Leader implements AutoCloseable {
     this.scheduler = scheduler;
     this.rejectedEntries = context.rejectedEntries();
     this.history = new JobHistory(context.store(), context.layout());
-    this.events = new EventLoop(scheduler, context.metrics());
+    this.events = new EventLoop(scheduler, context.metrics(), activity);
     this.cleanupTasks = new CleanupTasks(context);
     this.cleanupExecutor = new CleanupExecutor(term, events, cleanupTasks);
     FullStoreRecovery recovery =
@@ -82,7 +83,7 @@ public final class Leader implements AutoCloseable {
             stopRecord,
             () -> runQuery((state, _) -> state.getRunningSubmissions()),
             cleanupExecutor::cleanStoppedJob);
-    this.logWriter = new LogWriter(log, recovery, context, events::postEvent);
+    this.logWriter = new LogWriter(log, recovery, context, activity, events::postEvent);
     this.splitManifests =
         new SplitManifestStore(
             context.store(),
@@ -100,9 +101,9 @@ public final class Leader implements AutoCloseable {
   }
 
   /** Starts the term, and announces it to the workers of {@code controlServer}. */
-  public void startTerm(ControlServer controlServer) {
+  public void startTerm(ControlServer controlServer, ControlServer.StandbyHandler standbyHandler) {
     startLoops();
-    controlServer.startTerm(epoch, connections);
+    controlServer.startTerm(epoch, connections, standbyHandler);
   }
 
   /** Starts a term that has no workers, and so can only end jobs. */
@@ -134,17 +135,27 @@ public final class Leader implements AutoCloseable {
 
   /**
    * Gives the log writer time to find a successor's fence, if it has not looked for one lately, as
-   * after a pause. Returns at once while the store is responsive.
+   * after a pause or in a quiet term.
    */
   public void awaitRecentConfirmation() {
     long startNanos = System.nanoTime();
     long limitNanos = MAX_CONFIRMATION_AGE.toNanos();
     while (startNanos - logWriter.getConfirmationNanos() > limitNanos
         && System.nanoTime() - startNanos < limitNanos) {
-      if (awaitEnd(Duration.ofMillis(10)) != null) {
+      logWriter.requestConfirmation();
+      if (awaitEnd(Duration.ofMillis(2)) != null) {
         return;
       }
     }
+  }
+
+  public TermActivity getActivity() {
+    return activity;
+  }
+
+  /** Returns whether the term has no job, and no sign of a failure for a standby to act on. */
+  public boolean isIdle() {
+    return activity.isQuiet() && !logWriter.isContactOverdue() && findRecentWriteFailure() == null;
   }
 
   public boolean isLogFailing() {
@@ -171,6 +182,7 @@ public final class Leader implements AutoCloseable {
    */
   public String submitJob(
       JobSubmission plannedJob, long startCpuNanos, Runnable admissionListener) {
+    activity.recordActivity();
     StoredSplits splits = StoredSplits.extractManifests(plannedJob);
     JobSubmission submission = splits.job();
     rejectedEntries.checkSubmission(submission);

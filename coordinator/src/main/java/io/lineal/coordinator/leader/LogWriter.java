@@ -33,7 +33,11 @@ final class LogWriter {
   private record LeadershipCheck(CompletableFuture<Boolean> result) implements Work {}
 
   private static final System.Logger LOG = System.getLogger(LogWriter.class.getName());
-  private static final long IDLE_CHECK_INTERVAL_MILLIS = 500;
+  private static final long CHECK_INTERVAL_MILLIS = 500;
+
+  /** A request to a quiet term gets a check of its own. */
+  private static final Duration QUIET_CHECK_INTERVAL = Duration.ofSeconds(2);
+
   private static final long MIN_RETRY_DELAY_MILLIS = 100;
   private static final long MAX_RETRY_DELAY_MILLIS = 3000;
   private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(10);
@@ -56,19 +60,22 @@ final class LogWriter {
   private final FullStoreRecovery recovery;
   private final RejectedEntries rejectedEntries;
   private final CoordinatorMetrics metrics;
+  private final TermActivity activity;
   private final Consumer<Event> eventSink;
   private final BlockingQueue<Work> queue = new LinkedBlockingQueue<>();
   private final AtomicBoolean snapshotDue = new AtomicBoolean();
   private volatile long lastContactNanos = System.nanoTime();
   private volatile long confirmationNanos = lastContactNanos;
   private volatile boolean failing;
+  private volatile boolean isWaiting;
   private long durableRecordCount;
   private long nextSnapshotSequence;
   private long nextSnapshotEntryBytes;
   private long nextSnapshotNanos = System.nanoTime();
 
   LogWriter(
-      FencedLog log, FullStoreRecovery recovery, LeaderContext context, Consumer<Event> eventSink) {
+      FencedLog log, FullStoreRecovery recovery, LeaderContext context, TermActivity activity, Consumer<Event> eventSink) {
+    this.activity = activity;
     this.log = log;
     this.recovery = recovery;
     this.rejectedEntries = context.rejectedEntries();
@@ -94,6 +101,17 @@ final class LogWriter {
     queue.add(new LeadershipCheck(result));
   }
 
+  /** Makes the writer look for a successor now, unless it is about to use the store anyway. */
+  void requestConfirmation() {
+    if (queue.isEmpty() && isWaiting) {
+      checkLeadership(new CompletableFuture<>());
+    }
+  }
+
+  boolean isContactOverdue() {
+    return failing || getTimeSinceStoreContact().compareTo(QUIET_CHECK_INTERVAL.plusSeconds(1)) > 0;
+  }
+
   /** Returns whether the store has refused the last request. */
   boolean isFailing() {
     return failing;
@@ -114,9 +132,15 @@ final class LogWriter {
       if (streamQueuedRecords().noneMatch(LogRecord.JobEnded.class::isInstance)) {
         recovery.reserveRecord();
       }
-      Work work = queue.poll(IDLE_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      isWaiting = true;
+      Work work = queue.poll(CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      isWaiting = false;
       switch (work) {
-        case null -> retryDuringOutage(log::checkLeadership, _ -> false);
+        case null -> {
+          if (!activity.isQuiet() || System.nanoTime() - confirmationNanos >= QUIET_CHECK_INTERVAL.toNanos()) {
+            retryDuringOutage(log::checkLeadership, _ -> false);
+          }
+        }
         case Append append -> appendGroup(append);
         case Snapshot snapshot -> writeSnapshot(snapshot.records());
         case LeadershipCheck check -> {

@@ -117,7 +117,7 @@ public final class StandaloneLeadership implements Leadership {
     Store store =
         MountedStore.guardDirectory(context.store(), context.layout().rootUri(), MOUNT_TIMEOUT);
     Leader leader = new Standby(context.withStore(store)).forceTakeover();
-    leader.startTerm(controlServer);
+    leader.startTerm(controlServer, _ -> {});
     return leader;
   }
 
