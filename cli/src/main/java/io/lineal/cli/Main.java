@@ -1,5 +1,6 @@
 package io.lineal.cli;
 
+import io.lineal.cli.command.BackupCommand;
 import io.lineal.cli.command.ClusterCommand;
 import io.lineal.cli.command.CompletionCommand;
 import io.lineal.cli.command.CoordinatorCommand;
@@ -9,6 +10,7 @@ import io.lineal.cli.command.GenerateCommand;
 import io.lineal.cli.command.JobCommand;
 import io.lineal.cli.command.QueryCommand;
 import io.lineal.cli.command.ReferenceCommand;
+import io.lineal.cli.command.RestoreCommand;
 import io.lineal.cli.command.RunCommand;
 import io.lineal.cli.command.TableCommand;
 import io.lineal.cli.command.TransactionCommand;
@@ -54,6 +56,8 @@ public final class Main {
           TableCommand.class,
           TransactionCommand.class,
           VerifyCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
           ClusterCommand.class,
           CoordinatorCommand.class,
           WorkerCommand.class,

@@ -1,7 +1,6 @@
 package io.lineal.coordinator.election;
 
 import com.google.common.collect.Sets;
-import java.util.Set;
 import io.lineal.client.ClusterStatus;
 import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.coordinator.common.Threads;
@@ -20,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
@@ -70,7 +70,8 @@ public final class ElectedLeadership implements Leadership {
   public void startElection() {
     publisher.startPublishing(PeerDirectory.POLL_INTERVAL, this::isLogFailing, this::isIdle);
     electionExecutor.execute(this::runElectionLoop);
-    Threads.repeatTask(followExecutor, Duration.ZERO, PeerDirectory.POLL_INTERVAL, this::followLeader);
+    Threads.repeatTask(
+        followExecutor, Duration.ZERO, PeerDirectory.POLL_INTERVAL, this::followLeader);
     Threads.repeatTask(expiryExecutor, EXPIRY_INTERVAL, EXPIRY_INTERVAL, this::expireHistory);
     Threads.repeatTask(
         probeExecutor, PeerDirectory.POLL_INTERVAL, PeerDirectory.POLL_INTERVAL, this::probeTables);
@@ -194,7 +195,9 @@ public final class ElectedLeadership implements Leadership {
   private void leadUntilEnd(Leader term) throws InterruptedException {
     Throwable cause;
     try {
-      term.startTerm(controlServer, channel -> heartbeats.serveStandby(channel, term.getActivity(), this::isIdle));
+      term.startTerm(
+          controlServer,
+          channel -> heartbeats.serveStandby(channel, term.getActivity(), this::isIdle));
       leaderId = context.coordinatorId();
       leader = term;
       while ((cause = term.awaitEnd(PeerDirectory.POLL_INTERVAL)) == null) {
@@ -242,7 +245,8 @@ public final class ElectedLeadership implements Leadership {
     heartbeats.followLeader(
         this::findOtherLeader,
         config.workerSecurity(),
-        () -> new IdleHeartbeats.Query(context.coordinatorId(), controlServer.getConnectionCount()));
+        () ->
+            new IdleHeartbeats.Query(context.coordinatorId(), controlServer.getConnectionCount()));
   }
 
   private @Nullable Presence findOtherLeader() {

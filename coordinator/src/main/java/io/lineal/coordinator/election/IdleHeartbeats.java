@@ -68,7 +68,9 @@ final class IdleHeartbeats {
 
   /** Exchanges heartbeats until the connection fails, or {@code leaderFinder} finds another. */
   void followLeader(
-      Supplier<@Nullable Presence> leaderFinder, TransportSecurity security, Supplier<Query> query) {
+      Supplier<@Nullable Presence> leaderFinder,
+      TransportSecurity security,
+      Supplier<Query> query) {
     Presence leader = leaderFinder.get();
     if (leader == null) {
       return;

@@ -1,11 +1,11 @@
 package io.lineal.coordinator.election;
 
-import java.util.Set;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.storage.Store;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 

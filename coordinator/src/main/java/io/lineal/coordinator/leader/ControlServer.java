@@ -1,7 +1,6 @@
 package io.lineal.coordinator.leader;
 
 import io.lineal.core.Serialization;
-import java.util.Arrays;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.protocol.Connection;
 import io.lineal.protocol.LeaderAnnouncement;
@@ -10,6 +9,7 @@ import io.lineal.protocol.MessageChannel;
 import io.lineal.protocol.TransportSecurity;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -91,7 +91,9 @@ public final class ControlServer implements AutoCloseable {
           current.standbyHandler().serveStandby(channel);
         } else if (current != null) {
           forwardMessages(
-              channel, Serialization.BINARY.readValue(first, WorkerMessage.class), current.handler());
+              channel,
+              Serialization.BINARY.readValue(first, WorkerMessage.class),
+              current.handler());
         }
       } finally {
         removeChannel(channel);

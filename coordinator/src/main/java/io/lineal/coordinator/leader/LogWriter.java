@@ -74,7 +74,11 @@ final class LogWriter {
   private long nextSnapshotNanos = System.nanoTime();
 
   LogWriter(
-      FencedLog log, FullStoreRecovery recovery, LeaderContext context, TermActivity activity, Consumer<Event> eventSink) {
+      FencedLog log,
+      FullStoreRecovery recovery,
+      LeaderContext context,
+      TermActivity activity,
+      Consumer<Event> eventSink) {
     this.activity = activity;
     this.log = log;
     this.recovery = recovery;
@@ -137,7 +141,8 @@ final class LogWriter {
       isWaiting = false;
       switch (work) {
         case null -> {
-          if (!activity.isQuiet() || System.nanoTime() - confirmationNanos >= QUIET_CHECK_INTERVAL.toNanos()) {
+          if (!activity.isQuiet()
+              || System.nanoTime() - confirmationNanos >= QUIET_CHECK_INTERVAL.toNanos()) {
             retryDuringOutage(log::checkLeadership, _ -> false);
           }
         }

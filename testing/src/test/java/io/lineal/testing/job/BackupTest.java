@@ -1,66 +1,59 @@
 package io.lineal.testing.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import io.lineal.cli.backup.Backup;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
+import io.lineal.fixtures.MinioServer;
+import io.lineal.storage.Store;
+import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import io.lineal.testing.faults.CrashFunctions;
 import io.lineal.testing.faults.workload.FunctionJars;
 import io.lineal.testing.process.LinealCommand;
 import io.lineal.testing.process.ProcessCluster;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the shell commands under "Backup and restore" in docs/operations.md. */
 @Timeout(300)
 class BackupTest {
-  private static final Pattern SHELL_BLOCK = Pattern.compile("(?s)```sh\n(.*?)```");
   private static final Duration JOB_TIMEOUT = Duration.ofMinutes(2);
 
-  /** Each table has one append, which commits before, between or after the backup's commands. */
+  /** Each table has one append, which commits before, between or after the backup's steps. */
   private static final List<String> TABLES = List.of("ended", "adopted", "resumed");
 
   @TempDir private Path directory;
   private Path warehouse;
   private Path state;
   private Path jar;
-  private LinealCommand command;
-  private List<String> backupCommands;
-  private String restoreScript;
+  private Path backup;
+  private final LinealCommand command = LinealCommand.DEFAULT;
 
   @BeforeEach
   void setUp() throws IOException {
     warehouse = directory.resolve("warehouse");
     state = directory.resolve("state");
+    backup = directory.resolve("backup");
     jar = Files.write(directory.resolve("a.jar"), FunctionJars.createJar(CrashFunctions.class));
-    command =
-        new LinealCommand(
-            Map.of(
-                "WAREHOUSE", warehouse.toString(),
-                "STATE", state.toString(),
-                "BACKUP", Files.createDirectory(directory.resolve("backup")).toString()));
-    String manual = Files.readString(LinealCommand.HOME.resolve("docs/operations.md"));
-    List<String> blocks =
-        SHELL_BLOCK
-            .matcher(manual.substring(manual.indexOf("## Backup and restore")))
-            .results()
-            .map(match -> match.group(1))
-            .toList();
-    backupCommands = blocks.getFirst().replace("\\\n", "").lines().toList();
-    restoreScript = blocks.get(1);
   }
 
   @Test
@@ -69,9 +62,8 @@ class BackupTest {
 
     Path movedWarehouse = Files.move(warehouse, directory.resolve("moved-warehouse"));
     Files.move(state, directory.resolve("moved-state"));
-    runShell(restoreScript).getCheckedOutput();
+    restoreBackup().getCheckedOutput();
 
-    assertThat(runOnWarehouse(warehouse, "table", "history", "adopted").exitCode()).isZero();
     assertThat(warehouse.resolve("adopted/metadata/version-hint.text")).hasContent("2");
     for (String table : TABLES) {
       runOnWarehouse(warehouse, "verify", table).getCheckedOutput();
@@ -99,97 +91,225 @@ class BackupTest {
   }
 
   @Test
-  void transientTraversalErrorOmitsNoVersion() throws IOException {
+  void vanishingDirectoryOmitsNoVersion() throws IOException {
     Path version = createVersionFile();
+    Path vanishing = Files.createDirectories(warehouse.resolve("a"));
 
-    runBackupWithFailingFind(2).getCheckedOutput();
+    backUpWithListener(
+        uri -> {
+          if (uri.equals(Uris.convertToUri(vanishing))) {
+            Files.deleteIfExists(vanishing);
+          }
+        });
 
-    Files.move(warehouse, directory.resolve("moved-warehouse"));
-    Files.move(state, directory.resolve("moved-state"));
-    runShell(restoreScript).getCheckedOutput();
+    replaceWithBackup();
     assertThat(version).hasContent("{}");
   }
 
   @Test
-  void backupHasTheResultFilesThatItsLogNames() throws IOException {
+  void restoresResultsLargeFilesEmptyNamespacesAndModes() throws IOException {
     createVersionFile();
-    Path result =
-        Files.writeString(
-            Files.createDirectories(state.resolve("results/job")).resolve("0.parquet"), "rows");
+    Path result = writeFile(state.resolve("results/job/0.parquet"), "rows");
+    Path checkpoint = writeFile(state.resolve("checkpoints/0/job/0.segment"), "rows");
+    Path large = writeFile(directory.resolve("external/0.parquet"), "0123456".repeat(1 << 20));
+    Path namespace = Files.createDirectory(warehouse.resolve("db"));
+    Files.setPosixFilePermissions(result, PosixFilePermissions.fromString("rw-------"));
+    Files.setPosixFilePermissions(namespace, PosixFilePermissions.fromString("rwxr-x---"));
 
-    runBackupWithFailingFind(0).getCheckedOutput();
+    runBackup("--include=" + large.getParent()).getCheckedOutput();
 
-    Files.move(warehouse, directory.resolve("moved-warehouse"));
-    Files.move(state, directory.resolve("moved-state"));
-    runShell(restoreScript).getCheckedOutput();
+    Path movedLarge = Files.move(large, directory.resolve("moved.parquet"));
+    replaceWithBackup();
     assertThat(result).hasContent("rows");
+    assertThat(checkpoint).doesNotExist();
+    assertThat(large).hasSameBinaryContentAs(movedLarge);
+    assertThat(Stream.of(result, namespace, backup).map(BackupTest::formatMode))
+        .containsExactly("rw-------", "rwxr-x---", "rwx------");
   }
 
   @Test
-  void persistentTraversalErrorFailsBackupAndRestore() throws IOException {
+  void unreadableFileFailsBackupAndRestore() throws IOException {
     createVersionFile();
+    Files.createSymbolicLink(warehouse.resolve("linked"), directory.resolve("unmounted"));
 
-    assertThat(runBackupWithFailingFind(1000).exitCode()).isEqualTo(2);
+    assertThat(runBackup().errorOutput()).contains("Cannot read", "linked");
 
-    Files.move(warehouse, directory.resolve("moved-warehouse"));
-    Files.move(state, directory.resolve("moved-state"));
-    assertThat(runShell(restoreScript).exitCode()).isNotZero();
+    moveOriginals();
+    assertThat(restoreBackup().errorOutput()).contains("incomplete");
     assertThat(warehouse).doesNotExist();
   }
 
   @Test
-  void logThatAlwaysChangesFailsBackup() {
-    // Each copy takes a minute and reports a change. Exit code 9 ends a loop without a limit.
-    String script = "tar() { ((SECONDS += 60, SECONDS < 3600)) || exit 9; return 1; }\n";
+  void restoreWritesNothingOverFilesOrFromADamagedBackup() throws IOException {
+    createVersionFile();
+    runBackup().getCheckedOutput();
+    Path copy = directory.resolve("copy");
+    restoreBackup("--only=warehouse", "--relocate=warehouse=" + copy).getCheckedOutput();
+    assertThat(copy.resolve("t/metadata/v1.metadata.json")).hasContent("{}");
+    assertThat(restoreBackup().errorOutput()).contains("is not empty");
 
-    assertThat(runShell(script + String.join("\n", backupCommands)).exitCode()).isEqualTo(2);
+    writeFile(backup.resolve("state/log/entries/1"), "other");
+    moveOriginals();
+
+    assertThat(restoreBackup().errorOutput()).contains("CORRUPT_INPUT", "entries/1");
+    assertThat(warehouse).doesNotExist();
+  }
+
+  @Test
+  void logThatIsAlwaysTruncatedFailsBackup() throws IOException {
+    createVersionFile();
+    AtomicInteger generation = new AtomicInteger();
+
+    assertThatThrownBy(
+            () ->
+                backUpWithListener(
+                    uri -> {
+                      if (uri.endsWith("/state/log")) {
+                        writeFile(
+                            state.resolve("log/snapshots/" + generation.incrementAndGet()), "");
+                      }
+                    }))
+        .hasMessageContaining("truncated");
+  }
+
+  @Test
+  void growingLogIsCopiedWithoutAGap() throws IOException {
+    createVersionFile();
+    // The first listing has entry 3, but has missed entry 2. Later entries keep coming.
+    writeFile(state.resolve("log/entries/3"), "");
+    AtomicInteger listingCount = new AtomicInteger();
+
+    backUpWithListener(
+        uri -> {
+          if (uri.endsWith("/state/log") && listingCount.incrementAndGet() > 1) {
+            writeFile(
+                state.resolve(
+                    "log/entries/" + (listingCount.get() == 2 ? 2 : listingCount.get() + 1)),
+                "");
+          }
+        });
+
+    replaceWithBackup();
+    assertThat(state.resolve("log/entries").toFile().list())
+        .containsExactlyInAnyOrder("1", "2", "3", "4");
   }
 
   @Test
   void warehouseWithoutVersionFailsBackup() throws IOException {
     Files.delete(createVersionFile());
 
-    assertThat(runBackupWithFailingFind(0).exitCode()).isEqualTo(2);
+    assertThat(runBackup().exitCode()).isEqualTo(2);
   }
 
   @Test
   void commitsDuringTheTraversalAreNotBackedUpOutOfOrder() throws IOException {
     Path version = createVersionFile();
+    AtomicInteger listingCount = new AtomicInteger();
+
     // Version 2 appears after the backup has begun, and before the listing reaches its table.
-    String script =
-        """
-        find() {
-          command find "$@"
-          echo {} >"$WAREHOUSE/t/metadata/v2.metadata.json"
-          echo crc >"$WAREHOUSE/t/metadata/.v2.metadata.json.crc"
-          [[ $* != *versions.list* ]] || command find "$@"
-        }
-        """;
+    backUpWithListener(
+        uri -> {
+          if (uri.endsWith("/warehouse/t/metadata") && listingCount.incrementAndGet() == 2) {
+            writeFile(version.resolveSibling("v2.metadata.json"), "{}");
+            writeFile(version.resolveSibling(".v2.metadata.json.crc"), "crc");
+          }
+        });
 
-    runShell(script + String.join("\n", backupCommands)).getCheckedOutput();
-
-    Files.move(warehouse, directory.resolve("moved-warehouse"));
-    Files.move(state, directory.resolve("moved-state"));
-    runShell(restoreScript).getCheckedOutput();
+    assertThat(version.resolveSibling("v2.metadata.json")).exists();
+    replaceWithBackup();
     assertThat(version).exists();
     assertThat(version.resolveSibling("v2.metadata.json")).doesNotExist();
     assertThat(version.resolveSibling(".v2.metadata.json.crc")).doesNotExist();
   }
 
-  private Path createVersionFile() throws IOException {
-    Files.createDirectories(state.resolve("log"));
-    Path metadataDirectory = Files.createDirectories(warehouse.resolve("t/metadata"));
-    return Files.writeString(metadataDirectory.resolve("v1.metadata.json"), "{}");
+  @Test
+  void backsUpAndRestoresAWarehouseInS3() throws Exception {
+    try (MinioServer minio = MinioServer.startServer(directory.resolve("minio"), "lake", "copy")) {
+      LinealCommand s3 = new LinealCommand(minio.getEnvironment());
+      Path script = writeFile(directory.resolve("a.sql"), "INSERT INTO t SELECT id FROM range(9)");
+      s3.runCommand(List.of("run", script.toString(), "--warehouse=s3://lake/w"))
+          .getCheckedOutput();
+
+      s3.runCommand(List.of("backup", "--warehouse=s3://lake/w", "--output=s3://copy/1"))
+          .getCheckedOutput();
+      try (Stores store = Stores.create(minio.getEnvironment())) {
+        store.deleteObjects(
+            store.listObjects("s3://lake/w").stream().map(Store.ObjectInfo::uri).toList());
+      }
+      s3.runCommand(List.of("restore", "s3://copy/1")).getCheckedOutput();
+
+      assertThat(
+              s3.runCommand(
+                      List.of(
+                          "query",
+                          "SELECT sum(id) FROM t",
+                          "--warehouse=s3://lake/w",
+                          "--format=csv"))
+                  .getCheckedOutput())
+          .endsWith("36\n");
+    }
   }
 
-  /** The first {@code failureCount} calls of find exit with 1, as after a vanished directory. */
-  private LinealCommand.Result runBackupWithFailingFind(int failureCount) {
-    return runShell(
-        """
-        find() { echo >>"$BACKUP/calls"; (($(wc -l <"$BACKUP/calls") > %d)) && command find "$@"; }
-        %s
-        """
-            .formatted(failureCount, String.join("\n", backupCommands)));
+  private Path createVersionFile() throws IOException {
+    writeFile(state.resolve("log/entries/1"), "");
+    return writeFile(warehouse.resolve("t/metadata/v1.metadata.json"), "{}");
+  }
+
+  private static Path writeFile(Path file, String content) throws IOException {
+    Files.createDirectories(file.getParent());
+    return Files.writeString(file, content);
+  }
+
+  private static String formatMode(Path path) {
+    return PosixFilePermissions.toString(
+        assertDoesNotThrow(() -> Files.getPosixFilePermissions(path)));
+  }
+
+  private LinealCommand.Result runBackup(String... options) {
+    return command.runCommand(
+        Stream.concat(
+                Stream.of(
+                    "backup", "--state=" + state, "--warehouse=" + warehouse, "--output=" + backup),
+                Stream.of(options))
+            .toList());
+  }
+
+  /** {@code listener} gets the URI of each directory before the backup lists it. */
+  private void backUpWithListener(ThrowingConsumer<String> listener) {
+    try (Stores delegate = Stores.create()) {
+      InvocationHandler handler =
+          (_, method, arguments) -> {
+            if (method.getName().startsWith("list")) {
+              listener.accept(arguments[0].toString());
+            }
+            return method.invoke(delegate, arguments);
+          };
+      Backup.createBackup(
+          (Store)
+              Proxy.newProxyInstance(
+                  Store.class.getClassLoader(), new Class<?>[] {Store.class}, handler),
+          Map.of(
+              Backup.STATE,
+              Uris.convertToUri(state),
+              Backup.WAREHOUSE,
+              Uris.convertToUri(warehouse)),
+          Uris.convertToUri(backup));
+    }
+  }
+
+  private LinealCommand.Result restoreBackup(String... options) {
+    return command.runCommand(
+        Stream.concat(Stream.of("restore", backup.toString()), Stream.of(options)).toList());
+  }
+
+  private void moveOriginals() throws IOException {
+    Files.move(warehouse, directory.resolve("moved-warehouse"));
+    Files.move(state, directory.resolve("moved-state"));
+  }
+
+  private void replaceWithBackup() throws IOException {
+    moveOriginals();
+    restoreBackup().getCheckedOutput();
   }
 
   private void backUpDuringJobs() throws Exception {
@@ -204,14 +324,17 @@ class BackupTest {
       String adoptedJobId = startBlockedAppend(service, "adopted");
       String resumedJobId = startBlockedAppend(service, "resumed");
 
-      for (String backupCommand : backupCommands) {
-        if (backupCommand.contains("runs.tar")) {
-          finishAppend(service, "adopted", adoptedJobId);
-        } else if (backupCommand.contains("files.tar")) {
-          finishAppend(service, "resumed", resumedJobId);
-        }
-        runShell(backupCommand).getCheckedOutput();
-      }
+      AtomicInteger listingCount = new AtomicInteger();
+      backUpWithListener(
+          uri -> {
+            // The warehouse is listed to check it, twice for its versions, and then for its files.
+            if (uri.endsWith("/warehouse/_lineal")) {
+              finishAppend(service, "adopted", adoptedJobId);
+            } else if (uri.endsWith("/warehouse") && listingCount.incrementAndGet() == 4) {
+              finishAppend(service, "resumed", resumedJobId);
+            }
+          });
+      assertThat(listingCount).hasValue(4);
     }
   }
 
@@ -265,10 +388,6 @@ class BackupTest {
   private static void waitForSuccess(JobService service, String jobId) {
     JobStatus status = service.waitForJob(jobId, JOB_TIMEOUT);
     assertThat(status.state()).as(status.errorMessage()).isEqualTo(JobState.SUCCEEDED);
-  }
-
-  private LinealCommand.Result runShell(String script) {
-    return command.startProgram("bash", List.of("-c", script)).waitForExit();
   }
 
   private LinealCommand.Result runOnWarehouse(Path location, String... arguments) {
