@@ -1,10 +1,25 @@
 package io.lineal.client;
 
 import java.util.List;
+import java.util.Objects;
 
 /** The leader's view of the cluster's processes. */
 public record ClusterStatus(
-    long epoch, List<CoordinatorStatus> coordinators, List<WorkerStatus> workers) {
+    long epoch,
+    List<CoordinatorStatus> coordinators,
+    List<WorkerStatus> workers,
+    List<LostWorker> lostWorkers) {
+
+  public ClusterStatus {
+    lostWorkers = Objects.requireNonNullElse(lostWorkers, List.of());
+  }
+
+  /**
+   * One of the last 100 workers that this leader has lost without a drain, and that have not
+   * returned.
+   */
+  public record LostWorker(String workerId, String address, long lossTimeMillis) {}
+
   /** A coordinator that was alive within the last few seconds. */
   public record CoordinatorStatus(String url, long pid, boolean leader) {}
 
@@ -15,5 +30,13 @@ public record ClusterStatus(
       long pid,
       String state,
       int slotCount,
-      int runningBatchCount) {}
+      int runningBatchCount,
+      List<RunningStage> runningStages) {
+    public WorkerStatus {
+      runningStages = Objects.requireNonNullElse(runningStages, List.of());
+    }
+  }
+
+  /** The batches of one stage that run on one worker. */
+  public record RunningStage(String jobId, int stageId, int batchCount, double maxAgeSeconds) {}
 }

@@ -3,6 +3,7 @@ package io.lineal.client;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +26,8 @@ public interface JobService {
   /** Requests cancellation. A job whose last commit is already under way can still succeed. */
   JobStatus cancelJob(String jobId);
 
-  /** Returns up to {@code limit} jobs, newest first, that precede {@code beforeJobId} if given. */
-  List<JobSummary> listJobs(int limit, @Nullable String beforeJobId);
+  /** Returns up to {@code limit} matching jobs that precede {@code beforeJobId} if given. */
+  JobPage searchJobs(JobFilter filter, int limit, @Nullable String beforeJobId);
 
   /**
    * Delivers the rows of a succeeded query in order, without the first {@code offset}. The values
@@ -41,6 +42,23 @@ public interface JobService {
   String getAnalyzedPlan(String jobId);
 
   ClusterStatus getClusterStatus();
+
+  /** Returns up to {@code limit} jobs, newest first, that precede {@code beforeJobId} if given. */
+  default List<JobSummary> listJobs(int limit, @Nullable String beforeJobId) {
+    return listJobs(JobFilter.ALL, limit, beforeJobId);
+  }
+
+  /** Continues a search until it has {@code limit} jobs, or has examined all. */
+  default List<JobSummary> listJobs(JobFilter filter, int limit, @Nullable String beforeJobId) {
+    List<JobSummary> jobs = new ArrayList<>();
+    String cursor = beforeJobId;
+    do {
+      JobPage page = searchJobs(filter, limit - jobs.size(), cursor);
+      jobs.addAll(page.jobs());
+      cursor = page.nextBefore();
+    } while (cursor != null && jobs.size() < limit);
+    return jobs;
+  }
 
   default JobStatus getJobStatus(String jobId) {
     return waitForJob(jobId, Duration.ZERO);

@@ -114,19 +114,11 @@ public record JobStatus(
         && errorCode != ErrorCode.TRANSACTION_BLOCKED;
   }
 
-  public JobStatus withCpuSeconds(double seconds) {
-    return copyStatus(seconds, attached);
-  }
-
   public JobStatus markAttached() {
-    return copyStatus(cpuSeconds, true);
+    return withAttached(true);
   }
 
   public JobStatus withAttached(boolean isAttached) {
-    return copyStatus(cpuSeconds, isAttached);
-  }
-
-  private JobStatus copyStatus(double seconds, boolean isAttached) {
     return new JobStatus(
         jobId,
         state,
@@ -136,7 +128,7 @@ public record JobStatus(
         submissionKey,
         submitTimeMillis,
         wallSeconds,
-        seconds,
+        cpuSeconds,
         rollbackCount,
         stages,
         timeline,

@@ -108,12 +108,15 @@ public final class LinealClient implements JobService {
   }
 
   @Override
-  public List<JobSummary> listJobs(int limit, @Nullable String beforeJobId) {
-    String cursor = beforeJobId == null ? "" : "&before=" + encodeComponent(beforeJobId);
+  public JobPage searchJobs(JobFilter filter, int limit, @Nullable String beforeJobId) {
+    Map<String, @Nullable Object> parameters = filter.formatParameters();
+    parameters.put("before", beforeJobId);
+    StringBuilder path = new StringBuilder(API + "/job-search?limit=" + limit);
+    parameters.forEach(
+        (name, value) ->
+            path.append(value == null ? "" : "&" + name + "=" + encodeComponent(value.toString())));
     return sendWithRetries(
-        new Request(API + "/jobs?limit=" + limit + cursor, null),
-        0,
-        body -> List.of(HttpTransport.readJson(body, JobSummary[].class)));
+        new Request(path.toString(), null), 0, body -> HttpTransport.readJson(body, JobPage.class));
   }
 
   @Override

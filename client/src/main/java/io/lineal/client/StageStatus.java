@@ -3,6 +3,7 @@ package io.lineal.client;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Origin;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param endSeconds since submit, or null while the stage is incomplete
  * @param taskSeconds the time of a batch divided by its task count
  * @param taskRows the output rows of a task, which show skew
+ * @param repeatedWork the last 20 periods
  */
 public record StageStatus(
     int id,
@@ -47,4 +49,21 @@ public record StageStatus(
     @Nullable Double startSeconds,
     @Nullable Double endSeconds,
     @Nullable Quantiles taskSeconds,
-    @Nullable Quantiles taskRows) {}
+    @Nullable Quantiles taskRows,
+    List<RepeatedWork> repeatedWork) {
+
+  public StageStatus {
+    repeatedWork = Objects.requireNonNullElse(repeatedWork, List.of());
+  }
+
+  /**
+   * An attempt up to its last accepted batch, or a series of recomputed batches; in seconds since
+   * submit.
+   */
+  public record RepeatedWork(Kind kind, double startSeconds, double endSeconds) {
+    public enum Kind {
+      DISCARDED,
+      RECOMPUTED
+    }
+  }
+}

@@ -52,10 +52,7 @@ final class Closure {
     if (Lambdas.isLambda(call)) {
       nested.addAll(Lambdas.getParameters(call));
     }
-    return new Call(
-        call.function(),
-        call.arguments().stream().map(argument -> bindInputs(argument, nested)).toList(),
-        call.type(),
-        call.callId());
+    return call.withArguments(
+        call.arguments().stream().map(argument -> bindInputs(argument, nested)).toList());
   }
 }

@@ -18,6 +18,7 @@ import io.lineal.functions.catalog.SqlFunction;
 import io.lineal.functions.expression.BloomMaskNode;
 import io.lineal.functions.expression.ConstantNode;
 import io.lineal.functions.expression.DictionaryNode;
+import io.lineal.functions.expression.ErrorSiteNode;
 import io.lineal.functions.expression.FirstRankNode;
 import io.lineal.functions.expression.FlagNode;
 import io.lineal.functions.expression.LambdaNode;
@@ -179,7 +180,12 @@ final class ExpressionCompiler {
     }
     // A rewrite that replaces a literal argument can change the derived type; the plan's type wins.
     Call bound =
-        new Call(function.name(), arguments, resolution.binding().resultType(), call.callId());
+        new Call(
+            function.name(),
+            arguments,
+            resolution.binding().resultType(),
+            call.callId(),
+            call.site());
     if (!bound.type().equals(call.type())) {
       return compileExpression(castIfNeeded(bound, call.type()));
     }
@@ -242,7 +248,9 @@ final class ExpressionCompiler {
             environment,
             nullOnError,
             new Context(inputs != VOLATILE, isCallInConditional));
-    return new Compiled(nodeFactory.apply(site), inputs);
+    Node node = nodeFactory.apply(site);
+    return new Compiled(
+        call.site().isKnown() ? new ErrorSiteNode(node, call.site()) : node, inputs);
   }
 
   private Node addDictionaryPath(Expression expression, Compiled compiled) {

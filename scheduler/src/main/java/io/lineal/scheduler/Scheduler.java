@@ -33,6 +33,7 @@ public final class Scheduler {
   private final SchedulerConfig config;
   private final ToLongFunction<JobSubmission> planSizer;
   private final JobTable jobTable = new JobTable();
+  private ToLongFunction<String> coordinatorCpu = _ -> 0;
   private @Nullable Leader leader;
 
   /** Creates a scheduler for which plans take none of the workers' memory. */
@@ -44,6 +45,16 @@ public final class Scheduler {
   public Scheduler(SchedulerConfig config, ToLongFunction<JobSubmission> planSizer) {
     this.planSizer = planSizer;
     this.config = config;
+  }
+
+  /**
+   * Sets the source of the CPU nanoseconds that this term's coordinator has spent on a running job,
+   * by its id. It is first called when the job is added, and its values are only reported. Must
+   * precede {@link #becomeLeader}.
+   */
+  public void setCoordinatorCpu(ToLongFunction<String> nanosByJobId) {
+    checkStandby();
+    coordinatorCpu = nanosByJobId;
   }
 
   /** Applies a record of the log or of a snapshot, as a standby. */
@@ -66,7 +77,7 @@ public final class Scheduler {
    */
   public void becomeLeader(long epoch, long nowMillis) {
     checkStandby();
-    leader = new Leader(config, planSizer, jobTable, epoch, nowMillis);
+    leader = new Leader(config, planSizer, coordinatorCpu, jobTable, epoch, nowMillis);
   }
 
   public void handleEvent(Event event, long nowMillis) {
@@ -102,7 +113,8 @@ public final class Scheduler {
     DurableJob job = jobTable.findRunningJob(jobId);
     return job == null
         ? null
-        : new JobStatusFactory(job, _ -> StageActivity.NONE).createRunningStatus(nowMillis);
+        : new JobStatusFactory(job, job.getLoggedCpuNanos(), _ -> StageActivity.NONE)
+            .createRunningStatus(null, nowMillis);
   }
 
   /** Returns null unless the job's end is durable, and the job is retained and not archived. */
@@ -155,6 +167,10 @@ public final class Scheduler {
 
   public List<ClusterStatus.WorkerStatus> getWorkerStatuses() {
     return leader == null ? List.of() : leader.getWorkers().createStatuses();
+  }
+
+  public List<ClusterStatus.LostWorker> getLostWorkers() {
+    return getLeader().getWorkers().getLostWorkers();
   }
 
   public OptionalLong findLeastWorkerHeapBytes() {

@@ -1,6 +1,7 @@
 package io.lineal.worker;
 
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.ErrorSite;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
@@ -136,7 +137,9 @@ final class BatchExecution {
         cpuNanos,
         stepCount.get(),
         reader.inputs.listWaits(heartbeatInterval),
-        storeWaits.findLongestWait());
+        storeWaits.findLongestWait(),
+        resources.cpuClock().getProcessNanos(running),
+        inputs.getRowCount());
   }
 
   /** Returns whether it has its shuffle input and is blocked. Any thread may call this. */
@@ -188,7 +191,7 @@ final class BatchExecution {
     startNanos = System.nanoTime();
     startCpuNanos = resources.cpuClock().getThreadNanos();
     thread = Thread.currentThread();
-    resources.cpuClock().startBatch(getId().stage().jobId());
+    resources.cpuClock().startBatch();
     try (inputs) {
       checkNotCancelled();
       resources.directory().restoreLock();
@@ -378,14 +381,15 @@ final class BatchExecution {
             ? String.valueOf(failure.getMessage())
             : failure.toString();
     long outputBytes = segmentSink == null ? 0 : segmentSink.getByteCount();
-    return new WorkerMessage.BatchFailed(getId(), code, message, collectMetrics(outputBytes));
+    ErrorSite site = failure instanceof LinealException typed ? typed.getSite() : ErrorSite.NONE;
+    return new WorkerMessage.BatchFailed(getId(), code, message, collectMetrics(outputBytes), site);
   }
 
   private BatchMetrics collectMetrics(long outputBytes) {
     return new BatchMetrics(
         System.nanoTime() - startNanos,
         resources.cpuClock().getThreadNanos() - startCpuNanos,
-        resources.cpuClock().takeProcessNanos(getId().stage().jobId()),
+        resources.cpuClock().getProcessNanos(Thread.currentThread()),
         inputs.getRowCount(),
         inputs.getScanBytes(),
         inputs.sumShuffleCounter(ExchangeSource.Counters::fetchedBytes),
@@ -461,6 +465,11 @@ final class BatchExecution {
       } catch (IOException e) {
         throw resources.exchange().createWriteFailure(e);
       }
+    }
+
+    @Override
+    public void recordGeneratedRows(int rowCount) {
+      inputs.countRows(rowCount);
     }
 
     @Override

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +58,10 @@ final class BatchInputs implements AutoCloseable {
   private final Map<Integer, StageExchange> producers = new HashMap<>();
 
   private boolean isPrefetching;
-  private long rowCount;
+
+  /** The heartbeat thread reads it. */
+  private final AtomicLong rowCount = new AtomicLong();
+
   private long scanBytes;
 
   BatchInputs(
@@ -114,7 +118,11 @@ final class BatchInputs implements AutoCloseable {
   }
 
   long getRowCount() {
-    return rowCount;
+    return rowCount.get();
+  }
+
+  void countRows(int count) {
+    rowCount.lazySet(rowCount.getPlain() + count);
   }
 
   /** Returns the batch's share of the size of the scanned files, before any pruning of columns. */
@@ -226,7 +234,7 @@ final class BatchInputs implements AutoCloseable {
     public @Nullable Page readPage(int taskIndex) {
       cancellationCheck.run();
       Page page = input.readPage(taskIndex);
-      rowCount += page == null ? 0 : page.rowCount();
+      countRows(page == null ? 0 : page.rowCount());
       return page;
     }
 

@@ -1,20 +1,28 @@
 package io.lineal.worker;
 
-import com.sun.management.OperatingSystemMXBean;
+import io.lineal.core.ProcessCpu;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Measures CPU time for batch reports. Thread-safe. */
+/**
+ * Divides the process's CPU time among the running batches, in proportion to the time of their
+ * threads. Time between batches goes to the next ones. Thread-safe.
+ */
 final class CpuClock {
-  private record BatchThread(String jobId, long reportedNanos) {}
+  /** A heartbeat asks for every batch, and one sample serves them all. */
+  private static final long MAX_SAMPLE_AGE_NANOS = 50_000_000;
 
-  private final Map<Long, BatchThread> batchThreads = new HashMap<>();
+  private static final class Account {
+    long sampledThreadNanos;
+    long newThreadNanos;
+    long processNanos;
+  }
+
+  private final Map<Thread, Account> accounts = new HashMap<>();
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-  private final OperatingSystemMXBean system =
-      (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-  private long reportedProcessNanos;
+  private long sampleTimeNanos = System.nanoTime();
 
   long getThreadNanos() {
     return threads.getCurrentThreadCpuTime();
@@ -24,35 +32,46 @@ final class CpuClock {
     return threads.getThreadCpuTime(thread.threadId());
   }
 
-  /** Attributes the current thread to {@code jobId} until {@link #finishBatch}. */
-  synchronized void startBatch(String jobId) {
-    batchThreads.put(Thread.currentThread().threadId(), new BatchThread(jobId, getThreadNanos()));
+  void discardIdleTime() {
+    var _ = ProcessCpu.takeNanos();
+  }
+
+  /** Charges the current thread until {@link #finishBatch}. */
+  synchronized void startBatch() {
+    Account account = new Account();
+    account.sampledThreadNanos = getThreadNanos();
+    accounts.put(Thread.currentThread(), account);
   }
 
   synchronized void finishBatch() {
-    batchThreads.remove(Thread.currentThread().threadId());
+    accounts.remove(Thread.currentThread());
   }
 
-  /**
-   * Returns the part of the process's unreported CPU time that belongs to {@code jobId}. Jobs share
-   * it in proportion to the unreported time of their batches' threads.
-   */
-  synchronized long takeProcessNanos(String jobId) {
-    long ownNanos = 0;
-    long otherNanos = 0;
-    for (Map.Entry<Long, BatchThread> entry : batchThreads.entrySet()) {
-      BatchThread thread = entry.getValue();
-      long threadNanos = threads.getThreadCpuTime(entry.getKey());
-      if (thread.jobId().equals(jobId)) {
-        ownNanos += threadNanos - thread.reportedNanos();
-        entry.setValue(new BatchThread(jobId, threadNanos));
-      } else {
-        otherNanos += threadNanos - thread.reportedNanos();
-      }
+  /** Returns the share of the batch on {@code thread} so far, or 0 if it runs none. */
+  synchronized long getProcessNanos(Thread thread) {
+    if (thread.equals(Thread.currentThread())
+        || System.nanoTime() - sampleTimeNanos > MAX_SAMPLE_AGE_NANOS) {
+      divideProcessTime();
     }
-    double share = otherNanos == 0 ? 1 : (double) ownNanos / (ownNanos + otherNanos);
-    long nanos = Math.round(share * (system.getProcessCpuTime() - reportedProcessNanos));
-    reportedProcessNanos += nanos;
-    return nanos;
+    Account account = accounts.get(thread);
+    return account == null ? 0 : account.processNanos;
+  }
+
+  private void divideProcessTime() {
+    sampleTimeNanos = System.nanoTime();
+    long totalNanos = 0;
+    for (Map.Entry<Thread, Account> entry : accounts.entrySet()) {
+      Account account = entry.getValue();
+      account.newThreadNanos =
+          Math.max(0, getThreadNanos(entry.getKey()) - account.sampledThreadNanos);
+      account.sampledThreadNanos += account.newThreadNanos;
+      totalNanos += account.newThreadNanos;
+    }
+    if (totalNanos > 0) {
+      double ratio = (double) ProcessCpu.takeNanos() / totalNanos;
+      accounts
+          .values()
+          .forEach(account -> account.processNanos += Math.round(ratio * account.newThreadNanos));
+    }
   }
 }

@@ -170,7 +170,7 @@ final class WorkerState {
   private void startJob(StartJob start) {
     if (jobs.isEmpty()) {
       // The CPU time of an idle worker belongs to no job.
-      resources.cpuClock().takeProcessNanos(start.jobId());
+      resources.cpuClock().discardIdleTime();
     }
     jobs.computeIfAbsent(
         start.jobId(),

@@ -14,20 +14,19 @@ class CpuClockTest {
   @Test
   void anIdleJobDoesNotTakeTheTimeOfABusyOne() throws Exception {
     try (ExecutorService busyThread = Executors.newSingleThreadExecutor()) {
-      clock.startBatch("idle");
-      busyThread.submit(this::startBusyBatch).get();
-
-      long idleNanos = clock.takeProcessNanos("idle");
+      clock.startBatch();
+      Thread busy = busyThread.submit(this::startBusyBatch).get();
+      long idleNanos = clock.getProcessNanos(Thread.currentThread());
       clock.finishBatch();
-
-      assertThat(clock.takeProcessNanos("busy")).isGreaterThan(idleNanos);
+      assertThat(clock.getProcessNanos(busy)).isGreaterThan(idleNanos);
     }
   }
 
-  private void startBusyBatch() {
-    clock.startBatch("busy");
+  private Thread startBusyBatch() {
+    clock.startBatch();
     while (clock.getThreadNanos() < BUSY_CPU_NANOS) {
       Thread.onSpinWait();
     }
+    return Thread.currentThread();
   }
 }

@@ -7,8 +7,10 @@ import io.lineal.cli.option.ClientOptions;
 import io.lineal.cli.option.JobOptions;
 import io.lineal.cli.option.TextFiles;
 import io.lineal.cli.output.ProgressPrinter;
+import io.lineal.cli.output.ProgressText;
 import io.lineal.cli.output.ReportFormat;
 import io.lineal.cli.output.TerminalText;
+import io.lineal.client.JobFilter;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
@@ -19,6 +21,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,6 +44,49 @@ public final class JobCommand {
       } else {
         System.out.print(text);
       }
+    }
+  }
+
+  /**
+   * The names differ from those of a job's options, which a configuration file may set for all
+   * commands.
+   */
+  static final class FilterOptions {
+    @Option(
+        names = "--state",
+        paramLabel = "STATE",
+        description = "Only jobs in this state, such as RUNNING or FAILED.")
+    @Nullable String state;
+
+    @Option(
+        names = "--with-table",
+        paramLabel = "NAME",
+        description = "Only jobs that read or write this table.")
+    @Nullable String table;
+
+    @Option(
+        names = "--with-text",
+        paramLabel = "TEXT",
+        description = "Only jobs with this text in their name, SQL, parameters, labels or error.")
+    @Nullable String text;
+
+    @Option(
+        names = "--with-label",
+        paramLabel = "KEY[=VALUE]",
+        description = "Only jobs with this label.")
+    @Nullable String label;
+
+    @Option(names = "--with-pool", paramLabel = "NAME", description = "Only jobs of this pool.")
+    @Nullable String pool;
+
+    @Option(
+        names = "--with-submitter",
+        paramLabel = "NAME",
+        description = "Only jobs of the token with this name.")
+    @Nullable String submitter;
+
+    JobFilter createFilter() {
+      return new JobFilter(JobFilter.parseState(state), table, text, label, pool, submitter);
     }
   }
 
@@ -70,13 +116,19 @@ public final class JobCommand {
     return ExitCodes.reportOutcome(status, List.of(() -> options.printStatus(status, "")));
   }
 
-  @Command(name = "status", description = "Prints a job's state and stages.")
+  @Command(
+      name = "status",
+      description = "Prints a job's state, stages, progress and running tasks.")
   void printStatus(@Parameters(paramLabel = "JOB_ID") String jobId, @Mixin CommonOptions options)
       throws IOException {
     JobStatus status = options.client.createClient().getJobStatus(jobId);
     String error =
         status.errorCode() == null ? "" : status.errorCode() + ": " + status.errorMessage() + "\n";
-    options.printStatus(status, ProgressPrinter.formatStatus(status) + error);
+    options.printStatus(
+        status,
+        ProgressText.formatMetadata(status.metadata())
+            + ProgressPrinter.formatStatus(status)
+            + error);
   }
 
   @Command(
@@ -104,16 +156,29 @@ public final class JobCommand {
               paramLabel = "JOB_ID",
               description = "Lists only jobs older than this one.")
           @Nullable String beforeJobId,
+      @Mixin FilterOptions filter,
       @Mixin CommonOptions options)
       throws IOException {
-    List<JobSummary> jobs = options.client.createClient().listJobs(limit, beforeJobId);
+    List<JobSummary> jobs =
+        options.client.createClient().listJobs(filter.createFilter(), limit, beforeJobId);
     if (options.format == ReportFormat.JSON) {
       TerminalText.printJson(jobs);
       return;
     }
     List<List<String>> rows =
         new ArrayList<>(
-            List.of(List.of("Job", "State", "Submitted", "Seconds", "Rollbacks", "Description")));
+            List.of(
+                List.of(
+                    "Job",
+                    "State",
+                    "Submitted",
+                    "Seconds",
+                    "Rollbacks",
+                    "Pool",
+                    "Progress",
+                    "Name",
+                    "Parameters",
+                    "Description")));
     for (JobSummary job : jobs) {
       rows.add(
           List.of(
@@ -122,6 +187,10 @@ public final class JobCommand {
               Instant.ofEpochMilli(job.submitTimeMillis()).toString(),
               String.format(Locale.ROOT, "%.1f", job.wallSeconds()),
               Integer.toString(job.rollbackCount()),
+              job.metadata().pool().name(),
+              job.progress() == null ? "" : ProgressText.formatEstimate(job.progress()),
+              Objects.toString(job.metadata().name(), ""),
+              ProgressText.formatAssignments(job.metadata().parameters()),
               job.description()));
     }
     System.out.print(TerminalText.formatTable(rows));

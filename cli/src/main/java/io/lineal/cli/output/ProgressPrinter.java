@@ -1,5 +1,6 @@
 package io.lineal.cli.output;
 
+import io.lineal.client.JobProgress;
 import io.lineal.client.JobStatus;
 import io.lineal.client.StageStatus;
 import io.lineal.client.TimelineEvent;
@@ -15,6 +16,7 @@ import java.util.stream.Collectors;
 public final class ProgressPrinter implements Consumer<JobStatus> {
   private static final double LINE_INTERVAL_SECONDS = 10;
   private static final int MAX_DESCRIPTION_LENGTH = 28;
+  private static final int MAX_REDRAWN_BATCH_COUNT = 3;
 
   private final boolean terminal = isTerminal();
   private final Set<TimelineEvent> printedEvents = new HashSet<>();
@@ -30,14 +32,15 @@ public final class ProgressPrinter implements Consumer<JobStatus> {
   public void accept(JobStatus status) {
     StringBuilder text = new StringBuilder(eraseStages());
     for (TimelineEvent event : status.timeline()) {
-      if (printedEvents.add(event)) {
+      // The final status reports the job's failure or cancellation.
+      if (!event.kind().equals(status.state().name()) && printedEvents.add(event)) {
         text.append(formatLine(event.seconds(), event.kind() + ": " + event.message()));
       }
     }
     if (status.state().isTerminal()) {
       text.append(formatStatus(status));
     } else if (terminal) {
-      String stages = formatStages(status);
+      String stages = formatStages(status) + formatProgress(status, MAX_REDRAWN_BATCH_COUNT);
       drawnLineCount = stages.lines().count();
       // Line wrapping is off meanwhile, because it would change the number of lines to erase.
       text.append("\033[?7l").append(stages).append("\033[?7h");
@@ -56,6 +59,7 @@ public final class ProgressPrinter implements Consumer<JobStatus> {
   /** Returns the stage table and a summary line. */
   public static String formatStatus(JobStatus status) {
     return formatStages(status)
+        + formatProgress(status, Integer.MAX_VALUE)
         + String.format(
             Locale.ROOT,
             "Job %s %s: %.2f s, %.1f CPU s, %d rollbacks%n",
@@ -64,6 +68,12 @@ public final class ProgressPrinter implements Consumer<JobStatus> {
             status.wallSeconds(),
             status.cpuSeconds(),
             status.rollbackCount());
+  }
+
+  private static String formatProgress(JobStatus status, int maxBatchCount) {
+    return status.progress() == null
+        ? ""
+        : ProgressText.formatProgress(status.progress(), maxBatchCount);
   }
 
   private static String formatStages(JobStatus status) {
@@ -98,7 +108,17 @@ public final class ProgressPrinter implements Consumer<JobStatus> {
                     "stage %d: %d/%d tasks"
                         .formatted(stage.id(), stage.completedTaskCount(), stage.taskCount()))
             .collect(Collectors.joining(", "));
-    return formatLine(status.wallSeconds(), status.state() + " " + stages);
+    JobProgress progress = status.progress();
+    return formatLine(
+        status.wallSeconds(),
+        progress == null
+            ? status.state() + " " + stages
+            : status.state()
+                + " "
+                + ProgressText.formatEstimate(progress)
+                + (stages.isEmpty() ? "" : "; " + stages)
+                + ProgressText.formatOldestBatch(progress)
+                + ProgressText.formatWait(progress));
   }
 
   private static String formatLine(double seconds, String message) {

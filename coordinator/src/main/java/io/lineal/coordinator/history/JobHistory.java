@@ -1,5 +1,9 @@
 package io.lineal.coordinator.history;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterators;
+import io.lineal.client.JobFilter;
+import io.lineal.client.JobPage;
 import io.lineal.client.JobStatus;
 import io.lineal.client.JobSummary;
 import io.lineal.coordinator.common.Futures;
@@ -13,6 +17,8 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -20,7 +26,6 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,13 +35,16 @@ import org.jspecify.annotations.Nullable;
 public final class JobHistory {
   private static final int MAX_CACHED_SUMMARY_COUNT = 10_000;
 
+  /** One step of a search in S3 then takes a few seconds, until its jobs are cached. */
+  private static final int MAX_EXAMINED_JOB_COUNT = 2000;
+
   /** A job that outlasted the retention would otherwise lose its jars while it runs. */
   private static final Duration MIN_JAR_RETENTION = Duration.ofDays(30);
 
   private final Store store;
   private final StateLayout layout;
   private final Map<String, JobRecord> unwrittenRecords = new ConcurrentHashMap<>();
-  private final Map<String, JobSummary> summaries = new ConcurrentHashMap<>();
+  private final Map<String, IndexedJob> summaries = new ConcurrentHashMap<>();
   private final NavigableSet<String> jobIds = new ConcurrentSkipListSet<>();
 
   /** A blocked file read would keep the carrier of a virtual thread. Idle threads end. */
@@ -150,20 +158,33 @@ public final class JobHistory {
   }
 
   /** Returns up to {@code limit} jobs, newest first, whose ids precede {@code beforeJobId}. */
-  public List<JobSummary> listJobs(int limit, @Nullable String beforeJobId) {
+  public JobPage searchJobs(JobFilter filter, int limit, @Nullable String beforeJobId) {
     if (!listed) {
       store.listObjects(layout.getHistoryDirectory()).stream()
           .filter(object -> StoredJson.isJsonObject(object.uri()))
           .forEach(object -> jobIds.add(parseJobId(object.uri())));
       listed = true;
     }
-    List<Future<Optional<JobSummary>>> reads =
-        (beforeJobId == null ? jobIds : jobIds.headSet(beforeJobId, false))
-            .descendingSet().stream()
-                .limit(limit)
-                .map(jobId -> readExecutor.submit(() -> findSummary(jobId)))
-                .toList();
-    return reads.stream().map(Futures::awaitResult).flatMap(Optional::stream).toList();
+    Iterator<String> remainingIds =
+        (beforeJobId == null ? jobIds : jobIds.headSet(beforeJobId, false)).descendingIterator();
+    List<JobSummary> jobs = new ArrayList<>();
+    int examinedCount = 0;
+    // One match beyond the limit shows whether another page exists.
+    while (remainingIds.hasNext() && jobs.size() <= limit) {
+      List<String> ids =
+          ImmutableList.copyOf(Iterators.limit(remainingIds, Math.max(limit + 1, examinedCount)));
+      ids.stream()
+          .map(jobId -> readExecutor.submit(() -> findMatch(jobId, filter)))
+          .toList()
+          .forEach(read -> Futures.awaitResult(read).ifPresent(jobs::add));
+      examinedCount += ids.size();
+      if (examinedCount >= MAX_EXAMINED_JOB_COUNT
+          && jobs.size() <= limit
+          && remainingIds.hasNext()) {
+        return new JobPage(jobs, ids.getLast());
+      }
+    }
+    return JobPage.limitJobs(jobs, limit, null);
   }
 
   /** Deletes the jobs, keys and jars that were written more than {@code retention} ago. */
@@ -197,19 +218,26 @@ public final class JobHistory {
     return uris;
   }
 
-  private Optional<JobSummary> findSummary(String jobId) {
-    JobSummary cached = summaries.get(jobId);
-    if (cached != null) {
-      return Optional.of(cached);
-    }
-    if (summaries.size() >= MAX_CACHED_SUMMARY_COUNT) {
+  private @Nullable JobStatus findStatus(String jobId) {
+    JobRecord job = findJob(jobId);
+    return job == null ? null : job.status();
+  }
+
+  private Optional<JobSummary> findMatch(String jobId, JobFilter filter) {
+    if (summaries.size() > MAX_CACHED_SUMMARY_COUNT) {
       summaries.clear();
     }
     try {
-      return Optional.ofNullable(findJob(jobId))
-          .map(
-              job ->
-                  summaries.computeIfAbsent(jobId, _ -> JobRecord.summarizeStatus(job.status())));
+      return Optional.ofNullable(summaries.get(jobId))
+          .or(
+              () ->
+                  Optional.ofNullable(findStatus(jobId))
+                      .map(
+                          status ->
+                              summaries.computeIfAbsent(
+                                  jobId, _ -> IndexedJob.indexStatus(status))))
+          .filter(job -> job.matchesFilter(filter, () -> findStatus(jobId)))
+          .map(IndexedJob::summary);
     } catch (LinealException e) {
       if (e.getCode() != ErrorCode.CORRUPT_INPUT) {
         throw e;

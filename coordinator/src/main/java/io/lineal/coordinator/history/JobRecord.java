@@ -6,7 +6,9 @@ import io.lineal.client.StageStatus;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.table.DataFile;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Everything that the API says about one job; history stores it as it is.
@@ -15,6 +17,10 @@ import java.util.stream.Collectors;
  */
 public record JobRecord(JobStatus status, String attachment, List<DataFile> resultFiles) {
   private static final int MAX_DESCRIPTION_LENGTH = 120;
+  private static final int MAX_SCANNED_LENGTH = 8192;
+  private static final Pattern COMMENT_OR_STRING =
+      Pattern.compile("(?s)'[^']*+'|--[^\\n\\r]*+|/\\*.*?(?:\\*/|\\z)");
+  private static final Pattern PARAMETER = Pattern.compile("\\$\\{(\\w++)}");
 
   /** Returns whether the log has only the job's outcome, so that history may have more. */
   public boolean isPartial() {
@@ -30,7 +36,7 @@ public record JobRecord(JobStatus status, String attachment, List<DataFile> resu
         status.jobId(),
         status.state(),
         status.errorCode(),
-        describeSql(status.sql()),
+        describeSql(status.sql(), status.metadata().parameters()),
         status.submitTimeMillis(),
         status.wallSeconds(),
         status.stages().stream().mapToLong(StageStatus::taskCount).sum(),
@@ -41,13 +47,22 @@ public record JobRecord(JobStatus status, String attachment, List<DataFile> resu
         status.progress() == null ? null : status.progress().removeBatches());
   }
 
-  private static String describeSql(String sql) {
+  /**
+   * Returns the start of the script on one line, without comments and with the values of its
+   * parameters.
+   */
+  private static String describeSql(String sql, Map<String, String> parameters) {
+    String code =
+        COMMENT_OR_STRING
+            .matcher(sql.substring(0, Math.min(sql.length(), MAX_SCANNED_LENGTH)))
+            .replaceAll(match -> match.group().startsWith("'") ? "$0" : " ");
     String text =
-        sql.lines()
-            .map(String::strip)
-            .filter(line -> !line.isEmpty() && !line.startsWith("--"))
-            .limit(MAX_DESCRIPTION_LENGTH)
-            .collect(Collectors.joining(" "));
-    return Texts.abbreviateText(text, MAX_DESCRIPTION_LENGTH);
+        PARAMETER
+            .matcher(code)
+            .replaceAll(
+                match ->
+                    Matcher.quoteReplacement(
+                        parameters.getOrDefault(match.group(1), match.group())));
+    return Texts.abbreviateText(text.strip().replaceAll("\\s+", " "), MAX_DESCRIPTION_LENGTH);
   }
 }

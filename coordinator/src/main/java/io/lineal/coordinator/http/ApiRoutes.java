@@ -2,6 +2,7 @@ package io.lineal.coordinator.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.lineal.client.ExplainFormat;
+import io.lineal.client.JobFilter;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.Readiness;
@@ -46,6 +47,7 @@ final class ApiRoutes {
     return List.of(
         new Route("POST", API + "/jobs", Access.TOKEN, new SubmitRoute(jobs, bodyBudget)),
         new Route("GET", API + "/jobs", Access.TOKEN, this::listJobs),
+        new Route("GET", API + "/job-search", Access.TOKEN, this::searchJobs),
         new Route("GET", JOB, Access.TOKEN, this::waitForJob),
         new Route(
             "POST",
@@ -83,12 +85,28 @@ final class ApiRoutes {
             Access.PUBLIC,
             (exchange, _) -> sendResource(exchange, "openapi.yaml")),
         new Route("GET", "/", Access.PUBLIC, this::sendIndex),
+        new Route("GET", "/ui/role", Access.PUBLIC, this::sendRole),
         new Route("GET", "/ui/{file}", Access.PUBLIC, ApiRoutes::sendResource));
   }
 
   private void listJobs(Exchange exchange, String unused) throws IOException {
     int limit = (int) exchange.getLongParameter("limit", 100, MAX_LIST_LIMIT);
-    exchange.sendJson(200, jobs.listJobs(limit, exchange.getParameter("before")));
+    exchange.sendJson(
+        200,
+        jobs.listJobs(
+            JobFilter.parseParameters(exchange::getParameter),
+            limit,
+            exchange.getParameter("before")));
+  }
+
+  private void searchJobs(Exchange exchange, String unused) throws IOException {
+    int limit = (int) exchange.getLongParameter("limit", 100, MAX_LIST_LIMIT);
+    exchange.sendJson(
+        200,
+        jobs.searchJobs(
+            JobFilter.parseParameters(exchange::getParameter),
+            limit,
+            exchange.getParameter("before")));
   }
 
   private void waitForJob(Exchange exchange, String jobId) throws IOException {
@@ -149,10 +167,25 @@ final class ApiRoutes {
     exchange.sendJson(readiness.leader() ? 200 : 503, readiness);
   }
 
+  /** Lets the page of another coordinator, which has another origin, find the leader. */
+  private void sendRole(Exchange exchange, String unused) throws IOException {
+    Readiness readiness = backend.getReadiness();
+    exchange.setHeader("Access-Control-Allow-Origin", "*");
+    exchange.sendJson(
+        200,
+        Map.of(
+            "leader",
+            readiness.leader(),
+            "cluster_id",
+            Objects.toString(readiness.clusterId(), "")));
+  }
+
   private void sendIndex(Exchange exchange, String unused) throws IOException {
     if (backend.findLeaderUrl() != null) {
       throw new LinealException(ErrorCode.NOT_LEADER, "The UI is served by the leader");
     }
+    exchange.allowConnections(
+        backend.getReadiness().coordinatorUrls().stream().map(url -> url + "/ui/role").toList());
     sendResource(exchange, "index.html");
   }
 

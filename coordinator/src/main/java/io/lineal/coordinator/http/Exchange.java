@@ -15,6 +15,7 @@ import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Objects;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
@@ -34,6 +35,7 @@ final class Exchange {
   private final OutputStream responseBody;
   private final Runnable bodyListener;
   private byte[] body = {};
+  private String contentSecurityPolicy = CONTENT_SECURITY_POLICY;
 
   /** {@code bodyListener} runs once the request's body has arrived. */
   Exchange(Request request, Response response, Runnable bodyListener) {
@@ -65,6 +67,12 @@ final class Exchange {
 
   void setHeader(String name, String value) {
     response.getHeaders().put(name, value);
+  }
+
+  /** Lets the scripts of the response's page fetch {@code urls} besides those of its own origin. */
+  void allowConnections(List<String> urls) {
+    contentSecurityPolicy =
+        CONTENT_SECURITY_POLICY + "; connect-src 'self' " + String.join(" ", urls);
   }
 
   @Nullable String getParameter(String name) {
@@ -186,6 +194,6 @@ final class Exchange {
     setHeader("Content-Type", contentType);
     setHeader("Cache-Control", "no-store");
     setHeader("X-Content-Type-Options", "nosniff");
-    setHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY);
+    setHeader("Content-Security-Policy", contentSecurityPolicy);
   }
 }

@@ -1,51 +1,54 @@
 package io.lineal.coordinator.leader;
 
-import com.sun.management.OperatingSystemMXBean;
-import io.lineal.client.ClusterStatus;
-import io.lineal.client.JobStatus;
-import java.lang.management.ManagementFactory;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.SequencedMap;
-import java.util.concurrent.ConcurrentHashMap;
+import io.lineal.core.ProcessCpu;
 
-/** Adds the coordinator's CPU time during a job to the workers' time that the scheduler reports. */
-public final class CpuMeter {
-  private static final int MAX_ENDED_JOB_COUNT = 10_000;
+/**
+ * One job's share of the coordinator's CPU time. The process's time is divided equally among the
+ * meters that are open meanwhile, and belongs to no job while none is. Thread-safe.
+ */
+public final class CpuMeter implements AutoCloseable {
+  private static final Object LOCK = new Object();
 
-  private final Map<String, Long> startNanosByJobId = new ConcurrentHashMap<>();
-  private final SequencedMap<String, Double> totalSecondsByJobId = new LinkedHashMap<>();
+  private static int openCount;
 
-  public static long readProcessCpuNanos() {
-    return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
-        .getProcessCpuTime();
-  }
+  /** What a meter would show if it had always been open. */
+  private static double nanosPerMeter;
 
-  void startJob(String jobId, long startCpuNanos) {
-    startNanosByJobId.put(jobId, startCpuNanos);
-  }
+  private final double offsetNanos;
+  private boolean closed;
+  private long nanos;
 
-  /** A worker inside this process reports this process's time, which must not count twice. */
-  synchronized void endJob(JobStatus status, List<ClusterStatus.WorkerStatus> workers) {
-    Long startNanos = startNanosByJobId.remove(status.jobId());
-    if (startNanos == null) {
-      return;
-    }
-    double ownSeconds = (readProcessCpuNanos() - startNanos) / 1e9;
-    long ownPid = ProcessHandle.current().pid();
-    boolean inProcess = !workers.isEmpty() && workers.stream().allMatch(w -> w.pid() == ownPid);
-    totalSecondsByJobId.put(
-        status.jobId(),
-        inProcess ? Math.max(ownSeconds, status.cpuSeconds()) : ownSeconds + status.cpuSeconds());
-    if (totalSecondsByJobId.size() > MAX_ENDED_JOB_COUNT) {
-      totalSecondsByJobId.pollFirstEntry();
+  public CpuMeter(long initialNanos) {
+    synchronized (LOCK) {
+      divideProcessTime(1);
+      offsetNanos = (double) initialNanos - nanosPerMeter;
     }
   }
 
-  /** Changes only the status of one of the last jobs that this term has started and ended. */
-  synchronized JobStatus addCoordinatorTime(JobStatus status) {
-    return status.withCpuSeconds(
-        totalSecondsByJobId.getOrDefault(status.jobId(), status.cpuSeconds()));
+  public long getNanos() {
+    return readMeter(false);
+  }
+
+  /** Stops the meter, which keeps its value. */
+  @Override
+  public void close() {
+    var _ = readMeter(true);
+  }
+
+  private long readMeter(boolean closes) {
+    synchronized (LOCK) {
+      if (!closed) {
+        divideProcessTime(closes ? -1 : 0);
+        nanos = Math.round(nanosPerMeter + offsetNanos);
+        closed = closes;
+      }
+      return nanos;
+    }
+  }
+
+  private static void divideProcessTime(int openCountChange) {
+    long processNanos = ProcessCpu.takeNanos();
+    nanosPerMeter += openCount == 0 ? 0 : (double) processNanos / openCount;
+    openCount += openCountChange;
   }
 }

@@ -87,7 +87,8 @@ record JobOutline(
           "CheckpointChanged",
           "CheckpointingEnabled",
           "RolledBack",
-          "StallMeasured");
+          "StallMeasured",
+          "CpuMeasured");
 
   @JsonIgnoreProperties(ignoreUnknown = true)
   private record Output(@JsonProperty("@type") String type, @Nullable JsonNode target) {

@@ -58,7 +58,11 @@ public final class Leader implements AutoCloseable {
   private final TransactionTasks transactionTasks;
   private final CleanupTasks cleanupTasks;
   private final TermActivity activity = new TermActivity();
-  private final CpuMeter cpuMeter = new CpuMeter();
+  private final Map<String, Long> planningCpuNanos = new ConcurrentHashMap<>();
+
+  /** Only the event thread uses it. */
+  private final Map<String, CpuMeter> cpuMeters = new HashMap<>();
+
   private final JobAdmission admission = new JobAdmission(this::readLogUsage);
   private final AtomicLong lastRequestId = new AtomicLong();
   private final Map<Long, CompletableFuture<Command.Reply>> replies = new ConcurrentHashMap<>();
@@ -73,6 +77,11 @@ public final class Leader implements AutoCloseable {
     this.loopExecutor = term.createExecutor("leader", 3);
     this.historyExecutor = term.createExecutor("history", 4);
     this.scheduler = scheduler;
+    scheduler.setCoordinatorCpu(
+        jobId ->
+            cpuMeters
+                .computeIfAbsent(jobId, _ -> new CpuMeter(planningCpuNanos.getOrDefault(jobId, 0L)))
+                .getNanos());
     this.rejectedEntries = context.rejectedEntries();
     this.history = new JobHistory(context.store(), context.layout());
     this.events = new EventLoop(scheduler, context.metrics(), activity);
@@ -108,7 +117,7 @@ public final class Leader implements AutoCloseable {
 
   /** Starts a term that has no workers, and so can only end jobs. */
   public void startLoops() {
-    startLoop(() -> events.runLoop(epoch, logWriter, this::executeCommand));
+    startLoop(this::runEventLoop);
     startLoop(logWriter::runLoop);
     startLoop(splitManifests::runSweeps);
   }
@@ -178,10 +187,10 @@ public final class Leader implements AutoCloseable {
   /**
    * Returns once the job is durable, with its id or that of an earlier job with the same key.
    *
+   * @param cpuMeter has the planning's time, and is closed once the job's own meter continues it
    * @param admissionListener runs when the job can no longer be refused, before it is logged
    */
-  public String submitJob(
-      JobSubmission plannedJob, long startCpuNanos, Runnable admissionListener) {
+  public String submitJob(JobSubmission plannedJob, CpuMeter cpuMeter, Runnable admissionListener) {
     activity.recordActivity();
     StoredSplits splits = StoredSplits.extractManifests(plannedJob);
     JobSubmission submission = splits.job();
@@ -193,12 +202,15 @@ public final class Leader implements AutoCloseable {
           () -> {
             admissionListener.run();
             cleanupTasks.addSubmittedJob(submission.jobId());
-            cpuMeter.startJob(submission.jobId(), startCpuNanos);
+            cpuMeter.close();
+            planningCpuNanos.put(submission.jobId(), cpuMeter.getNanos());
             Command.Reply reply =
                 sendRequest(requestId -> new Event.SubmitJob(requestId, submission));
+
             return Objects.requireNonNull(reply.jobId());
           });
     } finally {
+      planningCpuNanos.remove(submission.jobId());
       admission.releaseJob(submission.jobId());
     }
   }
@@ -248,6 +260,10 @@ public final class Leader implements AutoCloseable {
             streamRunningJobIds(state)
                 .map(jobId -> Objects.requireNonNull(state.findJobStatus(jobId, nowMillis)))
                 .toList());
+  }
+
+  public List<ClusterStatus.LostWorker> listLostWorkers() {
+    return runQuery((state, _) -> state.getLostWorkers());
   }
 
   public List<ClusterStatus.WorkerStatus> listWorkers() {
@@ -335,7 +351,7 @@ public final class Leader implements AutoCloseable {
   private void announceJobEnd(EndedJob job) {
     String jobId = job.status().jobId();
     transactionTasks.removeJob(jobId);
-    cpuMeter.endJob(job.status(), scheduler.getWorkerStatuses());
+    Optional.ofNullable(cpuMeters.remove(jobId)).ifPresent(CpuMeter::close);
     history.addJob(createRecord(job));
     splitManifests.handleJobEnd(jobId);
     CompletableFuture<Boolean> end = jobEnds.remove(jobId);
@@ -355,9 +371,16 @@ public final class Leader implements AutoCloseable {
     }
   }
 
-  private JobRecord createRecord(EndedJob job) {
-    return new JobRecord(
-        cpuMeter.addCoordinatorTime(job.status()), job.attachment(), job.resultFiles());
+  private void runEventLoop() throws InterruptedException {
+    try {
+      events.runLoop(epoch, logWriter, this::executeCommand);
+    } finally {
+      cpuMeters.values().forEach(CpuMeter::close);
+    }
+  }
+
+  private static JobRecord createRecord(EndedJob job) {
+    return new JobRecord(job.status(), job.attachment(), job.resultFiles());
   }
 
   private static Stream<String> streamRunningJobIds(Scheduler state) {

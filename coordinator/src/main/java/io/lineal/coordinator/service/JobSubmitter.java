@@ -122,9 +122,18 @@ final class JobSubmitter {
   /** The leader is needed only after planning, during which a standalone term is still starting. */
   private JobRecord planAndSubmit(
       JobRequest request, SessionState session, Supplier<Leader> leaderSupplier) {
+    try (CpuMeter cpuMeter = new CpuMeter(0)) {
+      return planAndSubmit(request, session, cpuMeter, leaderSupplier);
+    }
+  }
+
+  private JobRecord planAndSubmit(
+      JobRequest request,
+      SessionState session,
+      CpuMeter cpuMeter,
+      Supplier<Leader> leaderSupplier) {
     Cancellation.checkCancelled();
     Instant submitTime = Instant.now();
-    long startCpuNanos = CpuMeter.readProcessCpuNanos();
     List<String> jarUris =
         request.jars().stream()
             .map(jar -> UserJars.pinJar(context.store(), context.layout(), jar))
@@ -159,11 +168,7 @@ final class JobSubmitter {
       }
       case EarlierTransactions.Run(JobPlan plan) ->
           submitPlan(
-              request,
-              planner.pinVolumes(request, plan),
-              submitTime,
-              startCpuNanos,
-              leaderSupplier);
+              request, planner.pinVolumes(request, plan), submitTime, cpuMeter, leaderSupplier);
     };
   }
 
@@ -171,7 +176,7 @@ final class JobSubmitter {
       JobRequest request,
       JobPlan plan,
       Instant submitTime,
-      long startCpuNanos,
+      CpuMeter cpuMeter,
       Supplier<Leader> leaderSupplier) {
     JobAttachment attachment =
         JobAttachment.describePlan(
@@ -190,7 +195,7 @@ final class JobSubmitter {
     String jobId =
         leader.submitJob(
             submission,
-            startCpuNanos,
+            cpuMeter,
             () -> {
               Cancellation.checkCancelled();
               if (submission.submissionKey() != null) {

@@ -2,10 +2,13 @@ package io.lineal.coordinator.service;
 
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.ExplainFormat;
+import io.lineal.client.JobFilter;
+import io.lineal.client.JobPage;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobStatus;
 import io.lineal.client.JobSummary;
 import io.lineal.coordinator.common.CoordinatorConfig;
+import io.lineal.coordinator.history.IndexedJob;
 import io.lineal.coordinator.history.JobRecord;
 import io.lineal.coordinator.leader.Leader;
 import io.lineal.coordinator.leader.LeaderContext;
@@ -159,16 +162,27 @@ public final class LocalJobService implements SessionJobService {
   }
 
   @Override
-  public List<JobSummary> listJobs(int limit, @Nullable String beforeJobId) {
+  public JobPage searchJobs(JobFilter filter, int limit, @Nullable String beforeJobId) {
     Leader leader = leadership.getLeader();
     NavigableMap<String, JobSummary> jobs = new TreeMap<>();
-    leader.listRunningJobs().forEach(job -> jobs.put(job.jobId(), JobRecord.summarizeStatus(job)));
-    leader
-        .getHistory()
-        .listJobs(limit, beforeJobId)
-        .forEach(job -> jobs.putIfAbsent(job.jobId(), job));
-    return (beforeJobId == null ? jobs : jobs.headMap(beforeJobId, false))
-        .descendingMap().values().stream().limit(limit).toList();
+    for (JobStatus status : leader.listRunningJobs()) {
+      IndexedJob job = IndexedJob.indexStatus(status);
+      if ((beforeJobId == null || status.jobId().compareTo(beforeJobId) < 0)
+          && job.matchesFilter(filter, () -> status)) {
+        jobs.put(status.jobId(), job.summary());
+      }
+    }
+    JobPage ended =
+        filter.state() != null && !filter.state().isTerminal()
+            ? new JobPage(List.of(), null)
+            : leader.getHistory().searchJobs(filter, limit, beforeJobId);
+    ended.jobs().forEach(job -> jobs.putIfAbsent(job.jobId(), job));
+    String nextBefore = ended.nextBefore();
+    return JobPage.limitJobs(
+        List.copyOf(
+            (nextBefore == null ? jobs : jobs.tailMap(nextBefore, true)).descendingMap().values()),
+        limit,
+        nextBefore);
   }
 
   @Override
@@ -190,7 +204,10 @@ public final class LocalJobService implements SessionJobService {
   public ClusterStatus getClusterStatus() {
     Leader leader = leadership.getLeader();
     return new ClusterStatus(
-        leader.getEpoch(), leadership.listCoordinators(), leader.listWorkers());
+        leader.getEpoch(),
+        leadership.listCoordinators(),
+        leader.listWorkers(),
+        leader.listLostWorkers());
   }
 
   private JobRecord getJob(String jobId) {

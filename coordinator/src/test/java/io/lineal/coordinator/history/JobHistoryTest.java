@@ -3,6 +3,7 @@ package io.lineal.coordinator.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.client.JobFilter;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.client.JobSummary;
@@ -41,13 +42,15 @@ class JobHistoryTest {
     }
     String newJobId = storeJob(2, "new");
     JobHistory history = new JobHistory(store, layout);
-    assertThat(history.listJobs(10, null))
+    assertThat(history.searchJobs(JobFilter.ALL, 10, null).jobs())
         .extracting(JobSummary::jobId)
         .containsExactly(newJobId, oldJobId);
 
     history.expireObjects(Duration.ofDays(1));
 
-    assertThat(history.listJobs(10, null)).extracting(JobSummary::jobId).containsExactly(newJobId);
+    assertThat(history.searchJobs(JobFilter.ALL, 10, null).jobs())
+        .extracting(JobSummary::jobId)
+        .containsExactly(newJobId);
     assertThat(history.findJobByKey("old")).isNull();
     assertThat(history.findJobByKey("new").status().jobId()).isEqualTo(newJobId);
     assertThat(store.listObjects(layout.rootUri())).hasSize(2);
@@ -73,7 +76,9 @@ class JobHistoryTest {
     String jobId = storeJob(2, null);
     JobHistory history = new JobHistory(store, layout);
 
-    assertThat(history.listJobs(10, null)).extracting(JobSummary::jobId).containsExactly(jobId);
+    assertThat(history.searchJobs(JobFilter.ALL, 10, null).jobs())
+        .extracting(JobSummary::jobId)
+        .containsExactly(jobId);
     assertThatThrownBy(() -> history.findJobByKey("damaged")).hasMessageContaining(damagedJobId);
   }
 
@@ -110,11 +115,13 @@ class JobHistoryTest {
     String jobId = JobIds.generateJobId(Instant.EPOCH);
     JobHistory history = new JobHistory(store, layout);
     history.persistJob(createRecord(jobId, JobState.CANCELLED, "key"));
-    assertThat(history.listJobs(1, null).getFirst().state()).isEqualTo(JobState.CANCELLED);
+    assertThat(history.searchJobs(JobFilter.ALL, 1, null).jobs().getFirst().state())
+        .isEqualTo(JobState.CANCELLED);
 
     history.persistJob(createRecord(jobId, JobState.SUCCEEDED, "key"));
 
-    assertThat(history.listJobs(1, null).getFirst().state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(history.searchJobs(JobFilter.ALL, 1, null).jobs().getFirst().state())
+        .isEqualTo(JobState.SUCCEEDED);
     assertThat(new JobHistory(store, layout).findJobByKey("key").status().state())
         .isEqualTo(JobState.SUCCEEDED);
   }

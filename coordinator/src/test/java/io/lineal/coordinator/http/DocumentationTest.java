@@ -6,6 +6,7 @@ import io.lineal.client.ApiError;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.ErrorPosition;
 import io.lineal.client.JobMetadata;
+import io.lineal.client.JobPage;
 import io.lineal.client.JobProgress;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobStatus;
@@ -78,6 +79,10 @@ class DocumentationTest {
         Field.class,
         DataType.class,
         JobSummary.class,
+        JobPage.class,
+        StageStatus.RepeatedWork.class,
+        ClusterStatus.LostWorker.class,
+        ClusterStatus.RunningStage.class,
         ClusterStatus.class,
         ClusterStatus.CoordinatorStatus.class,
         ClusterStatus.WorkerStatus.class,

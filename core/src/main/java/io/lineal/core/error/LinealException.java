@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 /** A failure with a stable code. Callers never wrap it, so its type reaches the scheduler (F17). */
 public class LinealException extends RuntimeException {
   private final ErrorCode code;
+  private transient ErrorSite site = ErrorSite.NONE;
 
   public LinealException(ErrorCode code, String message) {
     this(code, message, null);
@@ -17,5 +18,17 @@ public class LinealException extends RuntimeException {
 
   public ErrorCode getCode() {
     return code;
+  }
+
+  public ErrorSite getSite() {
+    return site;
+  }
+
+  /**
+   * Sets the site unless it has one, so that the innermost expression is named. Returns this error.
+   */
+  public LinealException attributeTo(ErrorSite enclosingSite) {
+    site = site.orElse(enclosingSite);
+    return this;
   }
 }

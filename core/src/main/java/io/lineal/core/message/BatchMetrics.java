@@ -5,8 +5,8 @@ package io.lineal.core.message;
  *
  * @param wallNanos from the start of the execution, without its time in the queue
  * @param cpuNanos of the thread that ran the batch
- * @param processCpuNanos of the whole worker process (compilation, garbage collection, serving)
- *     since its previous batch report, or since it was last idle
+ * @param processCpuNanos its share of the whole worker process's time, which includes compilation,
+ *     garbage collection and serving
  * @param outputBytes the stored size of the segment or of the data files
  * @param checkpointReadCount the segments that were read from their copy in the store
  */

@@ -11,13 +11,26 @@ import org.jspecify.annotations.Nullable;
  * @param stepCount the pages that its operators have handled
  * @param waits its oldest unfinished fetches
  * @param storeWait the server of the store on which it has been blocked longest
+ * @param processCpuNanos as in {@link BatchMetrics}
  */
 public record BatchProgress(
     ExecutionId executionId,
     long cpuNanos,
     long stepCount,
     List<SourceWait> waits,
-    @Nullable StoreWait storeWait) {
+    @Nullable StoreWait storeWait,
+    long processCpuNanos,
+    long inputRowCount) {
+
+  public BatchProgress(
+      ExecutionId executionId,
+      long cpuNanos,
+      long stepCount,
+      List<SourceWait> waits,
+      @Nullable StoreWait storeWait) {
+    this(executionId, cpuNanos, stepCount, waits, storeWait, cpuNanos, 0);
+  }
+
   public BatchProgress(
       ExecutionId executionId, long cpuNanos, long stepCount, List<SourceWait> waits) {
     this(executionId, cpuNanos, stepCount, waits, null);

@@ -1,6 +1,7 @@
 package io.lineal.core.message;
 
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.ErrorSite;
 import io.lineal.core.table.OutputFiles;
 import io.lineal.core.task.TaskResults;
 import java.util.List;
@@ -68,8 +69,13 @@ public sealed interface WorkerMessage {
    * copies seem damaged. The leader retries the latter once the input is repaired, so a reader does
    * not wait for that. The output bytes of {@code metrics} are those of its incomplete segment.
    */
-  record BatchFailed(BatchId batch, ErrorCode code, String message, BatchMetrics metrics)
-      implements WorkerMessage {}
+  record BatchFailed(
+      BatchId batch, ErrorCode code, String message, BatchMetrics metrics, ErrorSite site)
+      implements WorkerMessage {
+    public BatchFailed(BatchId batch, ErrorCode code, String message, BatchMetrics metrics) {
+      this(batch, code, message, metrics, ErrorSite.NONE);
+    }
+  }
 
   /** Why one copy of a segment could not be read. An unavailable store is none of these. */
   enum FetchError {

@@ -1,5 +1,6 @@
 package io.lineal.core.plan;
 
+import io.lineal.core.error.ErrorSite;
 import io.lineal.core.type.DataType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,4 +17,14 @@ public record AggregateCall(
     List<Integer> arguments,
     List<DataType> argumentTypes,
     @Nullable Integer filterColumn,
-    DataType type) {}
+    DataType type,
+    ErrorSite site) {
+  public AggregateCall(
+      String function,
+      List<Integer> arguments,
+      List<DataType> argumentTypes,
+      @Nullable Integer filterColumn,
+      DataType type) {
+    this(function, arguments, argumentTypes, filterColumn, type, ErrorSite.NONE);
+  }
+}

@@ -1,5 +1,6 @@
 package io.lineal.core.plan;
 
+import io.lineal.core.error.ErrorSite;
 import io.lineal.core.type.DataType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,20 @@ public sealed interface Expression {
    *
    * @param callId set only for a volatile call, so that two such calls are never equal
    */
-  record Call(String function, List<Expression> arguments, DataType type, @Nullable CallId callId)
-      implements Expression {}
+  record Call(
+      String function,
+      List<Expression> arguments,
+      DataType type,
+      @Nullable CallId callId,
+      ErrorSite site)
+      implements Expression {
+    public Call(
+        String function, List<Expression> arguments, DataType type, @Nullable CallId callId) {
+      this(function, arguments, type, callId, ErrorSite.NONE);
+    }
+
+    public Call withArguments(List<Expression> newArguments) {
+      return new Call(function, newArguments, type, callId, site);
+    }
+  }
 }

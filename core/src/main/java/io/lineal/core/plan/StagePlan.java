@@ -1,5 +1,6 @@
 package io.lineal.core.plan;
 
+import io.lineal.core.error.ErrorSite;
 import java.util.List;
 
 /**
@@ -10,6 +11,8 @@ import java.util.List;
  * @param commitGroup the number of COMMIT statements before the first use of the stage; it starts
  *     only after all earlier groups are published
  * @param estimatedBytes the estimated uncompressed size of all rows that the stage reads
+ * @param estimatedSourceRowCount the rows that it reads from tables or generates
+ * @param site the start of the first statement whose output needs the stage
  */
 public record StagePlan(
     int id,
@@ -23,4 +26,38 @@ public record StagePlan(
     Determinism effectiveDeterminism,
     List<Origin> origins,
     List<Origin> inheritedOrigins,
-    long estimatedBytes) {}
+    long estimatedBytes,
+    long estimatedSourceRowCount,
+    ErrorSite site) {
+
+  /** Describes a stage that no script has produced. */
+  public StagePlan(
+      int id,
+      String description,
+      PlanNode root,
+      int taskCount,
+      List<StageInput> inputs,
+      StageOutput output,
+      int commitGroup,
+      Determinism determinism,
+      Determinism effectiveDeterminism,
+      List<Origin> origins,
+      List<Origin> inheritedOrigins,
+      long estimatedBytes) {
+    this(
+        id,
+        description,
+        root,
+        taskCount,
+        inputs,
+        output,
+        commitGroup,
+        determinism,
+        effectiveDeterminism,
+        origins,
+        inheritedOrigins,
+        estimatedBytes,
+        0,
+        ErrorSite.NONE);
+  }
+}

@@ -42,6 +42,9 @@ public interface BatchContext {
   /** Returns a directory that the worker deletes when the batch ends. */
   Path getSpillDirectory();
 
+  /** Adds rows that no input has delivered to the input rows in the batch's metrics. */
+  default void recordGeneratedRows(int rowCount) {}
+
   /** Adds to the spilled bytes in the batch's metrics. */
   default void recordSpilledBytes(long byteCount) {}
 

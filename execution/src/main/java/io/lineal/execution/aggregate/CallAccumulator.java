@@ -19,8 +19,12 @@ final class CallAccumulator {
 
   CallAccumulator(BatchResources resources, AggregateCall call) {
     this.call = call;
-    accumulator = resources.createAccumulator(call.function(), call.argumentTypes());
-    converter = resources.createAccumulator(call.function(), call.argumentTypes());
+    accumulator =
+        new ErrorSiteAccumulator(
+            resources.createAccumulator(call.function(), call.argumentTypes()), call.site());
+    converter =
+        new ErrorSiteAccumulator(
+            resources.createAccumulator(call.function(), call.argumentTypes()), call.site());
   }
 
   Accumulator getAccumulator() {

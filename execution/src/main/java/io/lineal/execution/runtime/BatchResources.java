@@ -136,6 +136,10 @@ public final class BatchResources implements AutoCloseable {
     inputs.forEach(TaskInput::finishReading);
   }
 
+  public void recordGeneratedRows(int rowCount) {
+    context.recordGeneratedRows(rowCount);
+  }
+
   public void checkCancelled() {
     context.checkCancelled();
   }

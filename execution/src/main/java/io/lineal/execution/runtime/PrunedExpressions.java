@@ -38,9 +38,7 @@ public record PrunedExpressions(List<Integer> columns, List<Expression> expressi
       case Expression.ColumnReference(int index, DataType type) ->
           new Expression.ColumnReference(columns.indexOf(index), type);
       case Expression.Literal literal -> literal;
-      case Expression.Call call ->
-          new Expression.Call(
-              call.function(), remapAll(call.arguments(), columns), call.type(), call.callId());
+      case Expression.Call call -> call.withArguments(remapAll(call.arguments(), columns));
     };
   }
 }

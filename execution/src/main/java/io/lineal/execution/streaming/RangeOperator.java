@@ -38,6 +38,7 @@ public final class RangeOperator implements Operator {
 
   private Page createPage(int rowCount) {
     resources.checkCancelled();
+    resources.recordGeneratedRows(rowCount);
     long[] values = new long[rowCount];
     long first = node.start() + nextIndex * node.step();
     for (int i = 0; i < rowCount; i++) {

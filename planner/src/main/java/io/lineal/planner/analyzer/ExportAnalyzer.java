@@ -4,6 +4,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.ExportFormat;
 import io.lineal.core.table.Metastore;
@@ -23,7 +24,7 @@ import java.util.Objects;
 
 /** Plans INSERT OVERWRITE DIRECTORY as a write of the table that stages the directory's files. */
 final class ExportAnalyzer {
-  private record Export(Relation rows, TableTarget target) {}
+  private record Export(Relation rows, TableTarget target, SourcePosition position) {}
 
   private final QueryContext context;
   private final List<Export> exports = new ArrayList<>();
@@ -61,7 +62,9 @@ final class ExportAnalyzer {
     if (existingAction.equals("replace") || !directories.hasFiles(path)) {
       exports.add(
           new Export(
-              rows, directories.planExport(path, WriteAnalyzer.getStorableFields(rows), format)));
+              rows,
+              directories.planExport(path, WriteAnalyzer.getStorableFields(rows), format),
+              SqlErrors.getPosition(statement.keyword())));
     } else if (existingAction.equals("error")) {
       throw SqlErrors.createInvalid(
           statement.keyword(), "The directory %s exists and is not empty".formatted(path));
@@ -77,7 +80,8 @@ final class ExportAnalyzer {
                 export.rows().plan(),
                 export.rows().getColumns(),
                 new StageOutput.TableWrite(export.target()),
-                lastCommitGroup));
+                lastCommitGroup,
+                export.position()));
   }
 
   private Expression formatJson(Relation rows) {

@@ -76,6 +76,11 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
   }
 
   private Expression analyzeSyntax(SqlNode node) {
+    return Expressions.attributeCalls(
+        translateSyntax(node), context.source().findSite(SqlErrors.getPosition(node)));
+  }
+
+  private Expression translateSyntax(SqlNode node) {
     if (node instanceof SqlIdentifier identifier) {
       return resolveIdentifier(identifier);
     }

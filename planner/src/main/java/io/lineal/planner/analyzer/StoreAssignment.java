@@ -55,7 +55,10 @@ final class StoreAssignment {
             "Column '%s' has type %s, but the query gives %s, whose fields would be stored by position; list the fields in the table's order"
                 .formatted(field.name(), field.type(), columns.get(i).type()));
       }
-      Expression value = convertValue(columns.get(i), field, target, context.factory());
+      Expression value =
+          Expressions.attributeCalls(
+              convertValue(columns.get(i), field, target, context.factory()),
+              context.source().findSite(SqlErrors.getPosition(node)));
       columns.set(i, context.registry().assignColumn(value, assignments));
     }
     return Relation.create(Plans.addColumns(query.plan(), assignments), names, columns);

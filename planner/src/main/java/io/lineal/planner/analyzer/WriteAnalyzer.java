@@ -1,6 +1,7 @@
 package io.lineal.planner.analyzer;
 
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.settings.SqlSettings.PartitionOverwriteMode;
 import io.lineal.core.table.Catalog;
@@ -52,6 +53,9 @@ final class WriteAnalyzer {
 
   /** By key, the last write of each table that exists, with the table's current layout. */
   private final Map<String, PendingWrite> lastWrites = new HashMap<>();
+
+  /** By key and commit group, the table's name in the last statement that writes it. */
+  private final Map<List<Object>, SourcePosition> positions = new HashMap<>();
 
   private final WriteTargets targets;
   private final TableDependencies dependencies;
@@ -285,6 +289,7 @@ final class WriteAnalyzer {
       TableTarget target,
       boolean removesAllRows,
       @Nullable Relation content) {
+    positions.put(List.of(Namespace.getKey(name), commitGroup), SqlErrors.getPosition(name));
     boolean isVisible = !target.branch().isStaged();
     if (isVisible) {
       context.namespace().setTableContent(name, content);
@@ -363,7 +368,11 @@ final class WriteAnalyzer {
             .withMode(write.target().mode(), readByJob)
             .withBase(describeBase(tableName, readByJob || dependencies.isEverRead(tableName)));
     return new QueryOutput(
-        input.plan(), input.getColumns(), new StageOutput.TableWrite(target), write.commitGroup());
+        input.plan(),
+        input.getColumns(),
+        new StageOutput.TableWrite(target),
+        write.commitGroup(),
+        positions.getOrDefault(List.of(write.key(), write.commitGroup()), SourcePosition.NONE));
   }
 
   /** Returns the fields of {@code relation}, with STRING for an untyped NULL. */

@@ -1,5 +1,6 @@
 package io.lineal.planner.logical;
 
+import io.lineal.core.error.ErrorSite;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
@@ -205,8 +206,21 @@ public final class Expressions {
 
   public static Expression mapArguments(Expression expression, UnaryOperator<Expression> mapping) {
     return expression instanceof Call call
+        ? call.withArguments(Lists.map(call.arguments(), mapping))
+        : expression;
+  }
+
+  /**
+   * Gives {@code site} to the outermost calls that have none, such as an operator's implicit casts.
+   */
+  public static Expression attributeCalls(Expression expression, ErrorSite site) {
+    return expression instanceof Call call && site.isKnown() && !call.site().isKnown()
         ? new Call(
-            call.function(), Lists.map(call.arguments(), mapping), call.type(), call.callId())
+            call.function(),
+            Lists.map(call.arguments(), argument -> attributeCalls(argument, site)),
+            call.type(),
+            call.callId(),
+            site)
         : expression;
   }
 

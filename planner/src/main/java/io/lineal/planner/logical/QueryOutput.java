@@ -1,6 +1,7 @@
 package io.lineal.planner.logical;
 
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.plan.StageOutput;
 import java.util.List;
 
@@ -9,10 +10,20 @@ import java.util.List;
  *
  * @param columns the columns of {@code plan} in the order of the destination's schema
  * @param commitGroup the number of earlier COMMIT statements
+ * @param position within the statement; NONE stands for the script's last statement
  */
 public record QueryOutput(
-    LogicalNode plan, List<ColumnReference> columns, StageOutput destination, int commitGroup) {
+    LogicalNode plan,
+    List<ColumnReference> columns,
+    StageOutput destination,
+    int commitGroup,
+    SourcePosition position) {
+  public QueryOutput(
+      LogicalNode plan, List<ColumnReference> columns, StageOutput destination, int commitGroup) {
+    this(plan, columns, destination, commitGroup, SourcePosition.NONE);
+  }
+
   public QueryOutput withPlan(LogicalNode newPlan) {
-    return new QueryOutput(newPlan, columns, destination, commitGroup);
+    return new QueryOutput(newPlan, columns, destination, commitGroup, position);
   }
 }

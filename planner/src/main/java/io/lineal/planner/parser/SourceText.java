@@ -1,22 +1,29 @@
 package io.lineal.planner.parser;
 
+import io.lineal.core.error.ErrorSite;
 import io.lineal.core.plan.CallId;
 import io.lineal.core.plan.SourcePosition;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.StringJoiner;
 import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
 
 /** The text of a script, addressed by line and column. */
 public final class SourceText {
   private final String sql;
   private final List<String> lines;
+  private final int scriptLineCount;
+  private @Nullable List<SourcePosition> statementStarts;
   private final IdentityHashMap<SqlNode, Integer> callOrdinals = new IdentityHashMap<>();
 
   public SourceText(String sql) {
     this.sql = sql;
     lines = new ArrayList<>(sql.lines().toList());
+    scriptLineCount = lines.size();
   }
 
   /** Returns the script without any appended text. */
@@ -51,5 +58,43 @@ public final class SourceText {
       text.add(line.substring(start, end).strip());
     }
     return text.toString();
+  }
+
+  /** Returns the site of a span, which is unknown if that is not in the script. */
+  public ErrorSite findSite(SourcePosition span) {
+    return span.line() < 1 || span.line() > scriptLineCount
+        ? ErrorSite.NONE
+        : createSite(countStatementsUpTo(span), span);
+  }
+
+  /**
+   * Returns the first token of the statement that contains {@code span}, or else of the last one.
+   */
+  public ErrorSite findStatementSite(SourcePosition span) {
+    int statement =
+        findSite(span).isKnown() ? countStatementsUpTo(span) : getStatementStarts().size();
+    return statement == 0
+        ? ErrorSite.NONE
+        : createSite(statement, getStatementStarts().get(statement - 1));
+  }
+
+  private static ErrorSite createSite(int statement, SourcePosition span) {
+    return new ErrorSite(statement, span.line(), span.column(), span.endLine(), span.endColumn());
+  }
+
+  private int countStatementsUpTo(SourcePosition span) {
+    int index =
+        Collections.binarySearch(
+            getStatementStarts(),
+            span,
+            Comparator.comparingInt(SourcePosition::line).thenComparingInt(SourcePosition::column));
+    return index >= 0 ? index + 1 : -index - 1;
+  }
+
+  private List<SourcePosition> getStatementStarts() {
+    if (statementStarts == null) {
+      statementStarts = TokenSource.listStatementStarts(sql);
+    }
+    return statementStarts;
   }
 }

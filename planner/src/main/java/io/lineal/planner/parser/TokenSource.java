@@ -28,14 +28,10 @@ final class TokenSource extends SparkGrammarTokenManager {
   private int nextIndex;
 
   TokenSource(String sql, Map<String, String> parameters) {
-    // One buffer for the whole script; a byte order mark becomes a space.
-    super(
-        new SimpleCharStream(
-            new StringReader(sql.replaceFirst("^\\uFEFF", " ")), 1, 1, sql.length() + 2),
-        BQID);
+    super(createStream(sql), BQID);
     this.parameters = parameters;
     text = new TokenText(sql);
-    input_stream.setTabSize(1);
+
     do {
       Token token = readToken();
       if (SetStatements.isStart(token, tokens)) {
@@ -53,6 +49,32 @@ final class TokenSource extends SparkGrammarTokenManager {
     for (int i = 1; i < tokens.size(); i++) {
       tokens.get(i - 1).next = tokens.get(i);
     }
+  }
+
+  /** Uses one buffer for the whole script. A byte order mark becomes a space. */
+  private static SimpleCharStream createStream(String sql) {
+    SimpleCharStream stream =
+        new SimpleCharStream(
+            new StringReader(sql.replaceFirst("^\\uFEFF", " ")), 1, 1, sql.length() + 2);
+    stream.setTabSize(1);
+    return stream;
+  }
+
+  /**
+   * Returns the first token of each statement of a valid script, skipped SET statements included.
+   */
+  static List<SourcePosition> listStatementStarts(String sql) {
+    SparkGrammarTokenManager lexer = new SparkGrammarTokenManager(createStream(sql), BQID);
+    List<SourcePosition> starts = new ArrayList<>();
+    int previousKind = SEMICOLON;
+    for (Token token = lexer.getNextToken(); token.kind != EOF; token = lexer.getNextToken()) {
+      if (previousKind == SEMICOLON && token.kind != SEMICOLON) {
+        starts.add(
+            new SourcePosition(token.beginLine, token.beginColumn, token.endLine, token.endColumn));
+      }
+      previousKind = token.kind;
+    }
+    return starts;
   }
 
   @Override

@@ -92,11 +92,11 @@ record AggregatePlanner(StageContext context) {
     return addOperator(shuffled, aggregate, PlanNode.Mode.FINAL, calls, aggregate.getColumns());
   }
 
-  static Fragment addAggregate(Fragment input, Aggregate aggregate, PlanNode.Mode mode) {
+  Fragment addAggregate(Fragment input, Aggregate aggregate, PlanNode.Mode mode) {
     return addOperator(input, aggregate, mode, bindCalls(input, aggregate), aggregate.getColumns());
   }
 
-  private static List<AggregateCall> bindCalls(Fragment input, Aggregate aggregate) {
+  private List<AggregateCall> bindCalls(Fragment input, Aggregate aggregate) {
     return Lists.map(
         aggregate.aggregations(),
         call ->
@@ -106,14 +106,15 @@ record AggregatePlanner(StageContext context) {
                 call.filter() == null ? null : Fragment.getIndex(call.filter(), input.columns())));
   }
 
-  private static AggregateCall createCall(
+  private AggregateCall createCall(
       Aggregation call, List<Integer> arguments, @Nullable Integer filter) {
     return new AggregateCall(
         call.signature().name(),
         arguments,
         call.signature().argumentTypes(),
         filter,
-        call.column().type());
+        call.column().type(),
+        context.source().findSite(call.position()));
   }
 
   private static Fragment addOperator(

@@ -106,14 +106,18 @@ record Fragment(
   }
 
   Fragment addStep(String step) {
-    return addTraits(new StageTraits(List.of(step), List.of(), List.of(), 0));
+    return addTraits(new StageTraits(List.of(step), List.of(), List.of(), 0, 0));
   }
 
   /** Records that the operator at {@code position} depends on the arrival order of its rows. */
   Fragment addOrderSensitivity(SourcePosition position, String prefix) {
     return addTraits(
         new StageTraits(
-            List.of(), List.of(new StageTraits.OrderSensitivity(position, prefix)), List.of(), 0));
+            List.of(),
+            List.of(new StageTraits.OrderSensitivity(position, prefix)),
+            List.of(),
+            0,
+            0));
   }
 
   Fragment addFilter(Expression predicate) {

@@ -84,7 +84,8 @@ record FrequentKeyPlanner(StageContext context) {
             .factory()
             .createAggregation(context.registry(), "count", List.of(), null, SourcePosition.NONE);
     Fragment frequentKeys =
-        AggregatePlanner.addAggregate(
+        new AggregatePlanner(context)
+            .addAggregate(
                 context.graph().shuffleByHash(sample, List.of(), size),
                 new Aggregate(sample.toPlaceholder(), keys, List.of(count)),
                 PlanNode.Mode.COMPLETE)

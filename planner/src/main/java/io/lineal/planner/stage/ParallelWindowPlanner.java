@@ -133,8 +133,8 @@ record ParallelWindowPlanner(StageContext context, Window window) {
 
   private Fragment aggregateInTask(
       Fragment rows, List<ColumnReference> keys, List<Aggregation> calls) {
-    return AggregatePlanner.addAggregate(
-        rows, new Aggregate(window.input(), keys, calls), PlanNode.Mode.COMPLETE);
+    return new AggregatePlanner(context)
+        .addAggregate(rows, new Aggregate(window.input(), keys, calls), PlanNode.Mode.COMPLETE);
   }
 
   private static Fragment addTaskIndex(Fragment input, ColumnReference column) {

@@ -180,7 +180,7 @@ final class ScanPlanner {
     return input
         .withRoot(node, columns)
         .withDistribution(Distribution.ARBITRARY)
-        .addTraits(StageTraits.createForInput(List.of(), context.estimateSize(scan).getByteCount()))
+        .addTraits(StageTraits.createForSource(context.estimateSize(scan)))
         .addStep("look up " + scan.name())
         .selectColumns(lookup.columns());
   }

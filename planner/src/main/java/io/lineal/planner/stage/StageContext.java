@@ -7,6 +7,7 @@ import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.parser.SourceText;
 import io.lineal.planner.statistics.Estimate;
 import io.lineal.planner.statistics.Estimator;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.function.BiFunction;
  *     partitioned
  */
 record StageContext(
+    SourceText source,
     ColumnRegistry registry,
     ExpressionFactory factory,
     Estimator estimator,
@@ -39,7 +41,7 @@ record StageContext(
   }
 
   Fragment createSource(PlanNode node, LogicalNode plan, TaskCount taskCount) {
-    StageTraits traits = StageTraits.createForInput(List.of(), estimateSize(plan).getByteCount());
+    StageTraits traits = StageTraits.createForSource(estimateSize(plan));
     graph.addSourceBytes(traits.inputBytes());
     return new Fragment(node, plan.getColumns(), Distribution.ARBITRARY, taskCount, traits);
   }

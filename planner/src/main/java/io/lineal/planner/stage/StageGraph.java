@@ -1,6 +1,7 @@
 package io.lineal.planner.stage;
 
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.ErrorSite;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Origin;
@@ -40,12 +41,14 @@ final class StageGraph {
       String name,
       Supplier<StageOutput> output,
       List<PlanNode> sampleReads,
-      int commitGroup) {}
+      int commitGroup,
+      ErrorSite site) {}
 
   private final Settings settings;
   private final TaskSizing sizing;
   private final List<Draft> drafts = new ArrayList<>();
   private int commitGroup;
+  private ErrorSite site = ErrorSite.NONE;
   private double shuffledBytes;
   private double sortCost;
   private double sourceBytes;
@@ -55,7 +58,8 @@ final class StageGraph {
     this.sizing = sizing;
   }
 
-  void setCommitGroup(int commitGroup) {
+  void startOutput(int commitGroup, ErrorSite site) {
+    this.site = site;
     this.commitGroup = commitGroup;
   }
 
@@ -79,7 +83,7 @@ final class StageGraph {
   }
 
   void addOutputStage(Fragment fragment, StageOutput output) {
-    addDraft(new Draft(fragment, "", () -> output, List.of(), commitGroup));
+    addDraft(new Draft(fragment, "", () -> output, List.of(), commitGroup, site));
   }
 
   /**
@@ -144,7 +148,8 @@ final class StageGraph {
             name,
             () -> new StageOutput.Shuffle(partitioning.apply(taskCount.resolveCount(settings))),
             sampleReads,
-            commitGroup));
+            commitGroup,
+            site));
     double byteCount = size.rowCount() * size.getRowWidth(producer.columns());
     shuffledBytes += byteCount;
     addSortCost(producer, size);
@@ -235,7 +240,9 @@ final class StageGraph {
               DeterminismAnalysis.findWorstClass(Lists.concat(origins, inherited)),
               origins,
               inherited,
-              (long) fragment.traits().inputBytes()));
+              (long) fragment.traits().inputBytes(),
+              (long) fragment.traits().sourceRowCount(),
+              draft.site()));
     }
     return stages;
   }

@@ -77,7 +77,7 @@ public final class StagePlanner {
     Lists.concat(roots, Lists.map(Plans.listSharedPlans(roots), SharedPlan::getPlan))
         .forEach(plan -> sharedKeys.collectKeys(plan, createContext()));
     for (QueryOutput output : outputs) {
-      graph.setCommitGroup(output.commitGroup());
+      graph.startOutput(output.commitGroup(), source.findStatementSite(output.position()));
       graph.addOutputStage(
           new OutputPlanner(createContext()).planOutput(output), output.destination());
     }
@@ -91,6 +91,7 @@ public final class StagePlanner {
 
   private StageContext createContext() {
     return new StageContext(
+        source,
         registry,
         factory,
         estimator,

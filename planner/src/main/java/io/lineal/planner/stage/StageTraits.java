@@ -3,6 +3,7 @@ package io.lineal.planner.stage;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.SourcePosition;
 import io.lineal.planner.logical.Lists;
+import io.lineal.planner.statistics.Estimate;
 import java.util.List;
 
 /**
@@ -15,12 +16,17 @@ record StageTraits(
     List<String> steps,
     List<OrderSensitivity> orderSensitivities,
     List<ColumnReference> inputColumns,
-    double inputBytes) {
+    double inputBytes,
+    double sourceRowCount) {
   /** An operator; {@code prefix} and the text at {@code position} name it. */
   record OrderSensitivity(SourcePosition position, String prefix) {}
 
   static StageTraits createForInput(List<ColumnReference> inputColumns, double inputBytes) {
-    return new StageTraits(List.of(), List.of(), inputColumns, inputBytes);
+    return new StageTraits(List.of(), List.of(), inputColumns, inputBytes, 0);
+  }
+
+  static StageTraits createForSource(Estimate size) {
+    return new StageTraits(List.of(), List.of(), List.of(), size.getByteCount(), size.rowCount());
   }
 
   StageTraits combine(StageTraits other) {
@@ -28,6 +34,7 @@ record StageTraits(
         Lists.concat(steps, other.steps),
         Lists.concat(orderSensitivities, other.orderSensitivities),
         Lists.concat(inputColumns, other.inputColumns),
-        inputBytes + other.inputBytes);
+        inputBytes + other.inputBytes,
+        sourceRowCount + other.sourceRowCount);
   }
 }

@@ -88,6 +88,9 @@ public sealed interface LogRecord {
   @JsonIgnoreProperties({"new_tasks", "repairs"}) // Fields of version 3.
   record StallMeasured(String jobId, long stallMillis, int termCount) implements LogRecord {}
 
+  /** The job's CPU time beyond that of its accepted batches, which replaces an earlier value. */
+  record CpuMeasured(String jobId, long unacceptedNanos) implements LogRecord {}
+
   record TimelineExtended(String jobId, TimelineEvent event) implements LogRecord {}
 
   /**

@@ -317,7 +317,7 @@ public final class Speculator {
 
   private static void announceAlternative(StageRun run, Execution delayed, String action) {
     Worker worker = delayed.getWorker();
-    run.job.countSpeculativeBatch(run.stage.getId());
+    run.job.counters.countSpeculativeBatch(run.stage.getId());
     run.job.addTimelineEvent(
         TimelineKind.SPECULATION,
         run.stage.getId(),

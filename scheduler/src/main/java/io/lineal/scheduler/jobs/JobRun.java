@@ -2,7 +2,6 @@ package io.lineal.scheduler.jobs;
 
 import io.lineal.client.TimelineEvent;
 import io.lineal.core.error.ErrorCode;
-import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.settings.RecoverySettings;
 import io.lineal.core.table.JobLayout;
@@ -14,11 +13,9 @@ import io.lineal.scheduler.effects.Outbox;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.state.DurableJob;
 import io.lineal.scheduler.status.JobStatusFactory;
-import io.lineal.scheduler.status.StageActivity;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -26,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +34,9 @@ public final class JobRun {
   public final Channel channel;
   public final WorkerExclusions exclusions;
   public final ProgressTimeout progressTimeout;
+  public final JobCpu cpu;
+  public final FailureSites failureSites;
+  public final StageCounters counters;
   public final RecoverySettings.CheckpointMode checkpointMode;
   public final RecoverySettings.CheckpointTarget checkpointTarget;
 
@@ -94,9 +95,6 @@ public final class JobRun {
   private final Consumer<JobRun> changeListener;
   private final CoordinatorMessage.StartJob startMessage;
   private final @Nullable StageRun[] runs;
-  private final BatchMetrics[] discardedMetrics;
-  private final int[] speculativeBatchCounts;
-  private final int[] restoreCounts;
   private final Map<TimelineKind, Integer> timelineCounts = new EnumMap<>(TimelineKind.class);
 
   /** The repairs since the job last processed new rows. */
@@ -108,6 +106,7 @@ public final class JobRun {
       WorkerPool pool,
       DurableJob state,
       long planBytes,
+      LongSupplier coordinatorCpuNanos,
       Consumer<JobRun> changeListener) {
     this.outbox = outbox;
     this.timers = timers;
@@ -120,6 +119,9 @@ public final class JobRun {
     this.checkpointMode = state.getSetting(RecoverySettings.CHECKPOINT);
     this.checkpointTarget = state.getSetting(RecoverySettings.CHECKPOINT_TARGET);
     this.progressTimeout = new ProgressTimeout(outbox, timers, state);
+    this.cpu = new JobCpu(state, outbox, coordinatorCpuNanos);
+    this.failureSites = new FailureSites(state);
+    this.counters = new StageCounters(state.getStages().size());
     JobSubmission submission = state.getSubmission();
     this.startMessage =
         new CoordinatorMessage.StartJob(
@@ -127,12 +129,7 @@ public final class JobRun {
             submission.plan(),
             submission.rootUri(),
             JobLayout.listCheckpointDirectories(submission.rootUri(), getId()));
-    int size = state.getStages().size() + 1;
-    this.runs = new StageRun[size];
-    this.discardedMetrics = new BatchMetrics[size];
-    this.speculativeBatchCounts = new int[size];
-    this.restoreCounts = new int[size];
-    Arrays.fill(discardedMetrics, BatchMetrics.ZERO);
+    this.runs = new StageRun[state.getStages().size() + 1];
   }
 
   public String getId() {
@@ -231,30 +228,9 @@ public final class JobRun {
     }
   }
 
-  void addDiscardedMetrics(int stageId, BatchMetrics metrics) {
-    discardedMetrics[stageId] = discardedMetrics[stageId].add(metrics);
-  }
-
-  public void countSpeculativeBatch(int stageId) {
-    speculativeBatchCounts[stageId]++;
-  }
-
-  public void countRestore(int stageId) {
-    restoreCounts[stageId]++;
-  }
-
   public JobStatusFactory createStatusFactory() {
-    return new JobStatusFactory(state, this::getActivity);
-  }
-
-  private StageActivity getActivity(int stageId) {
-    StageRun run = runs[stageId];
-    return new StageActivity(
-        run == null ? 0 : run.claims.getClaimedTaskCount(),
-        run == null ? 0 : run.getMissingTaskCount(),
-        speculativeBatchCounts[stageId],
-        restoreCounts[stageId],
-        discardedMetrics[stageId]);
+    return new JobStatusFactory(
+        state, cpu.getTotalNanos(), stageId -> counters.createActivity(stageId, runs[stageId]));
   }
 
   /** Records that an earlier leader ran the job, whose workers have yet to register. */

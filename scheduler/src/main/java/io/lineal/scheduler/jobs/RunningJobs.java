@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class RunningJobs {
   private final SchedulerConfig config;
   private final ToLongFunction<JobSubmission> planSizer;
+  private final ToLongFunction<String> coordinatorCpu;
   private final Outbox outbox;
   private final Timers timers;
   private final WorkerPool workers;
@@ -34,11 +35,13 @@ public final class RunningJobs {
   public RunningJobs(
       SchedulerConfig config,
       ToLongFunction<JobSubmission> planSizer,
+      ToLongFunction<String> coordinatorCpu,
       Outbox outbox,
       Timers timers,
       WorkerPool workers) {
     this.planSizer = planSizer;
     this.config = config;
+    this.coordinatorCpu = coordinatorCpu;
     this.outbox = outbox;
     this.timers = timers;
     this.workers = workers;
@@ -46,7 +49,15 @@ public final class RunningJobs {
 
   public JobRun addJob(DurableJob state) {
     long planBytes = planSizer.applyAsLong(state.getSubmission());
-    JobRun job = new JobRun(outbox, timers, workers, state, planBytes, changedJobs::add);
+    JobRun job =
+        new JobRun(
+            outbox,
+            timers,
+            workers,
+            state,
+            planBytes,
+            () -> coordinatorCpu.applyAsLong(state.getId()),
+            changedJobs::add);
     jobs.put(job.getId(), job);
     job.markChanged();
     return job;
@@ -71,6 +82,14 @@ public final class RunningJobs {
 
   public @Nullable JobRun findJob(String jobId) {
     return jobs.get(jobId);
+  }
+
+  /** Charges a finished execution to its job, whether or not it will be accepted. */
+  public void recordReport(BatchId batch, BatchMetrics metrics) {
+    JobRun job = jobs.get(batch.stage().jobId());
+    if (job != null) {
+      job.cpu.recordReport(batch.executionId(), metrics);
+    }
   }
 
   public Collection<JobRun> getJobs() {
@@ -123,7 +142,7 @@ public final class RunningJobs {
     }
     JobRun job = jobs.get(attempt.jobId());
     if (job != null) {
-      job.addDiscardedMetrics(attempt.stageId(), metrics);
+      job.counters.addDiscardedMetrics(attempt.stageId(), metrics);
       job.markLateWritesPossible();
     }
   }

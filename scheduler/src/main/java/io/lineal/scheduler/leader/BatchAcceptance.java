@@ -125,7 +125,7 @@ final class BatchAcceptance {
     if (run != null) {
       reports.recordPeerCopy(run, copy);
       if (copy.source() == null) {
-        run.job.countRestore(run.stage.getId());
+        run.job.counters.countRestore(run.stage.getId());
       }
     }
   }

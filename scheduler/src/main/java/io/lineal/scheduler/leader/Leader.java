@@ -85,6 +85,7 @@ public final class Leader {
   public Leader(
       SchedulerConfig config,
       ToLongFunction<JobSubmission> planSizer,
+      ToLongFunction<String> coordinatorCpu,
       JobTable jobTable,
       long epoch,
       long nowMillis) {
@@ -96,7 +97,7 @@ public final class Leader {
     workers = new WorkerPool(timers::getNowMillis);
     detector = new FailureDetector(config, timers::getNowMillis);
     CopySpeeds copySpeeds = new CopySpeeds(nowMillis);
-    jobs = new RunningJobs(config, planSizer, outbox, timers, workers);
+    jobs = new RunningJobs(config, planSizer, coordinatorCpu, outbox, timers, workers);
     replicas = new ReplicaMap(timers, jobs);
     peerCopies = new PeerCopies(timers, workers, jobs, replicas);
     scopes = new CheckpointScopes(config, timers, workers, jobs, replicas, copySpeeds);
@@ -250,6 +251,7 @@ public final class Leader {
       retention.forgetExpiredJobs();
       for (JobRun job : List.copyOf(jobs.getJobs())) {
         job.exclusions.removeExpiredEntries();
+        job.cpu.logUnacceptedTime();
         if (!lifecycle.tryStopOverdueJob(job)) {
           lifecycle.checkProgress(job, waitingJobs.contains(job));
         }
@@ -280,6 +282,7 @@ public final class Leader {
       case WorkerMessage.BatchSucceeded success -> {
         Execution execution = findRunningExecution(worker, success.batch());
         if (execution != null) {
+          jobs.recordReport(success.batch(), success.metrics());
           backoffs.recordSuccess(worker);
           acceptance.handleSuccess(execution, success);
         }
@@ -287,6 +290,11 @@ public final class Leader {
       case WorkerMessage.BatchFailed failure -> {
         Execution execution = findRunningExecution(worker, failure.batch());
         if (execution != null) {
+          jobs.recordReport(failure.batch(), failure.metrics());
+          StageRun run = jobs.findCurrentRun(failure.batch().stage());
+          if (run != null && !execution.isCancelled()) {
+            run.job.failureSites.recordFailure(failure.code(), run.stage.getId(), failure.site());
+          }
           failures.handleFailure(execution, failure.code(), failure.message(), failure.metrics());
         }
       }
@@ -326,6 +334,7 @@ public final class Leader {
           && progress.stepCount() > execution.getStepCount()) {
         run.job.progressTimeout.recordLastingProgress();
       }
+      run.job.cpu.recordProgress(progress.executionId(), progress.processCpuNanos());
       run.recordProgress(execution, progress);
       slowSources.recordWaits(run, execution);
     }

@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets one job at a time commit to a table, in the order of arrival. If the jobs of one leader
@@ -42,6 +43,14 @@ final class CommitQueue {
       }
     }
     return true;
+  }
+
+  @Nullable String findBlockingJobId(JobRun job) {
+    return locksByTable.values().stream()
+        .filter(lock -> lock.waiters().contains(job))
+        .map(lock -> lock.holder().getId())
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns whether {@code job} waits for a job that is held up by a table it does not need. */

@@ -1,5 +1,6 @@
 package io.lineal.scheduler.lineage;
 
+import io.lineal.client.ErrorPosition;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.client.Pool;
@@ -19,10 +20,12 @@ import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.scheduler.effects.IdAllocator;
 import io.lineal.scheduler.effects.Outbox;
 import io.lineal.scheduler.effects.Timers;
+import io.lineal.scheduler.jobs.FailureSites;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.scheduler.jobs.TimelineKind;
+import io.lineal.scheduler.progress.ProgressFactory;
 import io.lineal.scheduler.replicas.CheckpointScopes;
 import io.lineal.scheduler.replicas.ReplicaMap;
 import io.lineal.scheduler.state.DurableJob;
@@ -55,6 +58,7 @@ public final class JobLifecycle {
   private final Cleanup cleanup;
   private final JobRetention retention;
   final CommitQueue commitQueue = new CommitQueue();
+  private final ProgressFactory progressFactory;
 
   /** The last running status of each job whose end is not durable yet. */
   private final Map<String, JobStatus> endingStatuses = new HashMap<>();
@@ -82,6 +86,7 @@ public final class JobLifecycle {
     this.scopes = scopes;
     this.cleanup = cleanup;
     this.retention = retention;
+    progressFactory = new ProgressFactory(workers, commitQueue::findBlockingJobId);
   }
 
   public void submitJob(Event.SubmitJob event) {
@@ -274,12 +279,19 @@ public final class JobLifecycle {
         getCommits(job).stream()
             .map(commit -> commit.tableName() + " (snapshot " + commit.snapshotId() + ")")
             .collect(Collectors.joining(", "));
+    FailureSites.LocatedError error =
+        job.failureSites.locateError(
+            code,
+            published.isEmpty()
+                ? message
+                : message + " Tables already published: " + published + ".");
     job.markLateWritesPossible();
     endJob(
         job,
         code == ErrorCode.CANCELLED ? JobState.CANCELLED : JobState.FAILED,
         code,
-        published.isEmpty() ? message : message + " Tables already published: " + published + ".",
+        error.message(),
+        error.position(),
         List.of());
   }
 
@@ -295,6 +307,7 @@ public final class JobLifecycle {
         JobState.SUCCEEDED,
         null,
         null,
+        null,
         procedureFiles.isEmpty() ? resultFiles : procedureFiles);
   }
 
@@ -303,7 +316,9 @@ public final class JobLifecycle {
       JobState state,
       @Nullable ErrorCode code,
       @Nullable String message,
+      @Nullable ErrorPosition position,
       List<DataFile> resultFiles) {
+    job.getRuns().forEach(job.counters::addRunningTime);
     job.getRuns().forEach(this::discardRun);
     long nowMillis = timers.getNowMillis();
     JobStatusFactory statusFactory = job.createStatusFactory();
@@ -311,7 +326,7 @@ public final class JobLifecycle {
 
     EndedJob ended =
         new EndedJob(
-            statusFactory.createStatus(state, code, message, nowMillis),
+            statusFactory.createFinalStatus(state, code, message, position, nowMillis),
             nowMillis,
             submission.rootUri(),
             submission.attachment(),
@@ -328,7 +343,10 @@ public final class JobLifecycle {
                 : List.copyOf(job.state.getSubmission().listTransactionUris().values()));
     LogRecord.JobEnded record =
         new LogRecord.JobEnded(job.getId(), ended, job.areLateWritesPossible());
-    endingStatuses.put(job.getId(), statusFactory.createRunningStatus(nowMillis));
+    endingStatuses.put(
+        job.getId(),
+        statusFactory.createRunningStatus(
+            progressFactory.createProgress(job, nowMillis), nowMillis));
     jobs.removeJob(job);
     commitQueue.unlockTables(job.getId());
     job.emitDecision(record);
@@ -350,7 +368,8 @@ public final class JobLifecycle {
     JobRun job = jobs.findJob(jobId);
     return job == null
         ? endingStatuses.get(jobId)
-        : job.createStatusFactory().createRunningStatus(nowMillis);
+        : job.createStatusFactory()
+            .createRunningStatus(progressFactory.createProgress(job, nowMillis), nowMillis);
   }
 
   public boolean isEnding(String jobId) {

@@ -34,6 +34,7 @@ public final class DurableJob {
   private LogRecord.@Nullable IntentLogged unresolvedIntent;
   private LogRecord.@Nullable StopRequested stopRequest;
   private LogRecord.@Nullable StallMeasured stall;
+  private LogRecord.@Nullable CpuMeasured cpu;
 
   DurableJob(LogRecord.JobSubmitted record) {
     this.submission = record.submission();
@@ -65,6 +66,12 @@ public final class DurableJob {
           records.remove(records.indexOf(stall));
         }
         stall = measured;
+      }
+      case LogRecord.CpuMeasured measured -> {
+        if (cpu != null) {
+          records.remove(records.indexOf(cpu));
+        }
+        cpu = measured;
       }
       case LogRecord.PlanDiscarded discarded -> {
         planDiscarded = true;
@@ -261,6 +268,15 @@ public final class DurableJob {
 
   public LogRecord.StallMeasured getStall() {
     return stall == null ? new LogRecord.StallMeasured(getId(), 0, 0) : stall;
+  }
+
+  public long getUnacceptedCpuNanos() {
+    return cpu == null ? 0 : cpu.unacceptedNanos();
+  }
+
+  public long getLoggedCpuNanos() {
+    return getUnacceptedCpuNanos()
+        + stages.stream().mapToLong(stage -> stage.getMetrics().processCpuNanos()).sum();
   }
 
   public int getRollbackCount() {

@@ -1,5 +1,6 @@
 package io.lineal.scheduler.state;
 
+import io.lineal.client.StageStatus.RepeatedWork.Kind;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.plan.Determinism;
@@ -8,11 +9,18 @@ import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.scheduler.api.LogRecord;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The durable state of a stage, across its attempts. */
 public final class StageState {
+  public record RepeatedWork(Kind kind, long startMillis, long endMillis) {}
+
+  private static final int MAX_REPEATED_WORK_COUNT = 20;
+
+  private final List<RepeatedWork> repeatedWork = new ArrayList<>();
   private final String jobId;
   private final StagePlan plan;
   private int attemptNumber = 1;
@@ -36,6 +44,10 @@ public final class StageState {
   void acceptBatch(LogRecord.BatchAccepted record) {
     if (getAttempt().acceptBatch(record)) {
       recomputedTaskCount += record.report().batch().tasks().getTaskCount();
+      addRepeatedWork(
+          Kind.RECOMPUTED,
+          record.timeMillis() - record.report().metrics().wallNanos() / 1_000_000,
+          record.timeMillis());
     }
     metrics = metrics.add(record.report().metrics());
   }
@@ -45,7 +57,33 @@ public final class StageState {
     attemptNumber++;
   }
 
+  /** Merges the recomputations that overlap. */
+  private void addRepeatedWork(Kind kind, long startMillis, long endMillis) {
+    boolean continuesLast =
+        kind == Kind.RECOMPUTED
+            && !repeatedWork.isEmpty()
+            && repeatedWork.getLast().kind() == kind
+            && repeatedWork.getLast().endMillis() >= startMillis;
+    repeatedWork.add(
+        new RepeatedWork(
+            kind,
+            continuesLast
+                ? Math.min(startMillis, repeatedWork.removeLast().startMillis())
+                : startMillis,
+            endMillis));
+    if (repeatedWork.size() > MAX_REPEATED_WORK_COUNT) {
+      repeatedWork.removeFirst();
+    }
+  }
+
+  public List<RepeatedWork> getRepeatedWork() {
+    return repeatedWork;
+  }
+
   void rollBack(LogRecord.RolledBack record) {
+    if (attempt != null) {
+      addRepeatedWork(Kind.DISCARDED, attempt.getStartTimeMillis(), attempt.getSealTimeMillis());
+    }
     endAttempt();
     if (record.chargedStageIds().contains(plan.id())) {
       chargedRollbackCount++;

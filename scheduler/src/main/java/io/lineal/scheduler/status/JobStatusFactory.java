@@ -1,8 +1,11 @@
 package io.lineal.scheduler.status;
 
+import io.lineal.client.ErrorPosition;
+import io.lineal.client.JobProgress;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.client.StageStatus;
+import io.lineal.client.TimelineEvent;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.plan.Determinism;
@@ -26,32 +29,50 @@ public final class JobStatusFactory {
   private static final double NANOS_PER_SECOND = 1e9;
 
   private final DurableJob job;
+  private final long cpuNanos;
   private final IntFunction<StageActivity> activities;
 
   /** {@code activities} maps a stage id to the leader's counters. */
-  public JobStatusFactory(DurableJob job, IntFunction<StageActivity> activities) {
+  public JobStatusFactory(DurableJob job, long cpuNanos, IntFunction<StageActivity> activities) {
+    this.cpuNanos = cpuNanos;
     this.job = job;
     this.activities = activities;
   }
 
-  public JobStatus createRunningStatus(long nowMillis) {
+  public JobStatus createRunningStatus(@Nullable JobProgress progress, long nowMillis) {
     return createStatus(
-        job.isPublishing() ? JobState.COMMITTING : JobState.RUNNING, null, null, nowMillis);
+        job.isPublishing() ? JobState.COMMITTING : JobState.RUNNING,
+        null,
+        null,
+        null,
+        progress,
+        nowMillis);
   }
 
-  public JobStatus createStatus(
+  public JobStatus createFinalStatus(
       JobState state,
       @Nullable ErrorCode errorCode,
       @Nullable String errorMessage,
+      @Nullable ErrorPosition errorPosition,
+      long nowMillis) {
+    return createStatus(state, errorCode, errorMessage, errorPosition, null, nowMillis);
+  }
+
+  private JobStatus createStatus(
+      JobState state,
+      @Nullable ErrorCode errorCode,
+      @Nullable String errorMessage,
+      @Nullable ErrorPosition errorPosition,
+      @Nullable JobProgress progress,
       long nowMillis) {
     List<StageStatus> stages = new ArrayList<>();
     List<JobStatus.Output> outputs = new ArrayList<>();
     List<Field> resultSchema = null;
-    long processCpuNanos = 0;
+
     for (StageState stage : job.getStages()) {
       StageActivity activity = activities.apply(stage.getId());
       BatchMetrics metrics = stage.getMetrics().add(activity.discardedMetrics());
-      processCpuNanos += metrics.processCpuNanos();
+
       stages.add(createStageStatus(stage, activity, metrics));
       TableCommit commit = stage.findCommit();
       TableTarget target = stage.findTarget();
@@ -69,6 +90,17 @@ public final class JobStatusFactory {
         resultSchema = result.fields();
       }
     }
+    List<TimelineEvent> timeline = new ArrayList<>(job.getTimeline());
+    if (errorCode != null) {
+      timeline.add(
+          new TimelineEvent(
+              getElapsedSeconds(job, nowMillis),
+              state.name(),
+              errorPosition == null ? null : errorPosition.stageId(),
+              state == JobState.CANCELLED
+                  ? "The job was cancelled."
+                  : "The job failed with " + errorCode + "."));
+    }
     JobSubmission submission = job.getSubmission();
     return new JobStatus(
         job.getId(),
@@ -79,16 +111,16 @@ public final class JobStatusFactory {
         submission.submissionKey(),
         submission.submitTimeMillis(),
         getElapsedSeconds(job, nowMillis),
-        processCpuNanos / NANOS_PER_SECOND,
+        cpuNanos / NANOS_PER_SECOND,
         job.getRollbackCount(),
         stages,
-        List.copyOf(job.getTimeline()),
+        timeline,
         outputs,
         MalformedTotals.countRowsByTable(job),
         resultSchema,
         submission.metadata(),
-        null,
-        null,
+        errorPosition,
+        progress,
         false);
   }
 
@@ -132,7 +164,15 @@ public final class JobStatusFactory {
             ? getElapsedSeconds(job, attempt.getSealTimeMillis())
             : null,
         attempt != null ? attempt.getTaskNanos().getQuantiles(NANOS_PER_SECOND) : null,
-        attempt != null ? attempt.getTaskRowCounts().getQuantiles(1) : null);
+        attempt != null ? attempt.getTaskRowCounts().getQuantiles(1) : null,
+        stage.getRepeatedWork().stream()
+            .map(
+                work ->
+                    new StageStatus.RepeatedWork(
+                        work.kind(),
+                        getElapsedSeconds(job, work.startMillis()),
+                        getElapsedSeconds(job, work.endMillis())))
+            .toList());
   }
 
   /** Differs from the planned class once the stage or an ancestor is reclassified. */

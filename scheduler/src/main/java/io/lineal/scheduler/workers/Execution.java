@@ -22,6 +22,7 @@ public final class Execution {
   private long reportTimeMillis;
   private long cpuNanos;
   private long stepCount;
+  private long inputRowCount;
   private List<BatchProgress.SourceWait> waits = List.of();
   private BatchProgress.@Nullable StoreWait storeWait;
 
@@ -94,6 +95,7 @@ public final class Execution {
   public void recordProgress(BatchProgress progress) {
     cpuNanos = progress.cpuNanos();
     stepCount = progress.stepCount();
+    inputRowCount = progress.inputRowCount();
     waits = progress.waits();
     storeWait = progress.storeWait();
   }
@@ -101,6 +103,10 @@ public final class Execution {
   /** Returns the CPU time that it had used at its worker's last heartbeat. */
   public long getCpuNanos() {
     return cpuNanos;
+  }
+
+  public long getInputRowCount() {
+    return inputRowCount;
   }
 
   public long getStepCount() {

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The leader's view of one registration of a worker. {@link WorkerPool} makes all changes of load.
@@ -81,6 +82,10 @@ public final class Worker {
 
   public WorkerAddress getAddress() {
     return address;
+  }
+
+  public String formatAddress() {
+    return address.host() + ":" + address.port();
   }
 
   public int getSlotCount() {
@@ -180,10 +185,30 @@ public final class Worker {
   public ClusterStatus.WorkerStatus createStatus(long nowMillis) {
     return new ClusterStatus.WorkerStatus(
         getId(),
-        address.host() + ":" + address.port(),
+        formatAddress(),
         pid,
         getState(nowMillis),
         slotCount,
-        Math.min(slotBatchCount, slotCount) + immediateBatchCount);
+        Math.min(slotBatchCount, slotCount) + immediateBatchCount,
+        listRunningStages(nowMillis));
+  }
+
+  /** Executions are in the order of assignment, so the first of a stage is its oldest. */
+  private List<ClusterStatus.RunningStage> listRunningStages(long nowMillis) {
+    return executions.values().stream()
+        .filter(execution -> execution.hasStarted() && execution.findReport() == null)
+        .collect(
+            Collectors.groupingBy(
+                execution -> execution.getBatch().stage(), LinkedHashMap::new, Collectors.toList()))
+        .entrySet()
+        .stream()
+        .map(
+            stage ->
+                new ClusterStatus.RunningStage(
+                    stage.getKey().jobId(),
+                    stage.getKey().stageId(),
+                    stage.getValue().size(),
+                    stage.getValue().getFirst().getAgeMillis(nowMillis) / 1000.0))
+        .toList();
   }
 }

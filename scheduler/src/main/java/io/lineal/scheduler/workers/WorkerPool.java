@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -40,7 +41,10 @@ public final class WorkerPool {
   /** How long a new process may need to load and compile its code. */
   private static final long WARM_UP_MILLIS = 30_000;
 
+  private static final int MAX_LOST_WORKER_COUNT = 100;
+
   private final LongSupplier clock;
+  private final SequencedMap<String, ClusterStatus.LostWorker> lostWorkers = new LinkedHashMap<>();
   private final Map<String, Worker> workersById = new LinkedHashMap<>();
   private final Map<Long, Worker> workersByConnection = new HashMap<>();
 
@@ -57,6 +61,7 @@ public final class WorkerPool {
   private long memoryBytes;
   private int slotCount;
   private int freeSlotCount;
+  private int eligibleSlotCount;
   private double medianSlowdown = 1;
   private boolean warm;
   private long firstRegistrationMillis;
@@ -73,6 +78,7 @@ public final class WorkerPool {
       firstRegistrationMillis = clock.getAsLong();
     }
     workersById.put(worker.getId(), worker);
+    lostWorkers.remove(worker.getId());
     workersByConnection.put(worker.getConnectionId(), worker);
     connectedWorkers.put(worker.getConnectionId(), worker);
     placement.addWorker(worker);
@@ -96,6 +102,19 @@ public final class WorkerPool {
 
   public void removeWorker(Worker worker) {
     workersById.remove(worker.getId());
+    if (!worker.hasCondition(Worker.Condition.DRAINED)) {
+      lostWorkers.putFirst(
+          worker.getId(),
+          new ClusterStatus.LostWorker(worker.getId(), worker.formatAddress(), clock.getAsLong()));
+      if (lostWorkers.size() > MAX_LOST_WORKER_COUNT) {
+        lostWorkers.pollLastEntry();
+      }
+    }
+  }
+
+  /** Returns the latest loss first. */
+  public List<ClusterStatus.LostWorker> getLostWorkers() {
+    return List.copyOf(lostWorkers.values());
   }
 
   public void setCondition(Worker worker, Worker.Condition condition, boolean present) {
@@ -185,6 +204,7 @@ public final class WorkerPool {
       eligibleWorkers.remove(oldRank);
       immediateWorkers.remove(worker);
       freeSlotCount -= oldRank.freeSlotCount();
+      eligibleSlotCount -= worker.getSlotCount();
     }
     if (worker.isEligible()) {
       Rank rank =
@@ -196,6 +216,7 @@ public final class WorkerPool {
       changedWorkers.add(worker);
       eligibleWorkers.put(rank, worker);
       freeSlotCount += rank.freeSlotCount();
+      eligibleSlotCount += worker.getSlotCount();
       if (worker.hasImmediateCapacity()) {
         immediateWorkers.add(worker);
       }
@@ -275,6 +296,11 @@ public final class WorkerPool {
   /** Returns the mean memory per slot of the connected workers. */
   public long getSlotMemoryBytes() {
     return memoryBytes / Math.max(1, slotCount);
+  }
+
+  /** Returns the slots of the workers that may get batches. */
+  public int getEligibleSlotCount() {
+    return eligibleSlotCount;
   }
 
   public int getFreeSlotCount() {

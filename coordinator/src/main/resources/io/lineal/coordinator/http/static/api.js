@@ -1,55 +1,53 @@
-const TOKEN_KEY = "lineal-token";
-const TOKEN_PARAMETER = "?token=";
+import { getToken, signIn } from "./session.js";
 
-export class ApiError extends Error {
-  constructor(statusCode, body) {
-    super(`${body.error_code}: ${body.message}`);
-    this.statusCode = statusCode;
+const TIMEOUT_MILLIS = 2500;
+const MAX_TIMEOUT_MILLIS = 60_000;
+// Behind a load balancer, each of a browser's six connections may lead to the same hung leader.
+const CONNECTION_COUNT = 6;
+let timeoutCount = 0;
+
+// The leader's answer to a request that a retry would not change.
+export class ApiError extends Error {}
+
+async function sendRequest(path, method, token) {
+  const timeoutMillis =
+    method === "GET" ? TIMEOUT_MILLIS * 2 ** Math.max(0, timeoutCount - CONNECTION_COUNT) : MAX_TIMEOUT_MILLIS;
+  try {
+    const response = await fetch(`/api/v1/${path}`, {
+      method,
+      headers: { Authorization: `Bearer ${token}` },
+      redirect: "manual",
+      cache: "no-store",
+      signal: AbortSignal.timeout(Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS)),
+    });
+    const text = await response.text();
+    timeoutCount = 0;
+    return { response, text };
+  } catch (error) {
+    timeoutCount += error.name === "TimeoutError" ? 1 : 0;
+    throw new Error(error.name === "TimeoutError" ? "it does not answer" : "it cannot be reached");
   }
-}
-
-// A sign-in link ends in "?token=" inside its fragment, which a browser sends to no server.
-export function takeTokenFromUrl() {
-  const [route, token] = location.hash.split(TOKEN_PARAMETER);
-  if (token !== undefined) {
-    sessionStorage.setItem(TOKEN_KEY, token);
-    history.replaceState(null, "", route);
-  }
-}
-
-function promptForToken() {
-  const dialog = document.getElementById("token-dialog");
-  dialog.showModal();
-  return new Promise((resolve) =>
-    dialog.addEventListener("close", () => resolve(dialog.querySelector("input").value.trim()), {
-      once: true,
-    }),
-  );
 }
 
 export async function fetchApi(path, method = "GET") {
-  const token = sessionStorage.getItem(TOKEN_KEY);
-  const response = await fetch(`/api/v1/${path}`, {
-    method,
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
-    redirect: "manual",
-  });
-  if (response.type === "opaqueredirect") {
-    // This coordinator is now a standby, which redirects the page to the leader.
-    // The leader has another origin and storage, so the token travels in the fragment.
-    history.replaceState(null, "", location.hash.split(TOKEN_PARAMETER)[0].padEnd(1, "#") + TOKEN_PARAMETER + token);
-    location.reload();
+  if (!getToken()) {
+    await signIn(false);
   }
+  const token = getToken();
+  const { response, text } = await sendRequest(path, method, token);
   if (response.status === 401) {
-    sessionStorage.removeItem(TOKEN_KEY);
-    const newToken = await promptForToken();
-    if (newToken) {
-      sessionStorage.setItem(TOKEN_KEY, newToken);
-      return fetchApi(path, method);
+    if (token === getToken()) {
+      await signIn(true);
     }
+    return fetchApi(path, method);
   }
-  if (!response.ok) {
-    throw new ApiError(response.status, await response.json());
+  const isJson = response.headers.get("Content-Type")?.startsWith("application/json");
+  if (response.ok) {
+    return isJson ? JSON.parse(text) : text;
   }
-  return response.headers.get("Content-Type").startsWith("text/") ? response.text() : response.json();
+  if (!isJson) {
+    throw new Error(response.type === "opaqueredirect" ? "it is a standby" : `HTTP status ${response.status}`);
+  }
+  const body = JSON.parse(text);
+  throw new (response.status < 500 ? ApiError : Error)(`${body.error_code}: ${body.message}`);
 }

@@ -3,6 +3,12 @@ const BYTE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
 
 export const formatCount = (count) => count.toLocaleString("en");
 
+export const formatQuantity = (count, singular, plural = `${singular}s`) =>
+  `${formatCount(count)} ${count === 1 ? singular : plural}`;
+
+export const formatAssignments = (values) =>
+  Object.entries(values).map(([name, value]) => `${name}=${value}`).join(", ");
+
 export const formatCompact = (count) => COMPACT.format(count);
 
 export const formatTime = (millis) => new Date(millis).toLocaleString("sv");

@@ -6,6 +6,8 @@ const NODE_HEIGHT = 76;
 const COLUMN_GAP = 44;
 const ROW_GAP = 22;
 const MAX_LABEL_LENGTH = 26;
+// A wider graph scrolls, because its text would be too small if it shrank to the window.
+const MAX_SHRUNK_WIDTH = 2000;
 
 // Each stage goes one column left of its earliest consumer. A stage reads only smaller ids.
 function assignColumns(stages) {
@@ -53,7 +55,7 @@ function renderEdge(producer, from, to) {
   });
 }
 
-function renderNode(stage, { x, y }) {
+function renderNode(stage, { x, y }, hasFailed) {
   const { description } = stage;
   const label =
     description.length > MAX_LABEL_LENGTH
@@ -66,16 +68,16 @@ function renderNode(stage, { x, y }) {
   const origins = [...stage.origins, ...stage.inherited_origins].map(formatOrigin);
   return createSvgElement(
     "g",
-    { class: `node ${stage.determinism}`, transform: `translate(${x} ${y})` },
+    { class: `node ${hasFailed ? "FAILED" : stage.determinism}`, transform: `translate(${x} ${y})` },
     createSvgElement("title", {}, [description, ...origins].join("\n")),
     createSvgElement("rect", { class: "fill", width: NODE_WIDTH, height: NODE_HEIGHT, rx: 8 }),
     createSvgElement("rect", {
-      class: `outline ${stage.effective_determinism} ${isInherited ? "inherited" : ""}`,
+      class: `outline ${hasFailed ? "FAILED" : stage.effective_determinism} ${isInherited ? "inherited" : ""}`,
       width: NODE_WIDTH,
       height: NODE_HEIGHT,
       rx: 8,
     }),
-    createSvgElement("text", { class: "heading", x: 12, y: 20 }, `Stage ${stage.id}`),
+    createSvgElement("text", { class: "heading", x: 12, y: 20 }, `Stage ${stage.id}${hasFailed ? " failed" : ""}`),
     stage.attempt_count > 1
       ? createSvgElement(
           "text",
@@ -84,7 +86,7 @@ function renderNode(stage, { x, y }) {
         )
       : null,
     createSvgElement("text", { x: 12, y: 37 }, label),
-    createSvgElement("text", { class: "muted", x: 12, y: 54 }, `${counts} tasks`),
+    createSvgElement("text", { class: "muted", x: 12, y: 54 }, `${counts} ${stage.task_count === 1 ? "task" : "tasks"}`),
     createSvgElement("rect", { class: "track", x: 12, y: 62, width: barWidth, height: 5, rx: 2 }),
     createSvgElement("rect", {
       class: "bar",
@@ -97,7 +99,7 @@ function renderNode(stage, { x, y }) {
   );
 }
 
-export function renderGraph(stages) {
+export function renderGraph({ stages, failedStageId }) {
   if (stages.length === 0) {
     return null;
   }
@@ -113,9 +115,9 @@ export function renderGraph(stages) {
   return [
     createSvgElement(
       "svg",
-      { class: "graph", width, height, viewBox: `-2 -2 ${width} ${height}` },
+      { class: width > MAX_SHRUNK_WIDTH ? "graph" : "graph shrinking", width, height, viewBox: `-2 -2 ${width} ${height}` },
       edges,
-      stages.map((stage) => renderNode(stage, positions.get(stage.id))),
+      stages.map((stage) => renderNode(stage, positions.get(stage.id), stage.id === failedStageId)),
     ),
     createElement(
       "p",

@@ -2,8 +2,10 @@ import { fetchApi } from "./api.js";
 import { createBadge, createCard, createElement } from "./dom.js";
 import { createRegion, createTable, createTiles } from "./dom.js";
 import { formatBytes, formatCompact, formatCount, formatOrigin } from "./format.js";
-import { formatSeconds, formatTime } from "./format.js";
+import { formatAssignments, formatQuantity, formatSeconds, formatTime } from "./format.js";
 import { renderGraph } from "./graph.js";
+import { renderProgress } from "./progress.js";
+import { SignedOutError } from "./session.js";
 import { renderSql } from "./sql.js";
 import { renderChart, renderEvents } from "./timeline.js";
 
@@ -21,8 +23,8 @@ const STAGE_COLUMNS = [
   ["Rows", (stage) => formatCompact(stage.row_count), "number"],
   ["Output", renderStageBytes, "number"],
   ["CPU", (stage) => formatSeconds(stage.cpu_seconds), "number"],
-  ["Task time p50 · p99 · max", (s) => formatQuantiles(s.task_seconds, formatSeconds), "number"],
-  ["Task rows p50 · p99 · max", (s) => formatQuantiles(s.task_rows, formatCompact), "number"],
+  ["Finished task time p50 · p99 · max", (s) => formatQuantiles(s.task_seconds, formatSeconds), "number"],
+  ["Output rows p50 · p99 · max", (s) => formatQuantiles(s.task_rows, formatCompact), "number"],
 ];
 
 function renderStageClass({ determinism, effective_determinism: effective }) {
@@ -44,14 +46,15 @@ function renderStageBytes(stage) {
 }
 
 function createPlanDisclosure(jobId) {
-  const text = createElement("pre", {});
-  const loadPlan = async (event) => {
-    if (event.target.open) {
-      text.textContent = await fetchApi(`jobs/${encodeURIComponent(jobId)}/plan`).catch(String);
-    }
-  };
+  const region = createRegion((text) => createElement("pre", {}, text));
   const summary = createElement("summary", {}, "Operators and measurements (EXPLAIN ANALYZE)");
-  return createElement("details", { ontoggle: loadPlan }, summary, text);
+  const element = createElement("details", { ontoggle: refreshPlan }, summary, region.element);
+  async function refreshPlan() {
+    if (element.open) {
+      region.updateRegion(await fetchApi(`jobs/${encodeURIComponent(jobId)}/plan`).catch(String));
+    }
+  }
+  return { element, refreshPlan };
 }
 
 function renderStageDescription(stage) {
@@ -66,23 +69,40 @@ function renderStageDescription(stage) {
 
 async function cancelJob(jobId) {
   if (confirm(`Cancel job ${jobId}?`)) {
-    await fetchApi(`jobs/${jobId}/cancel`, "POST").catch((error) => alert(error.message));
+    await fetchApi(`jobs/${jobId}/cancel`, "POST").catch((error) => {
+      if (!(error instanceof SignedOutError)) {
+        alert(`The job may not be cancelled: ${error.message}`);
+      }
+    });
   }
 }
 
-function renderHeading({ jobId, state, errorCode, errorMessage }) {
+function renderErrorLink({ statement, line, column, stage_id: stageId }) {
+  const showError = () => document.querySelector(".sql mark.FAILED")?.scrollIntoView({ block: "center" });
+  const label = `Show statement ${statement}, line ${line}, column ${column}${stageId === null ? "" : ` (stage ${stageId})`}`;
+  return createElement("button", { onclick: showError }, label);
+}
+
+function renderHeading({ job_id: jobId, state, metadata, ...job }) {
   return [
     createElement(
       "h1",
       {},
-      createElement("span", { class: "code" }, jobId),
+      metadata.name ? createElement("span", {}, metadata.name) : null,
+      createElement("span", { class: metadata.name ? "code muted" : "code" }, jobId),
       createBadge(state),
       TERMINAL_STATES.includes(state)
         ? null
         : createElement("button", { onclick: () => cancelJob(jobId) }, "Cancel job"),
     ),
     state === "FAILED"
-      ? createElement("p", { class: "error" }, createElement("b", {}, errorCode), errorMessage)
+      ? createElement(
+          "p",
+          { class: "error" },
+          createElement("b", {}, job.error_code),
+          job.error_message,
+          job.error_position ? renderErrorLink(job.error_position) : null,
+        )
       : null,
   ];
 }
@@ -95,46 +115,65 @@ function renderSummary(job) {
     ["CPU time", formatSeconds(job.cpu_seconds)],
     ["Tasks", `${formatSum("completed_task_count")} / ${formatSum("task_count")}`],
     ["Rollbacks", job.rollback_count],
-    ...job.outputs.map((output) => [
-      `Published ${output.table}`,
-      `${formatCount(output.row_count)} rows`,
-    ]),
+    ...job.outputs.map((output) => [`Published ${output.table}`, formatQuantity(output.row_count, "row")]),
   ]);
+}
+
+function renderMetadata(metadata) {
+  const { name, timeout_seconds: timeoutSeconds } = metadata.pool;
+  const fields = [
+    ["Pool", timeoutSeconds === null ? name : `${name}, timeout ${formatSeconds(timeoutSeconds)}`],
+    ["Submitter", metadata.submitter],
+    ["Parameters", formatAssignments(metadata.parameters)],
+    ["Labels", formatAssignments(metadata.labels)],
+    ["Reads", metadata.input_tables.join(", ")],
+    ["Writes", metadata.output_tables.join(", ")],
+  ];
+  return createElement(
+    "p",
+    { class: "metadata" },
+    fields
+      .filter(([, value]) => value)
+      .map(([label, value]) => createElement("span", {}, createElement("span", { class: "muted" }, `${label} `), value)),
+  );
 }
 
 export function createJobPage(jobId) {
   const heading = createRegion(renderHeading);
+  const metadata = createRegion(renderMetadata);
   const summary = createRegion(renderSummary);
+  const progress = createRegion(renderProgress);
   const graph = createRegion(renderGraph);
   const chart = createRegion(renderChart);
-  const events = createRegion(renderEvents);
+  const events = createRegion(renderEvents, "scrolling events");
   const stages = createRegion((rows) => createTable(STAGE_COLUMNS, rows, "No stages."));
+  const plan = createPlanDisclosure(jobId);
   const sql = createRegion(renderSql);
-  events.element.classList.add("events");
   const element = createElement(
     "div",
     {},
     heading.element,
+    metadata.element,
     summary.element,
+    progress.element,
     createCard("Stage graph", graph.element),
     createCard("Timeline", chart.element, events.element),
-    createCard("Stages", stages.element, createPlanDisclosure(jobId)),
+    createCard("Stages", stages.element, plan.element),
     createCard("SQL", sql.element),
   );
   const refreshPage = async () => {
     const job = await fetchApi(`jobs/${encodeURIComponent(jobId)}`);
-    heading.updateRegion({
-      jobId: job.job_id,
-      state: job.state,
-      errorCode: job.error_code,
-      errorMessage: job.error_message,
-    });
+    const errorPosition = job.error_position;
+    heading.updateRegion(job);
+    metadata.updateRegion(job.metadata);
     summary.updateRegion(job);
-    graph.updateRegion(job.stages);
+    progress.updateRegion(job.progress ?? null);
+    graph.updateRegion({ stages: job.stages, failedStageId: errorPosition?.stage_id });
     chart.updateRegion(job);
     events.updateRegion(job.timeline);
     stages.updateRegion(job.stages);
-    sql.updateRegion({ sql: job.sql, origins: job.stages.flatMap((stage) => stage.origins) });
+    sql.updateRegion({ sql: job.sql, origins: job.stages.flatMap((stage) => stage.origins), errorPosition });
+    await plan.refreshPlan();
     return TERMINAL_STATES.includes(job.state);
   };
   return { element, refreshPage };

@@ -1,42 +1,89 @@
 import { fetchApi } from "./api.js";
 import { createBadge, createCard, createElement, createProgress } from "./dom.js";
 import { createRegion, createTable } from "./dom.js";
-import { formatCount, formatSeconds, formatTime } from "./format.js";
+import { formatAssignments, formatCount, formatSeconds, formatTime } from "./format.js";
 
 const PAGE_SIZE = 50;
+const STATES = ["RUNNING", "COMMITTING", "SUCCEEDED", "FAILED", "CANCELLED"];
+const TEXT_FIELDS = [
+  ["text", "Text in name, SQL, parameters or error"],
+  ["table", "Table"],
+  ["label", "Label KEY=VALUE"],
+  ["pool", "Pool"],
+  ["submitter", "Submitter"],
+];
 
 const COLUMNS = [
   ["Job", (job) => createElement("a", { href: `#/jobs/${job.job_id}` }, job.job_id), "code"],
   ["State", (job) => createBadge(job.state)],
   ["Description", renderDescription, "wide"],
+  ["Pool", ({ metadata }) => [metadata.pool.name, createNote(metadata.submitter)]],
   ["Submitted", (job) => formatTime(job.submit_time_millis)],
-  ["Progress", (job) => createProgress(job.completed_task_count, job.task_count)],
-  ["Tasks", (job) => formatCount(job.task_count), "number"],
+  ["Progress", renderProgress],
   ["Rollbacks", (job) => formatCount(job.rollback_count), "number"],
-  ["Time", (job) => formatSeconds(job.wall_seconds), "number"],
+  ["Time", (job) => [formatSeconds(job.wall_seconds), createNote(`${formatSeconds(job.cpu_seconds)} CPU`)], "number"],
 ];
 
-function renderDescription(job) {
-  const hasFailed = job.state === "FAILED";
+const createNote = (text) => (text ? createElement("div", { class: "muted" }, text) : null);
+
+function renderDescription({ description, metadata, state, error_code: errorCode }) {
+  const notes = [
+    metadata.output_tables.length > 0 ? `writes ${metadata.output_tables.join(", ")}` : "",
+    formatAssignments(metadata.parameters),
+    formatAssignments(metadata.labels),
+  ];
   return [
-    job.description,
-    hasFailed ? createElement("div", { class: "error-code" }, job.error_code) : null,
+    metadata.name ? createElement("b", { title: description }, metadata.name) : description,
+    createNote(notes.filter(Boolean).join(" · ")),
+    state === "FAILED" ? createElement("div", { class: "error-code" }, errorCode) : null,
   ];
 }
 
-function renderJobs(jobs) {
+function renderProgress({ progress, state }) {
+  if (!progress) {
+    return state === "SUCCEEDED" ? createProgress(1, 1) : null;
+  }
+  const { fraction, remaining_seconds: seconds, wait_reason: reason } = progress;
   return [
-    createTable(COLUMNS, jobs, "No jobs. Submit one with: lineal run JOB.sql --coordinator URL"),
-    jobs.length === PAGE_SIZE
-      ? createElement("a", { class: "more", href: `#/before/${jobs.at(-1).job_id}` }, "Older jobs")
+    createProgress(fraction, 1),
+    createNote(seconds === null ? null : `${formatSeconds(seconds)} left`),
+    reason ? createElement("div", { title: progress.wait_message }, createBadge(reason)) : null,
+  ];
+}
+
+function createSearchForm(query) {
+  const submitSearch = (event) => {
+    event.preventDefault();
+    const conditions = [...new FormData(event.currentTarget)].filter(([, value]) => value.trim() !== "");
+    location.hash = conditions.length > 0 ? `#/search/${new URLSearchParams(conditions)}` : "#/jobs";
+  };
+  const states = createElement(
+    "select",
+    { name: "state", "aria-label": "State", onchange: (event) => event.target.form.requestSubmit() },
+    ["", ...STATES].map((state) => createElement("option", { value: state }, state || "Any state")),
+  );
+  states.value = query.get("state") ?? "";
+  return createElement(
+    "form",
+    { class: "search", role: "search", onsubmit: submitSearch },
+    TEXT_FIELDS.map(([name, label]) =>
+      createElement("input", { name, value: query.get(name) ?? "", placeholder: label, "aria-label": label }),
+    ),
+    states,
+    createElement("button", {}, "Search"),
+  );
+}
+
+export function createJobsPage(query) {
+  const withParameter = (name, value) => new URLSearchParams({ ...Object.fromEntries(query), [name]: value });
+  const emptyText = query.size > 0 ? "No job matches." : "No jobs. Submit one with: lineal run JOB.sql --coordinator URL";
+  const region = createRegion(({ jobs, next_before: nextBefore }) => [
+    createTable(COLUMNS, jobs, nextBefore ? "None of the latest jobs matches." : emptyText, (job) => job.job_id),
+    nextBefore
+      ? createElement("a", { class: "more", href: `#/search/${withParameter("before", nextBefore)}` }, "Older jobs")
       : null,
-  ];
-}
-
-export function createJobsPage(beforeJobId) {
-  const region = createRegion(renderJobs);
-  const cursor = beforeJobId ? `&before=${encodeURIComponent(beforeJobId)}` : "";
+  ]);
   const refreshPage = async () =>
-    region.updateRegion(await fetchApi(`jobs?limit=${PAGE_SIZE}${cursor}`));
-  return { element: createCard("Jobs", region.element), refreshPage };
+    region.updateRegion(await fetchApi(`job-search?${withParameter("limit", PAGE_SIZE)}`));
+  return { element: createCard("Jobs", createSearchForm(query), region.element), refreshPage };
 }

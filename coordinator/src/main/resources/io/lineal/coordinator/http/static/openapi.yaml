@@ -23,14 +23,39 @@ paths:
       operationId: listJobs
       summary: Lists running and ended jobs, newest first.
       parameters:
-        - { name: limit, in: query, schema: { type: integer, minimum: 0, maximum: 1000, default: 100 } }
-        - { name: before, in: query, description: The last job id of the previous page., schema: { type: string } }
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Before"
+        - $ref: "#/components/parameters/State"
+        - $ref: "#/components/parameters/Table"
+        - $ref: "#/components/parameters/Text"
+        - $ref: "#/components/parameters/Label"
+        - $ref: "#/components/parameters/Pool"
+        - $ref: "#/components/parameters/Submitter"
       responses:
         "200":
           description: One page of jobs.
           content:
             application/json:
               schema: { type: array, items: { $ref: "#/components/schemas/JobSummary" } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/job-search:
+    get:
+      operationId: searchJobs
+      summary: Like listJobs, but stops after a few thousand ended jobs, and says where to continue.
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Before"
+        - $ref: "#/components/parameters/State"
+        - $ref: "#/components/parameters/Table"
+        - $ref: "#/components/parameters/Text"
+        - $ref: "#/components/parameters/Label"
+        - $ref: "#/components/parameters/Pool"
+        - $ref: "#/components/parameters/Submitter"
+      responses:
+        "200":
+          description: One step of the search.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/JobPage" } }
         default: { $ref: "#/components/responses/Error" }
   /api/v1/jobs/{job_id}:
     get:
@@ -128,6 +153,14 @@ components:
     clientToken: { type: http, scheme: bearer }
   parameters:
     JobId: { name: job_id, in: path, required: true, schema: { type: string } }
+    Limit: { name: limit, in: query, schema: { type: integer, minimum: 0, maximum: 1000, default: 100 } }
+    Before: { name: before, in: query, description: "The last job id of the previous page, or its next_before.", schema: { type: string } }
+    State: { name: state, in: query, schema: { $ref: "#/components/schemas/JobState" } }
+    Table: { name: table, in: query, description: "A table that the job reads or writes, with or without its namespace.", schema: { type: string } }
+    Text: { name: text, in: query, description: "A part of the id, name, SQL, parameters, labels, key or error, in any case.", schema: { type: string } }
+    Label: { name: label, in: query, description: "KEY=VALUE, or KEY for any value.", schema: { type: string } }
+    Pool: { name: pool, in: query, schema: { type: string } }
+    Submitter: { name: submitter, in: query, description: The name of a token., schema: { type: string } }
   requestBodies:
     JobRequest:
       required: true
@@ -176,7 +209,7 @@ components:
         submission_key: { type: [string, "null"] }
         submit_time_millis: { type: integer, format: int64 }
         wall_seconds: { type: number }
-        cpu_seconds: { type: number, description: "Of all processes, discarded work included; the coordinator's is added at the end." }
+        cpu_seconds: { type: number, description: "Of all processes, running and discarded work included." }
         rollback_count: { type: integer }
         stages: { type: array, items: { $ref: "#/components/schemas/StageStatus" } }
         timeline: { type: array, items: { $ref: "#/components/schemas/TimelineEvent" } }
@@ -211,6 +244,8 @@ components:
         statement: { type: integer }
         line: { type: integer }
         column: { type: integer }
+        end_line: { type: integer }
+        end_column: { type: integer, description: Inclusive. }
         stage_id: { type: [integer, "null"] }
     JobProgress:
       type: [object, "null"]
@@ -265,6 +300,13 @@ components:
         end_seconds: { type: [number, "null"], description: Since submit. }
         task_seconds: { $ref: "#/components/schemas/Quantiles" }
         task_rows: { $ref: "#/components/schemas/Quantiles" }
+        repeated_work: { type: array, items: { $ref: "#/components/schemas/RepeatedWork" } }
+    RepeatedWork:
+      type: object
+      properties:
+        kind: { enum: [DISCARDED, RECOMPUTED] }
+        start_seconds: { type: number, description: Since submit. }
+        end_seconds: { type: number, description: Since submit. }
     Quantiles:
       type: [object, "null"]
       properties:
@@ -318,6 +360,11 @@ components:
         precision: { type: integer }
         scale: { type: integer }
         children: { type: array, items: { $ref: "#/components/schemas/Field" } }
+    JobPage:
+      type: object
+      properties:
+        jobs: { type: array, items: { $ref: "#/components/schemas/JobSummary" } }
+        next_before: { type: [string, "null"], description: Null at the end of the search. }
     JobSummary:
       type: object
       properties:
@@ -339,6 +386,13 @@ components:
         epoch: { type: integer, format: int64 }
         coordinators: { type: array, items: { $ref: "#/components/schemas/CoordinatorStatus" } }
         workers: { type: array, items: { $ref: "#/components/schemas/WorkerStatus" } }
+        lost_workers: { type: array, items: { $ref: "#/components/schemas/LostWorker" }, description: "The last 100, latest first." }
+    LostWorker:
+      type: object
+      properties:
+        worker_id: { type: string }
+        address: { type: string }
+        loss_time_millis: { type: integer, format: int64 }
     CoordinatorStatus:
       type: object
       properties:
@@ -354,6 +408,14 @@ components:
         state: { enum: [ACTIVE, SUSPECTED, EXCLUDED, DRAINING] }
         slot_count: { type: integer }
         running_batch_count: { type: integer }
+        running_stages: { type: array, items: { $ref: "#/components/schemas/RunningStage" } }
+    RunningStage:
+      type: object
+      properties:
+        job_id: { type: string }
+        stage_id: { type: integer }
+        batch_count: { type: integer }
+        max_age_seconds: { type: number }
     Readiness:
       type: object
       properties:
