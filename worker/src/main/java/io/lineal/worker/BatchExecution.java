@@ -74,6 +74,7 @@ final class BatchExecution {
   /** The pages that operators have handled. A batch that waits for its input counts none. */
   private final AtomicLong stepCount = new AtomicLong();
 
+  private final AtomicLong generatedRowCount = new AtomicLong();
   private final UserCodeWatchdog watchdog;
   private final StoreWaits storeWaits;
 
@@ -139,7 +140,7 @@ final class BatchExecution {
         reader.inputs.listWaits(heartbeatInterval),
         storeWaits.findLongestWait(),
         resources.cpuClock().getProcessNanos(running),
-        inputs.getRowCount());
+        inputs.getRowCount() + generatedRowCount.get());
   }
 
   /** Returns whether it has its shuffle input and is blocked. Any thread may call this. */
@@ -469,7 +470,7 @@ final class BatchExecution {
 
     @Override
     public void recordGeneratedRows(int rowCount) {
-      inputs.countRows(rowCount);
+      generatedRowCount.lazySet(generatedRowCount.getPlain() + rowCount);
     }
 
     @Override

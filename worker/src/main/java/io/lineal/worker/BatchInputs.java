@@ -121,10 +121,6 @@ final class BatchInputs implements AutoCloseable {
     return rowCount.get();
   }
 
-  void countRows(int count) {
-    rowCount.lazySet(rowCount.getPlain() + count);
-  }
-
   /** Returns the batch's share of the size of the scanned files, before any pruning of columns. */
   long getScanBytes() {
     return scanBytes;
@@ -234,7 +230,7 @@ final class BatchInputs implements AutoCloseable {
     public @Nullable Page readPage(int taskIndex) {
       cancellationCheck.run();
       Page page = input.readPage(taskIndex);
-      countRows(page == null ? 0 : page.rowCount());
+      rowCount.lazySet(rowCount.getPlain() + (page == null ? 0 : page.rowCount()));
       return page;
     }
 

@@ -42,7 +42,7 @@ public interface BatchContext {
   /** Returns a directory that the worker deletes when the batch ends. */
   Path getSpillDirectory();
 
-  /** Adds rows that no input has delivered to the input rows in the batch's metrics. */
+  /** Adds rows that no input has delivered to the input rows in the batch's progress. */
   default void recordGeneratedRows(int rowCount) {}
 
   /** Adds to the spilled bytes in the batch's metrics. */
