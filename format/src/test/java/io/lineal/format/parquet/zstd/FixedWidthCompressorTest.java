@@ -2,11 +2,7 @@ package io.lineal.format.parquet.zstd;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.github.luben.zstd.ZstdInputStream;
-import io.airlift.compress.v3.zstd.ZstdJavaDecompressor;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -14,7 +10,6 @@ import java.util.HexFormat;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-/** Two independent decoders read each frame: libzstd, and aircompressor's, which Trino uses. */
 class FixedWidthCompressorTest {
   private static final int VALUE_COUNT = 20_000;
 
@@ -98,13 +93,7 @@ class FixedWidthCompressorTest {
             width,
             frame,
             0);
-    try (InputStream content = new ZstdInputStream(new ByteArrayInputStream(frame, 0, size))) {
-      assertThat(Arrays.mismatch(content.readAllBytes(), page)).isEqualTo(-1);
-    }
-    byte[] content = new byte[page.length];
-    assertThat(new ZstdJavaDecompressor().decompress(frame, 0, size, content, 0, page.length))
-        .isEqualTo(page.length);
-    assertThat(Arrays.mismatch(content, page)).isEqualTo(-1);
+    ZstdFrames.assertDecompressesTo(Arrays.copyOf(frame, size), page);
     return size;
   }
 }
