@@ -9,18 +9,10 @@ import io.lineal.core.message.BatchProgress;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.PartitionSizes;
 import io.lineal.core.message.WorkerMessage;
-import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
-import io.lineal.core.plan.StageOutput;
-import io.lineal.core.table.DataFile;
-import io.lineal.core.table.OutputFiles;
-import io.lineal.core.table.OutputManifest;
 import io.lineal.core.table.TableScan;
-import io.lineal.core.table.TableTarget;
-import io.lineal.core.table.Volume;
 import io.lineal.core.task.BatchContext;
 import io.lineal.core.task.Cancellation;
-import io.lineal.core.task.ExecutionId;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.PageSink;
 import io.lineal.core.task.TaskInput;
@@ -28,27 +20,17 @@ import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
 import io.lineal.execution.runtime.SharedValue;
 import io.lineal.execution.runtime.SpillFile;
-import io.lineal.format.DataFileWriter;
-import io.lineal.format.export.ExportFiles;
-import io.lineal.format.output.RemovalSink;
-import io.lineal.format.parquet.write.EncodingHistory;
 import io.lineal.format.scan.ScanMemory;
 import io.lineal.shuffle.api.ExchangeSink;
 import io.lineal.shuffle.api.ExchangeSource;
-import io.lineal.shuffle.api.JobExchange;
-import io.lineal.storage.MountedStore;
-import io.lineal.storage.Store;
 import io.lineal.storage.StoreWaits;
 import io.lineal.storage.file.Deletions;
-import io.lineal.table.commit.BatchManifests;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -63,12 +45,9 @@ final class BatchExecution {
 
   private final CoordinatorMessage.RunBatch command;
   private final StageState stage;
-  private final MountCheck mountCheck;
-  private final List<Volume> volumes;
-  private final Store tableStore;
-  private final JobExchange exchange;
   private final WorkerResources resources;
   private final BatchInputs inputs;
+  private final BatchOutput output;
   private final MemoryBudget operatorBudget;
 
   /** The pages that operators have handled. A batch that waits for its input counts none. */
@@ -81,7 +60,6 @@ final class BatchExecution {
   private volatile @Nullable Thread thread;
   private volatile boolean cancelled;
   private @Nullable Context context;
-  private @Nullable ExchangeSink segmentSink;
   private @Nullable Path spillDirectory;
   private long spilledBytes;
   private long startNanos;
@@ -89,7 +67,6 @@ final class BatchExecution {
 
   BatchExecution(CoordinatorMessage.RunBatch command, JobState job, WorkerResources resources) {
     this.command = command;
-    exchange = job.getExchange();
     watchdog = new UserCodeWatchdog(job::hasEnded);
     storeWaits = new StoreWaits(resources.store());
     this.resources = resources;
@@ -101,10 +78,8 @@ final class BatchExecution {
             () -> SpillFile.createForInput(Objects.requireNonNull(context)),
             resources.memory().getFetchBudget());
     inputs = new BatchInputs(command, job, scanMemory, this::checkNotCancelled);
-    mountCheck = job.getMountCheck();
-    volumes = job.getPlan().volumes();
-    tableStore = MountedStore.guardWorkerVolumes(resources.store(), volumes);
     stage = job.acquireStage(command.batch().stage(), command.attemptStartMillis());
+    output = new BatchOutput(command, job, stage, resources);
   }
 
   BatchId getId() {
@@ -196,7 +171,7 @@ final class BatchExecution {
     try (inputs) {
       checkNotCancelled();
       resources.directory().restoreLock();
-      checkMounts();
+      output.checkMounts();
       inputs.prefetchInputs();
       return Cancellation.runWithCheck(
           this::checkNotCancelled, () -> storeWaits.recordWaits(() -> writeOutput(slotRelease)));
@@ -204,13 +179,6 @@ final class BatchExecution {
       return new BatchOutcome(createFailureReport(e), null);
     } finally {
       releaseResources();
-    }
-  }
-
-  private void checkMounts() {
-    mountCheck.checkMount();
-    if (stage.getPlan().output() instanceof StageOutput.TableWrite) {
-      volumes.forEach(mountCheck::checkVolume);
     }
   }
 
@@ -228,125 +196,16 @@ final class BatchExecution {
   }
 
   private BatchOutcome writeOutput(Runnable slotRelease) {
-    long outputBytes = resources.memory().getOutputBytes(command.immediate());
-    ExecutionId executionId = getId().executionId();
-    return switch (stage.getPlan().output()) {
-      case StageOutput.Shuffle shuffle -> writeSegment(shuffle.partitioning(), outputBytes);
-      case StageOutput.TableWrite(TableTarget target) when ExportFiles.isText(target) ->
-          writeText(new ExportFiles(tableStore, target, getOutputDirectory(), outputBytes), target);
-      case StageOutput.TableWrite write -> writeTable(write.target(), outputBytes, slotRelease);
-      case StageOutput.Discard _ -> discardRows();
-      case StageOutput.Result result ->
-          writeFiles(
-              DataFileWriter.createForResult(
-                  resources.store(),
-                  result.fields(),
-                  getOutputDirectory(),
-                  executionId,
-                  new MemoryBudget(outputBytes)),
-              slotRelease);
-    };
-  }
-
-  private BatchOutcome writeTable(TableTarget target, long memoryBytes, Runnable slotRelease) {
-    EncodingHistory history = stage.acquireEncodingHistory();
-    return writeFiles(
-        DataFileWriter.createForTable(
-            tableStore,
-            target,
-            getOutputDirectory(),
-            getId().executionId(),
-            new MemoryBudget(memoryBytes),
-            history),
-        () -> {
-          stage.releaseEncodingHistory(history);
-          slotRelease.run();
-        });
-  }
-
-  private BatchOutcome discardRows() {
-    TaskResults results = executeTasks((_, _) -> {});
+    BatchOutput.Result result = output.writeOutput(this::executeTasks, slotRelease);
+    ExchangeSink.FinishedSegment segment = result.segment();
     return new BatchOutcome(
         new WorkerMessage.BatchSucceeded(
-            getId(), results, OutputFiles.NONE, PartitionSizes.NONE, collectMetrics(0)),
-        null);
-  }
-
-  private BatchOutcome writeSegment(Partitioning partitioning, long memoryBytes) {
-    try (ExchangeSink sink =
-        exchange.openSink(getId(), stage.getPlan(), partitioning.partitionCount(), memoryBytes)) {
-      segmentSink = sink;
-      TaskResults results = executeTasks(sink);
-      ExchangeSink.FinishedSegment output = sink.finishSegment();
-      BatchMetrics metrics = collectMetrics(output.byteCount());
-      return new BatchOutcome(
-          new WorkerMessage.BatchSucceeded(
-              getId(), results, OutputFiles.NONE, output.partitionSizes(), metrics),
-          output);
-    }
-  }
-
-  private BatchOutcome writeFiles(DataFileWriter writer, Runnable slotRelease) {
-    try (writer) {
-      List<Long> removedFileKeys = new ArrayList<>();
-      TaskResults results =
-          executeTasks(
-              stage.getPlan().output() instanceof StageOutput.TableWrite(TableTarget target)
-                      && target.mode() == TableTarget.WriteMode.REWRITE
-                  ? new RemovalSink(writer, target.schema().size(), removedFileKeys::add)
-                  : writer);
-      List<DataFile> files = finishFiles(writer, slotRelease);
-      OutputFiles output =
-          stage.getPlan().output() instanceof StageOutput.TableWrite(TableTarget target)
-              ? OutputFiles.createForTable(writeManifests(target, files), removedFileKeys)
-              : OutputFiles.createForResult(files);
-      return reportFiles(results, files, output);
-    }
-  }
-
-  private BatchOutcome writeText(ExportFiles writer, TableTarget target) {
-    TaskResults results = executeTasks(writer);
-    List<DataFile> files = writer.finishFiles();
-    return reportFiles(
-        results, files, OutputFiles.createForTable(writeManifests(target, files), List.of()));
-  }
-
-  private BatchOutcome reportFiles(TaskResults results, List<DataFile> files, OutputFiles output) {
-    // If a mount has gone since the start, the files are in its mount point.
-    checkMounts();
-    BatchMetrics metrics = collectMetrics(files.stream().mapToLong(DataFile::size).sum());
-    return new BatchOutcome(
-        new WorkerMessage.BatchSucceeded(getId(), results, output, PartitionSizes.NONE, metrics),
-        null);
-  }
-
-  private List<OutputManifest> writeManifests(TableTarget target, List<DataFile> files) {
-    // A metadata directory below an empty mount point would look like the table to the leader.
-    checkMounts();
-    return BatchManifests.writeManifests(
-        tableStore, target, getId().stage().jobId(), stage.getPlan().id(), files);
-  }
-
-  /** The next batch needs the slot's memory, so the uploads move to the budget for transfers. */
-  private List<DataFile> finishFiles(DataFileWriter writer, Runnable slotRelease) {
-    long uploadBytes = writer.startUploads();
-    MemoryBudget transferBudget = resources.memory().getFetchBudget();
-    if (!transferBudget.tryReserve(uploadBytes)) {
-      List<DataFile> files = writer.finish();
-      recordUploadWaits(writer);
-      return files;
-    }
-    recordUploadWaits(writer);
-    try {
-      slotRelease.run();
-      return writer.finish();
-    } finally {
-      transferBudget.release(uploadBytes);
-    }
-  }
-
-  private void recordUploadWaits(DataFileWriter writer) {
-    stage.getUploadWaits().recordBatch(System.nanoTime() - startNanos, writer.getUploadWaitNanos());
+            getId(),
+            result.tasks(),
+            result.files(),
+            segment == null ? PartitionSizes.NONE : segment.partitionSizes(),
+            collectMetrics(result.byteCount())),
+        segment);
   }
 
   private TaskResults executeTasks(PageSink sink) {
@@ -355,10 +214,6 @@ final class BatchExecution {
     inputs.close();
     checkNotCancelled();
     return results.withMalformedCounts(inputs.listMalformedCounts());
-  }
-
-  private String getOutputDirectory() {
-    return Objects.requireNonNull(command.outputDirectory(), "outputDirectory");
   }
 
   private void checkNotCancelled() {
@@ -381,7 +236,7 @@ final class BatchExecution {
         failure instanceof LinealException
             ? String.valueOf(failure.getMessage())
             : failure.toString();
-    long outputBytes = segmentSink == null ? 0 : segmentSink.getByteCount();
+    long outputBytes = output.getSegmentBytes();
     ErrorSite site = failure instanceof LinealException typed ? typed.getSite() : ErrorSite.NONE;
     return new WorkerMessage.BatchFailed(getId(), code, message, collectMetrics(outputBytes), site);
   }
