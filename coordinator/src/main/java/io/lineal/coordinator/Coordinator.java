@@ -3,6 +3,8 @@ package io.lineal.coordinator;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.JobService;
 import io.lineal.client.Readiness;
+import io.lineal.coordinator.access.Caller;
+import io.lineal.coordinator.access.ClientTokens;
 import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.common.Threads;
@@ -44,6 +46,7 @@ public final class Coordinator implements AutoCloseable {
   private final StoreMetrics storeMetrics;
   private final LeaderContext context;
   private final ControlServer controlServer;
+  private final @Nullable ClientTokens clientTokens;
   private final @Nullable String url;
   private final Leadership leadership;
   private final SessionJobService jobService;
@@ -69,8 +72,10 @@ public final class Coordinator implements AutoCloseable {
       controlServer =
           new ControlServer(config.controlAddress(), config.workerSecurity(), config.standalone());
       closeActions.push(controlServer::close);
+      clientTokens =
+          config.http() == null ? null : new ClientTokens(config, context.coordinatorId());
       ApiServer apiServer =
-          config.http() == null ? null : new ApiServer(config.http(), context.coordinatorId());
+          config.http() == null ? null : new ApiServer(config.http(), getClientTokens());
       url = apiServer == null ? null : apiServer.getUrl();
       if (apiServer != null) {
         closeActions.push(apiServer::close);
@@ -126,6 +131,10 @@ public final class Coordinator implements AutoCloseable {
     return Objects.requireNonNull(url, "This coordinator serves no HTTP");
   }
 
+  public ClientTokens getClientTokens() {
+    return Objects.requireNonNull(clientTokens, "This coordinator serves no HTTP");
+  }
+
   public boolean isLeader() {
     return leadership.findLeader() != null;
   }
@@ -173,8 +182,8 @@ public final class Coordinator implements AutoCloseable {
     }
 
     @Override
-    public JobService getJobService() {
-      return jobService;
+    public JobService getJobService(Caller caller) {
+      return jobService.restrictToCaller(caller);
     }
 
     @Override

@@ -41,6 +41,7 @@ final class TestCluster implements AutoCloseable {
   final Path directory;
   final TransportSecurity workerSecurity;
   final TransportSecurity clientSecurity;
+  Path namedTokensFile;
   private final List<Coordinator> coordinators = new ArrayList<>();
   private final List<Worker> workers = new ArrayList<>();
   private final List<FaultyStore> stores = new ArrayList<>();
@@ -131,7 +132,8 @@ final class TestCluster implements AutoCloseable {
             checkpointUri,
             controlAddress,
             workerSecurity,
-            new CoordinatorConfig.Http(ANY_PORT, "127.0.0.1", clientSecurity, _ -> {}),
+            new CoordinatorConfig.Http(
+                ANY_PORT, "127.0.0.1", clientSecurity, namedTokensFile, _ -> {}),
             getUri("warehouse"),
             2,
             Duration.ofDays(1),

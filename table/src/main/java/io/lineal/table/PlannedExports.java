@@ -39,6 +39,7 @@ final class PlannedExports implements Metastore.Exports {
   private final Store store;
   private final PinnedTables pinnedTables;
   private final Consumer<String> writeCheck;
+  private final Consumer<String> locationCheck;
 
   /** In the job's log, the names of tables ignore letter case. */
   private final Set<String> exportUris = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
@@ -46,7 +47,12 @@ final class PlannedExports implements Metastore.Exports {
   /** The plain files that the job reads, and the tables that it writes. */
   private final List<String> usedUris = new ArrayList<>();
 
-  PlannedExports(Store store, PinnedTables pinnedTables, Consumer<String> writeCheck) {
+  PlannedExports(
+      Store store,
+      PinnedTables pinnedTables,
+      Consumer<String> writeCheck,
+      Consumer<String> locationCheck) {
+    this.locationCheck = locationCheck;
     this.store = store;
     this.pinnedTables = pinnedTables;
     this.writeCheck = writeCheck;
@@ -137,12 +143,14 @@ final class PlannedExports implements Metastore.Exports {
         null);
   }
 
-  private static String resolveUri(String directory) {
+  private String resolveUri(String directory) {
     TableDefinition.checkAbsoluteLocation(directory);
     if (directory.isBlank()) {
       throw new LinealException(ErrorCode.INVALID_ARGUMENT, "The path of the directory is empty");
     }
-    return TableLocations.resolveLinks(Uris.normalizeUri(directory));
+    String uri = Uris.normalizeUri(directory);
+    locationCheck.accept(uri);
+    return TableLocations.resolveLinks(uri);
   }
 
   /**

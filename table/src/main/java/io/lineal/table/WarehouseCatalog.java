@@ -57,6 +57,7 @@ public final class WarehouseCatalog implements Catalog {
   private final Store store;
   private final TableResolver resolver;
   private final Settings settings;
+  private final LocationChecks checks;
   private final WarehouseMetastore metastore;
 
   /** The job's commits are later. */
@@ -74,12 +75,23 @@ public final class WarehouseCatalog implements Catalog {
   /** Creates the catalog of one job; {@code definitions} maps NAME to PATH[?options]. */
   public WarehouseCatalog(
       Store store, Map<String, String> definitions, @Nullable String warehouse, Settings settings) {
+    this(store, definitions, warehouse, settings, LocationChecks.NONE);
+  }
+
+  public WarehouseCatalog(
+      Store store,
+      Map<String, String> definitions,
+      @Nullable String warehouse,
+      Settings settings,
+      LocationChecks checks) {
+    this.checks = checks;
     TableDefinition.checkAbsolute(definitions.values(), warehouse);
     this.store = store;
     this.resolver = new TableResolver(store, definitions, warehouse);
     this.locator = new TargetLocator(store, resolver);
     this.settings = settings;
-    this.exports = new PlannedExports(store, pinnedTables, this::checkWritable);
+    this.exports =
+        new PlannedExports(store, pinnedTables, this::checkWritable, checks.exportCheck());
     this.metastore =
         new WarehouseMetastore(
             this, resolver, exports, settings.getValue(SqlSettings.CATALOG_NAME));
@@ -219,6 +231,7 @@ public final class WarehouseCatalog implements Catalog {
   @Override
   public String declareTable(String definition) {
     TableDefinition.checkAbsolute(List.of(definition), null);
+    checks.definitionCheck().accept(definition);
     return resolver.declareTable(TableDefinition.parseDefinition(definition));
   }
 

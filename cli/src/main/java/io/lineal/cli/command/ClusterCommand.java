@@ -4,6 +4,7 @@ import io.lineal.cli.launch.ClusterSupervisor;
 import io.lineal.cli.launch.LocalCluster;
 import io.lineal.cli.launch.LocalCredentials;
 import io.lineal.cli.option.Converters;
+import io.lineal.cli.option.NamedTokenOptions;
 import io.lineal.cli.option.PoolOptions;
 import io.lineal.cli.option.SecurityOptions;
 import io.lineal.cli.option.WorkerOptions;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,6 +62,7 @@ public final class ClusterCommand {
       @Mixin CommonOptions options,
       @Mixin WorkerOptions workers,
       @Mixin PoolOptions pools,
+      @Mixin NamedTokenOptions namedTokens,
       @Option(
               names = "--coordinators",
               paramLabel = "N",
@@ -102,7 +105,8 @@ public final class ClusterCommand {
               description = "Runs until SIGTERM instead of returning.")
           boolean foreground)
       throws IOException {
-    List<String> poolArguments = pools.getArguments();
+    List<String> coordinatorArguments =
+        Stream.concat(pools.getArguments().stream(), namedTokens.getArguments().stream()).toList();
     LocalCluster cluster = options.getCluster();
     Files.createDirectories(cluster.directory());
     String stateUri =
@@ -115,7 +119,7 @@ public final class ClusterCommand {
                   warehouse == null ? null : TableDefinition.normalizeWarehouse(warehouse),
                   connectPort,
                   coordinatorCount,
-                  poolArguments,
+                  coordinatorArguments,
                   workers.getResources(DEFAULT_WORKER_COUNT),
                   restartDelay,
                   !skipWarmUp,

@@ -9,6 +9,7 @@ import io.lineal.cli.launch.SampleJobs;
 import io.lineal.cli.launch.StateMounts;
 import io.lineal.cli.launch.UserSecrets;
 import io.lineal.cli.option.Converters;
+import io.lineal.cli.option.NamedTokenOptions;
 import io.lineal.cli.option.PoolOptions;
 import io.lineal.cli.option.SecurityOptions;
 import io.lineal.connect.rpc.ConnectServer;
@@ -107,7 +108,15 @@ public final class CoordinatorCommand implements Callable<Integer> {
   @Option(names = ChildProcesses.WARM_UP_OPTION, hidden = true)
   @Nullable Path warmUpDirectory;
 
+  @Option(
+      names = "--planning-slots",
+      paramLabel = "N",
+      defaultValue = "1",
+      description = "The least slot count for which jobs are planned, if workers start on demand.")
+  int planningSlotCount;
+
   @Mixin PoolOptions pools;
+  @Mixin NamedTokenOptions namedTokens;
   @Mixin SecurityOptions security;
 
   @Override
@@ -133,13 +142,14 @@ public final class CoordinatorCommand implements Callable<Integer> {
                 http,
                 advertisedHost != null ? advertisedHost : getDefaultHost(http),
                 new TransportSecurity(token, security.loadTlsContext()),
+                namedTokens.findFile(),
                 url -> {
                   if (givenToken == null) {
                     publishToken(url, http, token);
                   }
                 }),
             warehouse == null ? null : TableDefinition.normalizeWarehouse(warehouse),
-            1,
+            planningSlotCount,
             historyRetention,
             false,
             pools.parsePools());

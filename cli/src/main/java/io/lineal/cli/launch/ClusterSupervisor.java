@@ -45,7 +45,7 @@ public final class ClusterSupervisor {
       @Nullable String warehouse,
       @Nullable Integer connectPort,
       int coordinatorCount,
-      List<String> poolArguments,
+      List<String> coordinatorArguments,
       WorkerResources workers,
       Duration restartDelay,
       boolean warmUp,
@@ -138,7 +138,7 @@ public final class ClusterSupervisor {
                           + "="
                           + TableDefinition.normalizeWarehouse(
                               config.directory().resolve("warehouse").toString())));
-      arguments.addAll(config.poolArguments());
+      arguments.addAll(config.coordinatorArguments());
       arguments.addAll(config.tlsArguments());
       ProcessBuilder command =
           ChildProcesses.createCommand(

@@ -32,7 +32,7 @@ final class Operation implements QueryRunner {
   private volatile boolean isInterrupted;
 
   Operation(SessionJobService jobs, Session session, String key) {
-    this.jobs = jobs;
+    this.jobs = jobs.restrictToCaller(session.caller());
     this.session = session;
     this.key = key;
   }

@@ -65,6 +65,7 @@ final class ArtifactUpload implements StreamObserver<AddArtifactsRequest> {
     if (session == null) {
       session =
           sessions.openSession(
+              TokenCheck.getCaller(),
               request.getUserContext().getUserId(),
               request.getSessionId(),
               request.getClientObservedServerSideSessionId());

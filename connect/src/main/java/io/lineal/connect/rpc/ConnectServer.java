@@ -90,7 +90,7 @@ public final class ConnectServer implements AutoCloseable {
             .keepAliveTime(5, TimeUnit.MINUTES)
             .keepAliveTimeout(5, TimeUnit.MINUTES)
             .handshakeTimeout(20, TimeUnit.SECONDS)
-            .intercept(new TokenCheck(Objects.requireNonNull(security.secret())))
+            .intercept(new TokenCheck(coordinator.getClientTokens()))
             .addService(
                 new ConnectService(sessions, new Operations(coordinator.getJobService()), executor)
                     .createDefinition());

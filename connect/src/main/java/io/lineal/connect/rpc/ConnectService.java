@@ -151,7 +151,10 @@ record ConnectService(SessionStore sessions, Operations operations, Executor exe
   private ReleaseExecuteResponse releaseOperation(ReleaseExecuteRequest request) {
     Session session =
         request.hasReleaseAll()
-            ? sessions.findSession(request.getUserContext().getUserId(), request.getSessionId())
+            ? sessions.findSession(
+                TokenCheck.getCaller(),
+                request.getUserContext().getUserId(),
+                request.getSessionId())
             : null;
     if (session != null) {
       operations.releaseOperation(session, request.getOperationId());
@@ -164,7 +167,8 @@ record ConnectService(SessionStore sessions, Operations operations, Executor exe
 
   private ReleaseSessionResponse releaseSession(ReleaseSessionRequest request) {
     Session session =
-        sessions.findSession(request.getUserContext().getUserId(), request.getSessionId());
+        sessions.findSession(
+            TokenCheck.getCaller(), request.getUserContext().getUserId(), request.getSessionId());
     if (session != null) {
       operations.interruptSession(session);
       sessions.deleteSession(session);
@@ -193,7 +197,8 @@ record ConnectService(SessionStore sessions, Operations operations, Executor exe
   }
 
   private Session openSession(UserContext user, String sessionId, String observedServerId) {
-    return sessions.openSession(user.getUserId(), sessionId, observedServerId);
+    return sessions.openSession(
+        TokenCheck.getCaller(), user.getUserId(), sessionId, observedServerId);
   }
 
   private <Q extends MessageLite> void addStream(

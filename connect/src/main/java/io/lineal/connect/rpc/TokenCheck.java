@@ -7,18 +7,22 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
-import io.lineal.protocol.Secret;
+import io.lineal.coordinator.access.Caller;
+import io.lineal.coordinator.access.ClientTokens;
+import java.util.Objects;
 
-/**
- * Refuses a call without the client token before its request is read, and notes the caller's kind.
- */
-record TokenCheck(Secret token) implements ServerInterceptor {
+/** Refuses a call without a client token before its request is read, and notes the caller. */
+record TokenCheck(ClientTokens tokens) implements ServerInterceptor {
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
   private static final Metadata.Key<String> USER_AGENT =
       Metadata.Key.of("user-agent", Metadata.ASCII_STRING_MARSHALLER);
   private static final Context.Key<Boolean> IS_PYTHON = Context.keyWithDefault("is-python", false);
-  private static final String SCHEME = "Bearer ";
+  private static final Context.Key<Caller> CALLER = Context.key("caller");
+
+  static Caller getCaller() {
+    return Objects.requireNonNull(CALLER.get());
+  }
 
   static boolean isPythonClient() {
     return IS_PYTHON.get();
@@ -27,10 +31,8 @@ record TokenCheck(Secret token) implements ServerInterceptor {
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-    String credential = headers.get(AUTHORIZATION);
-    if (credential == null
-        || !credential.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
-        || !token.matchesText(credential.substring(SCHEME.length()))) {
+    Caller caller = tokens.findCaller(headers.get(AUTHORIZATION));
+    if (caller == null) {
       call.close(
           Status.UNAUTHENTICATED.withDescription(
               "The client token is missing or wrong; connect to sc://HOST:PORT/;token=TOKEN"),
@@ -39,6 +41,6 @@ record TokenCheck(Secret token) implements ServerInterceptor {
     }
     boolean isPython = String.valueOf(headers.get(USER_AGENT)).contains("grpc-python");
     return Contexts.interceptCall(
-        Context.current().withValue(IS_PYTHON, isPython), call, headers, next);
+        Context.current().withValues(IS_PYTHON, isPython, CALLER, caller), call, headers, next);
   }
 }

@@ -1,6 +1,7 @@
 package io.lineal.connect.session;
 
 import io.lineal.client.JobRequest;
+import io.lineal.coordinator.access.Caller;
 import io.lineal.core.Digests;
 import io.lineal.planner.session.CacheState;
 import io.lineal.planner.session.SessionState;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param id chosen by the client
  * @param key the name of the session's directory
  */
-public record Session(SessionStore store, String id, String key, String serverId) {
+public record Session(SessionStore store, String id, String key, String serverId, Caller caller) {
   public SessionRecord getRecord() {
     return store.getRecord(this);
   }

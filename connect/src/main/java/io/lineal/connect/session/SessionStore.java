@@ -3,6 +3,7 @@ package io.lineal.connect.session;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Striped;
+import io.lineal.coordinator.access.Caller;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.coordinator.service.SessionJobService;
@@ -23,6 +24,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,8 +74,9 @@ public final class SessionStore {
   }
 
   /** Creates the session unless the client has seen it before, with {@code observedServerId}. */
-  public Session openSession(String userId, String sessionId, String observedServerId) {
-    String key = computeKey(userId, sessionId);
+  public Session openSession(
+      Caller caller, String userId, String sessionId, String observedServerId) {
+    String key = computeKey(caller, userId, sessionId);
     Version version =
         callLocked(
             key,
@@ -86,13 +89,13 @@ public final class SessionStore {
               }
               return checkIdentity(sessionId, current, observedServerId);
             });
-    return new Session(this, sessionId, key, version.record().serverId());
+    return createSession(caller, sessionId, key, version);
   }
 
-  public @Nullable Session findSession(String userId, String sessionId) {
-    String key = computeKey(userId, sessionId);
+  public @Nullable Session findSession(Caller caller, String userId, String sessionId) {
+    String key = computeKey(caller, userId, sessionId);
     Version version = this.<@Nullable Version>callLocked(key, () -> findVersion(key));
-    return version == null ? null : new Session(this, sessionId, key, version.record().serverId());
+    return version == null ? null : createSession(caller, sessionId, key, version);
   }
 
   public void deleteSession(Session session) {
@@ -354,7 +357,18 @@ public final class SessionStore {
     return Uris.resolveUri(directoryUri, session.key() + "/upload-" + Digests.computeDigest(hash));
   }
 
-  private static String computeKey(String userId, String sessionId) {
-    return Digests.computeDigest(userId.length() + ":" + userId + sessionId);
+  /** A session may also use its own uploads, and the warehouse that the server gives it. */
+  private Session createSession(Caller caller, String sessionId, String key, Version version) {
+    List<String> locations =
+        Stream.concat(
+                Stream.of(Uris.resolveUri(directoryUri, key)), Stream.ofNullable(defaultWarehouse))
+            .toList();
+    return new Session(
+        this, sessionId, key, version.record().serverId(), caller.addLocations(locations));
+  }
+
+  /** A client chooses both ids, so only its token's name keeps it from another's session. */
+  private static String computeKey(Caller caller, String userId, String sessionId) {
+    return Digests.computeDigest(caller.name() + ":" + userId.length() + ":" + userId + sessionId);
   }
 }

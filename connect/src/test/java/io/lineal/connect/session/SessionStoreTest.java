@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import io.lineal.coordinator.access.Caller;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.service.SessionJobService;
 import io.lineal.core.error.ErrorCode;
@@ -28,9 +29,9 @@ class SessionStoreTest {
 
   @Test
   void formerLeaderCannotUndoAConfirmedChange() {
-    Session former = startLeader().openSession("user", "id", "");
+    Session former = startLeader().openSession(Caller.LOCAL, "user", "id", "");
     former.updateProperties(properties -> properties.put("a", "1"));
-    Session current = startLeader().openSession("user", "id", former.serverId());
+    Session current = startLeader().openSession(Caller.LOCAL, "user", "id", former.serverId());
     for (String value : new String[] {"2", "3", "4"}) {
       current.updateProperties(properties -> properties.put("b", value));
     }
@@ -38,14 +39,18 @@ class SessionStoreTest {
     assertThatThrownBy(() -> former.updateProperties(properties -> properties.put("b", "late")))
         .hasMessage("replaced");
 
-    assertThat(startLeader().openSession("user", "id", former.serverId()).getRecord().properties())
+    assertThat(
+            startLeader()
+                .openSession(Caller.LOCAL, "user", "id", former.serverId())
+                .getRecord()
+                .properties())
         .isEqualTo(Map.of("a", "1", "b", "4"));
   }
 
   @Test
   void resentOperationAppliesOnceAfterAnUnconfirmedWrite() {
-    Session former = startLeader().openSession("user", "id", "");
-    Session current = startLeader().openSession("user", "id", "");
+    Session former = startLeader().openSession(Caller.LOCAL, "user", "id", "");
+    Session current = startLeader().openSession(Caller.LOCAL, "user", "id", "");
 
     assertThatThrownBy(() -> former.updateOnce("operation", SessionStoreTest::appendMark))
         .hasMessage("replaced");
@@ -57,7 +62,7 @@ class SessionStoreTest {
   @Test
   void deletesOnlyIdleSessions() throws IOException {
     SessionStore sessions = startLeader();
-    Session session = sessions.openSession("user", "id", "");
+    Session session = sessions.openSession(Caller.LOCAL, "user", "id", "");
     String hash = sessions.writeArtifact(session, new byte[] {1, 2});
     clockShift = SessionStore.IDLE_TIMEOUT;
     sessions.deleteIdleSessions();
@@ -67,7 +72,7 @@ class SessionStoreTest {
     SessionStore successor = startLeader();
     successor.deleteIdleSessions();
 
-    assertThatThrownBy(() -> successor.openSession("user", "id", session.serverId()))
+    assertThatThrownBy(() -> successor.openSession(Caller.LOCAL, "user", "id", session.serverId()))
         .isInstanceOf(ConnectException.class);
     try (var paths = Files.walk(directory)) {
       assertThat(paths.filter(Files::isRegularFile)).isEmpty();
@@ -76,12 +81,12 @@ class SessionStoreTest {
 
   @Test
   void refusesADamagedRecord() throws IOException {
-    Session session = startLeader().openSession("user", "id", "");
+    Session session = startLeader().openSession(Caller.LOCAL, "user", "id", "");
     session.updateProperties(properties -> properties.put("zone", "Tokyo"));
     Path file = directory.resolve(session.key()).resolve("000000000001.json");
     Files.writeString(file, Files.readString(file).replace("Tokyo", "Kyoto"));
 
-    assertThatThrownBy(() -> startLeader().openSession("user", "id", ""))
+    assertThatThrownBy(() -> startLeader().openSession(Caller.LOCAL, "user", "id", ""))
         .hasMessageContaining("is damaged");
   }
 

@@ -8,6 +8,7 @@ import io.lineal.protocol.TransportSecurity;
 import io.lineal.storage.Uris;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -78,7 +79,17 @@ public record CoordinatorConfig(
       InetSocketAddress address,
       String advertisedHost,
       TransportSecurity clientSecurity,
+      @Nullable Path namedTokensFile,
       Consumer<String> bindListener) {
+    /** Has no named tokens. */
+    public Http(
+        InetSocketAddress address,
+        String advertisedHost,
+        TransportSecurity clientSecurity,
+        Consumer<String> bindListener) {
+      this(address, advertisedHost, clientSecurity, null, bindListener);
+    }
+
     public Http {
       if (clientSecurity.secret() == null) {
         throw new LinealException(ErrorCode.INVALID_ARGUMENT, "The HTTP port needs a client token");

@@ -4,8 +4,8 @@ package io.lineal.coordinator.http;
 enum Access {
   /** None: probes and static files, which hold no data of a job. */
   PUBLIC,
-  /** The token, unless the port listens only on loopback. */
+  /** Any token, unless the port listens only on loopback. */
   METRICS,
-  /** The token. */
+  /** Any token; the job service then checks its role. */
   TOKEN
 }

@@ -2,12 +2,13 @@ package io.lineal.coordinator.http;
 
 import io.lineal.client.JobService;
 import io.lineal.client.Readiness;
+import io.lineal.coordinator.access.Caller;
 import org.jspecify.annotations.Nullable;
 
 /** What the HTTP server needs from its coordinator. */
 public interface ApiBackend {
   /** Returns a service whose methods fail with NOT_LEADER on a standby. */
-  JobService getJobService();
+  JobService getJobService(Caller caller);
 
   Readiness getReadiness();
 

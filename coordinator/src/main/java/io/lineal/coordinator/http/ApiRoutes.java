@@ -33,19 +33,17 @@ final class ApiRoutes {
           "yaml", "application/yaml");
 
   private final ApiBackend backend;
-  private final JobService jobs;
   private final BodyBudget bodyBudget = new BodyBudget(Runtime.getRuntime().maxMemory());
   private final RequestGuard guard;
 
   ApiRoutes(ApiBackend backend, RequestGuard guard) {
     this.guard = guard;
     this.backend = backend;
-    this.jobs = backend.getJobService();
   }
 
   List<Route> createRoutes() {
     return List.of(
-        new Route("POST", API + "/jobs", Access.TOKEN, new SubmitRoute(jobs, bodyBudget)),
+        new Route("POST", API + "/jobs", Access.TOKEN, new SubmitRoute(backend, bodyBudget)),
         new Route("GET", API + "/jobs", Access.TOKEN, this::listJobs),
         new Route("GET", API + "/job-search", Access.TOKEN, this::searchJobs),
         new Route("GET", JOB, Access.TOKEN, this::waitForJob),
@@ -53,20 +51,20 @@ final class ApiRoutes {
             "POST",
             JOB + "/cancel",
             Access.TOKEN,
-            (exchange, jobId) -> exchange.sendJson(200, jobs.cancelJob(jobId))),
+            (exchange, jobId) -> exchange.sendJson(200, getJobs(exchange).cancelJob(jobId))),
         new Route("GET", JOB + "/result", Access.TOKEN, this::streamResult),
         new Route(
             "GET",
             JOB + "/plan",
             Access.TOKEN,
             (exchange, jobId) ->
-                exchange.sendText(Exchange.TEXT_TYPE, jobs.getAnalyzedPlan(jobId))),
+                exchange.sendText(Exchange.TEXT_TYPE, getJobs(exchange).getAnalyzedPlan(jobId))),
         new Route("POST", API + "/explain", Access.TOKEN, this::explainJob),
         new Route(
             "GET",
             API + "/cluster",
             Access.TOKEN,
-            (exchange, _) -> exchange.sendJson(200, jobs.getClusterStatus())),
+            (exchange, _) -> exchange.sendJson(200, getJobs(exchange).getClusterStatus())),
         new Route(
             "GET",
             "/metrics",
@@ -89,29 +87,35 @@ final class ApiRoutes {
         new Route("GET", "/ui/{file}", Access.PUBLIC, ApiRoutes::sendResource));
   }
 
+  private JobService getJobs(Exchange exchange) {
+    return backend.getJobService(exchange.getCaller());
+  }
+
   private void listJobs(Exchange exchange, String unused) throws IOException {
     int limit = (int) exchange.getLongParameter("limit", 100, MAX_LIST_LIMIT);
     exchange.sendJson(
         200,
-        jobs.listJobs(
-            JobFilter.parseParameters(exchange::getParameter),
-            limit,
-            exchange.getParameter("before")));
+        getJobs(exchange)
+            .listJobs(
+                JobFilter.parseParameters(exchange::getParameter),
+                limit,
+                exchange.getParameter("before")));
   }
 
   private void searchJobs(Exchange exchange, String unused) throws IOException {
     int limit = (int) exchange.getLongParameter("limit", 100, MAX_LIST_LIMIT);
     exchange.sendJson(
         200,
-        jobs.searchJobs(
-            JobFilter.parseParameters(exchange::getParameter),
-            limit,
-            exchange.getParameter("before")));
+        getJobs(exchange)
+            .searchJobs(
+                JobFilter.parseParameters(exchange::getParameter),
+                limit,
+                exchange.getParameter("before")));
   }
 
   private void waitForJob(Exchange exchange, String jobId) throws IOException {
     long waitMillis = exchange.getLongParameter("wait_millis", 0, MAX_WAIT_MILLIS);
-    exchange.sendJson(200, jobs.waitForJob(jobId, Duration.ofMillis(waitMillis)));
+    exchange.sendJson(200, getJobs(exchange).waitForJob(jobId, Duration.ofMillis(waitMillis)));
   }
 
   private void explainJob(Exchange exchange, String unused) throws IOException {
@@ -130,7 +134,7 @@ final class ApiRoutes {
         () ->
             exchange.sendText(
                 format == ExplainFormat.JSON ? Exchange.JSON_TYPE : Exchange.TEXT_TYPE,
-                jobs.explainJob(exchange.readJsonBody(JobRequest.class), format)));
+                getJobs(exchange).explainJob(exchange.readJsonBody(JobRequest.class), format)));
   }
 
   /** The generator is closed only on success, because closing would complete a partial array. */
@@ -140,16 +144,17 @@ final class ApiRoutes {
         Serialization.JSON.createGenerator(exchange.openStream(Exchange.JSON_TYPE));
     generator.writeStartArray();
     try {
-      jobs.readResult(
-          jobId,
-          offset,
-          row -> {
-            try {
-              ResultJson.writeValue(generator, row);
-            } catch (IOException e) {
-              throw new UncheckedIOException(e);
-            }
-          });
+      getJobs(exchange)
+          .readResult(
+              jobId,
+              offset,
+              row -> {
+                try {
+                  ResultJson.writeValue(generator, row);
+                } catch (IOException e) {
+                  throw new UncheckedIOException(e);
+                }
+              });
     } catch (LinealException e) {
       // With all rows so far, a client resumes at the failing one, and then gets this error's
       // status.

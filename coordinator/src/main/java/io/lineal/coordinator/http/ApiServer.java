@@ -1,6 +1,7 @@
 package io.lineal.coordinator.http;
 
 import io.lineal.client.ApiError;
+import io.lineal.coordinator.access.ClientTokens;
 import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -27,7 +28,7 @@ public final class ApiServer implements AutoCloseable {
   private final String url;
 
   /** Binds the port; requests wait until {@link #startServing}. */
-  public ApiServer(CoordinatorConfig.Http config, String coordinatorId) {
+  public ApiServer(CoordinatorConfig.Http config, ClientTokens tokens) {
     InetSocketAddress address = Addresses.resolveAddress(config.address());
     config.clientSecurity().checkBindAddress(address);
     SSLContext tls = config.clientSecurity().tls();
@@ -36,9 +37,7 @@ public final class ApiServer implements AutoCloseable {
         (tls == null ? "http://" : "https://")
             + Addresses.formatAddress(
                 InetSocketAddress.createUnresolved(config.advertisedHost(), server.getPort()));
-    guard =
-        new RequestGuard(
-            config.getToken(), coordinatorId, url, address.getAddress().isLoopbackAddress());
+    guard = new RequestGuard(tokens, url, address.getAddress().isLoopbackAddress());
   }
 
   public String getUrl() {

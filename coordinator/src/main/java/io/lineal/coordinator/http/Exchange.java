@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Longs;
 import io.lineal.client.JobRequest;
+import io.lineal.coordinator.access.Caller;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -35,6 +36,7 @@ final class Exchange {
   private final OutputStream responseBody;
   private final Runnable bodyListener;
   private byte[] body = {};
+  private @Nullable Caller caller;
   private String contentSecurityPolicy = CONTENT_SECURITY_POLICY;
 
   /** {@code bodyListener} runs once the request's body has arrived. */
@@ -43,6 +45,14 @@ final class Exchange {
     this.response = response;
     this.responseBody = Content.Sink.asOutputStream(response);
     this.bodyListener = bodyListener;
+  }
+
+  void setCaller(Caller caller) {
+    this.caller = caller;
+  }
+
+  Caller getCaller() {
+    return Objects.requireNonNull(caller, "The route has no token");
   }
 
   String getMethod() {

@@ -2,33 +2,29 @@ package io.lineal.coordinator.http;
 
 import io.lineal.client.Readiness;
 import io.lineal.client.TokenProof;
+import io.lineal.coordinator.access.Caller;
+import io.lineal.coordinator.access.ClientTokens;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.protocol.Addresses;
-import io.lineal.protocol.Secret;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Decides whether a request may reach its route. */
 final class RequestGuard {
-  private static final String BEARER_PREFIX = "Bearer ";
   private static final Pattern LOOPBACK_HOST =
       Pattern.compile("(?i)(localhost|127(\\.\\d{1,3}){3}|\\[::1]|\\[0:0:0:0:0:0:0:1])(:\\d+)?");
 
-  private final Secret token;
-  private final TokenProof tokenProof;
-  private final Secret processToken;
+  private final ClientTokens tokens;
   private final String advertisedUrl;
   private final boolean listensOnLoopback;
 
-  RequestGuard(
-      Secret token, String coordinatorId, String advertisedUrl, boolean listensOnLoopback) {
-    this.token = token;
-    this.tokenProof = new TokenProof(token.revealText());
-    this.processToken = new Secret(tokenProof.deriveProcessToken(coordinatorId));
+  RequestGuard(ClientTokens tokens, String advertisedUrl, boolean listensOnLoopback) {
+    this.tokens = tokens;
     this.advertisedUrl = advertisedUrl;
     this.listensOnLoopback = listensOnLoopback;
   }
@@ -49,7 +45,12 @@ final class RequestGuard {
     if (local.getAddress().equals(InetAddress.getLoopbackAddress())) {
       urls.add(prefix + "localhost:" + local.getPort());
     }
-    return readiness.withProof(tokenProof.answerChallenge(challenge, urls, readiness));
+    return readiness.withProof(
+        tokens
+            .streamProofs()
+            .flatMap(proof -> Stream.ofNullable(proof.answerChallenge(challenge, urls, readiness)))
+            .findFirst()
+            .orElse(null));
   }
 
   void checkRequest(Exchange exchange, Access access) {
@@ -59,9 +60,9 @@ final class RequestGuard {
     String authorization = exchange.getHeader("Authorization");
     if (authorization == null && listensOnLoopback && access == Access.METRICS) {
       checkSameOrigin(exchange);
-    } else if (authorization == null
-        || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
-        || !isValidToken(authorization.substring(BEARER_PREFIX.length()).strip())) {
+    } else if (tokens.findCaller(authorization) instanceof Caller caller) {
+      exchange.setCaller(caller);
+    } else {
       exchange.setHeader("WWW-Authenticate", "Bearer");
       throw new HttpError(
           401,
@@ -69,10 +70,6 @@ final class RequestGuard {
           "The client token is %s; set LINEAL_TOKEN or --token-file, or send 'Authorization: Bearer TOKEN'"
               .formatted(authorization == null ? "missing" : "wrong"));
     }
-  }
-
-  private boolean isValidToken(String text) {
-    return token.matchesText(text) || processToken.matchesText(text);
   }
 
   /**

@@ -34,16 +34,16 @@ final class SubmitRoute implements Route.Handler {
   private record Poll(
       String digest, PolledSubmits.Submit submit, @Nullable CompletableFuture<JobStatus> status) {}
 
-  private final JobService jobs;
+  private final ApiBackend backend;
   private final BodyBudget bodyBudget;
   private final PolledSubmits polledSubmits = new PolledSubmits();
 
   /** Retained, because a delayed request can arrive after its withdrawal. */
   private final SequencedSet<Long> withdrawnSubmitIds = new LinkedHashSet<>();
 
-  SubmitRoute(JobService jobs, BodyBudget bodyBudget) {
+  SubmitRoute(ApiBackend backend, BodyBudget bodyBudget) {
     this.bodyBudget = bodyBudget;
-    this.jobs = jobs;
+    this.backend = backend;
   }
 
   @Override
@@ -60,6 +60,7 @@ final class SubmitRoute implements Route.Handler {
           });
       return;
     }
+    JobService jobs = backend.getJobService(exchange.getCaller());
     // A poll waits without its body, or the polls of others would outlast their response timeout.
     AtomicReference<@Nullable Poll> started = new AtomicReference<>();
     bodyBudget.runRequest(exchange, () -> started.set(startPoll(exchange)));
@@ -92,7 +93,11 @@ final class SubmitRoute implements Route.Handler {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT, "A submit with wait_millis needs a submission_key");
     }
-    String digest = getSubmitId(exchange) + Digests.computeDigest(StoredJson.encodeObject(request));
+    String digest =
+        exchange.getCaller().name()
+            + " "
+            + getSubmitId(exchange)
+            + Digests.computeDigest(StoredJson.encodeObject(request));
     PolledSubmits.Submit earlier = polledSubmits.takeSubmit(digest);
     if (earlier != null) {
       return new Poll(digest, earlier, null);
@@ -132,6 +137,7 @@ final class SubmitRoute implements Route.Handler {
       Exchange exchange, JobRequest request, AtomicLong requestNanos) {
     long submitId = getSubmitId(exchange);
     long timeoutMillis = getTimeoutMillis(exchange);
+    JobService jobs = backend.getJobService(exchange.getCaller());
     Runnable check =
         () -> {
           if (isWithdrawn(submitId)) {

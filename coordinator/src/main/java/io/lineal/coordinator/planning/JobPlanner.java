@@ -2,6 +2,8 @@ package io.lineal.coordinator.planning;
 
 import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
+import io.lineal.coordinator.access.Caller;
+import io.lineal.coordinator.access.Permissions;
 import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
@@ -28,6 +30,7 @@ import io.lineal.storage.PinnedObjects;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
+import io.lineal.table.LocationChecks;
 import io.lineal.table.OutputVolumes;
 import io.lineal.table.PinnedVersions;
 import io.lineal.table.WarehouseCatalog;
@@ -56,11 +59,29 @@ public final class JobPlanner {
   private final Store store;
   private final @Nullable String defaultWarehouse;
   private final boolean hasRemoteWorkers;
+  private final Permissions permissions;
 
   public JobPlanner(Store store, @Nullable String defaultWarehouse, boolean hasRemoteWorkers) {
     this.hasRemoteWorkers = hasRemoteWorkers;
     this.store = new HedgedStore(store);
     this.defaultWarehouse = defaultWarehouse;
+    this.permissions = new Permissions(Caller.LOCAL, defaultWarehouse);
+  }
+
+  private JobPlanner(JobPlanner planner, Permissions permissions) {
+    this.hasRemoteWorkers = planner.hasRemoteWorkers;
+    this.store = planner.store;
+    this.defaultWarehouse = planner.defaultWarehouse;
+    this.permissions = permissions;
+  }
+
+  /** Returns a planner that checks each location in a script, and each plan. */
+  public JobPlanner restrictTo(Permissions newPermissions) {
+    return new JobPlanner(this, newPermissions);
+  }
+
+  public @Nullable String getCallerName() {
+    return permissions.caller().name();
   }
 
   public static JobPlanner createForCoordinator(CoordinatorConfig config, Store store) {
@@ -150,9 +171,17 @@ public final class JobPlanner {
       throws IOException {
     List<WarehouseCatalog> catalogs = new ArrayList<>(List.of(openCatalog(request, session)));
     Function<FunctionRegistry, JobPlan> planning =
-        functions ->
-            Planner.planJob(
-                request.sql(), session, run.exemptCatalog(catalogs.getLast()), functions, context);
+        functions -> {
+          JobPlan plan =
+              Planner.planJob(
+                  request.sql(),
+                  session,
+                  run.exemptCatalog(catalogs.getLast()),
+                  functions,
+                  context);
+          permissions.checkPlan(plan, session.caches());
+          return plan;
+        };
     try {
       return checkLoadable(
           useFunctions(
@@ -193,7 +222,14 @@ public final class JobPlanner {
   }
 
   private WarehouseCatalog openCatalog(JobRequest request, SessionState session) {
-    return new WarehouseCatalog(store, request.tables(), getWarehouse(request), session.settings());
+    return new WarehouseCatalog(
+        store,
+        request.tables(),
+        getWarehouse(request),
+        session.settings(),
+        new LocationChecks(
+            definition -> permissions.checkDefinition(definition, session.caches()),
+            permissions::checkLocation));
   }
 
   private <T> T useFunctions(

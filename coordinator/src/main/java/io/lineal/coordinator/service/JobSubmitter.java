@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Plans and logs jobs, at most once per submission key. */
 final class JobSubmitter {
@@ -40,7 +41,6 @@ final class JobSubmitter {
   private final String jobRootUri;
   private final Runnable probeWriter;
   private final Leadership leadership;
-  private final JobPlanner planner;
   private final JobMetadataFactory metadataFactory;
   private final IntSupplier slotCountSupplier;
   private final Map<String, PendingSubmit> submitsInFlight = new ConcurrentHashMap<>();
@@ -50,22 +50,21 @@ final class JobSubmitter {
       String jobRootUri,
       Runnable probeWriter,
       Leadership leadership,
-      JobPlanner planner,
       JobMetadataFactory metadataFactory,
       IntSupplier slotCountSupplier) {
     this.context = context;
     this.jobRootUri = jobRootUri;
     this.probeWriter = probeWriter;
     this.leadership = leadership;
-    this.planner = planner;
     this.metadataFactory = metadataFactory;
     this.slotCountSupplier = slotCountSupplier;
   }
 
-  JobStatus submitJob(JobRequest request) {
+  /** {@code planner} has the permissions of the request's caller. */
+  JobStatus submitJob(JobRequest request, JobPlanner planner) {
     String key = request.submissionKey();
     if (key == null) {
-      return planAndSubmit(request, JobPlanner.NO_SESSION, leadership::getLeader).status();
+      return planAndSubmit(request, JobPlanner.NO_SESSION, planner, leadership::getLeader).status();
     }
     if (key.isEmpty() || key.length() > MAX_KEY_LENGTH) {
       throw new LinealException(
@@ -79,7 +78,7 @@ final class JobSubmitter {
           ErrorCode.INVALID_ARGUMENT,
           "The submission key has an unpaired surrogate; expected valid Unicode");
     }
-    JobRecord job = submitOnce(key, request, JobPlanner.NO_SESSION);
+    JobRecord job = submitOnce(key, request, JobPlanner.NO_SESSION, planner);
     if (!JobAttachment.decodeText(job.attachment())
         .requestDigest()
         .equals(JobAttachment.digestRequest(request))) {
@@ -92,12 +91,12 @@ final class JobSubmitter {
   }
 
   /** A client resends a submit that takes long, and the second request joins the first. */
-  JobRecord submitOnce(String key, JobRequest request, SessionState session) {
+  JobRecord submitOnce(String key, JobRequest request, SessionState session, JobPlanner planner) {
     PendingSubmit submit = new PendingSubmit();
     PendingSubmit earlier = submitsInFlight.putIfAbsent(key, submit);
     if (earlier != null) {
       JobRecord job = earlier.joinSubmit();
-      return job == null ? submitOnce(key, request, session) : markAttached(job);
+      return job == null ? submitOnce(key, request, session, planner) : markAttached(job);
     }
     return submit.runSubmit(
         () -> {
@@ -108,7 +107,7 @@ final class JobSubmitter {
             JobRecord existing = leadership.findJobByKey(leader, key);
             return existing != null && !existing.status().releasesKey()
                 ? markAttached(existing)
-                : planAndSubmit(request, session, () -> leader);
+                : planAndSubmit(request, session, planner, () -> leader);
           } finally {
             submitsInFlight.remove(key);
           }
@@ -121,15 +120,19 @@ final class JobSubmitter {
 
   /** The leader is needed only after planning, during which a standalone term is still starting. */
   private JobRecord planAndSubmit(
-      JobRequest request, SessionState session, Supplier<Leader> leaderSupplier) {
+      JobRequest request,
+      SessionState session,
+      JobPlanner planner,
+      Supplier<Leader> leaderSupplier) {
     try (CpuMeter cpuMeter = new CpuMeter(0)) {
-      return planAndSubmit(request, session, cpuMeter, leaderSupplier);
+      return planAndSubmit(request, session, planner, cpuMeter, leaderSupplier);
     }
   }
 
   private JobRecord planAndSubmit(
       JobRequest request,
       SessionState session,
+      JobPlanner planner,
       CpuMeter cpuMeter,
       Supplier<Leader> leaderSupplier) {
     Cancellation.checkCancelled();
@@ -168,13 +171,19 @@ final class JobSubmitter {
       }
       case EarlierTransactions.Run(JobPlan plan) ->
           submitPlan(
-              request, planner.pinVolumes(request, plan), submitTime, cpuMeter, leaderSupplier);
+              request,
+              planner.pinVolumes(request, plan),
+              planner.getCallerName(),
+              submitTime,
+              cpuMeter,
+              leaderSupplier);
     };
   }
 
   private JobRecord submitPlan(
       JobRequest request,
       JobPlan plan,
+      @Nullable String callerName,
       Instant submitTime,
       CpuMeter cpuMeter,
       Supplier<Leader> leaderSupplier) {
@@ -189,7 +198,7 @@ final class JobSubmitter {
             jobRootUri,
             submitTime.toEpochMilli(),
             attachment.encodeText(),
-            metadataFactory.createMetadata(request, plan, null));
+            metadataFactory.createMetadata(request, plan, callerName));
     Leader leader = leaderSupplier.get();
     probeWriter.run();
     String jobId =

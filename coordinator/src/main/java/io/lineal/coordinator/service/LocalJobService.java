@@ -7,6 +7,8 @@ import io.lineal.client.JobPage;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobStatus;
 import io.lineal.client.JobSummary;
+import io.lineal.coordinator.access.Caller;
+import io.lineal.coordinator.access.Permissions;
 import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.coordinator.history.IndexedJob;
 import io.lineal.coordinator.history.JobRecord;
@@ -36,16 +38,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The job service of a coordinator in this process. The HTTP API is a thin layer over it. */
 public final class LocalJobService implements SessionJobService {
+  private static final String READ_RESULT = "read the result of";
+
   private final CoordinatorConfig config;
   private final ResultReader results;
   private final Leadership leadership;
   private final JobPlanner planner;
   private final JobSubmitter submitter;
-  private final WarehouseMountCheck mountCheck =
-      new WarehouseMountCheck(KnownMounts.PROCESS_MOUNTS, this::reportMissingMount);
+  private final WarehouseMountCheck mountCheck;
+  private final Permissions permissions;
 
   public LocalJobService(CoordinatorConfig config, LeaderContext context, Leadership leadership) {
     this.config = config;
+    this.permissions = new Permissions(Caller.LOCAL, config.defaultWarehouse());
+    this.mountCheck = new WarehouseMountCheck(KnownMounts.PROCESS_MOUNTS, this::reportMissingMount);
     this.results = new ResultReader(context.store());
     this.leadership = leadership;
     this.planner = JobPlanner.createForCoordinator(config, context.store());
@@ -55,9 +61,23 @@ public final class LocalJobService implements SessionJobService {
             Objects.requireNonNullElse(config.checkpointUri(), config.stateUri()),
             () -> writeCheckpointProbe(config, context.store()),
             leadership,
-            planner,
             new JobMetadataFactory(config),
             this::getPlanningSlotCount);
+  }
+
+  private LocalJobService(LocalJobService service, Caller caller) {
+    this.config = service.config;
+    this.permissions = new Permissions(caller, config.defaultWarehouse());
+    this.mountCheck = service.mountCheck;
+    this.results = service.results;
+    this.leadership = service.leadership;
+    this.planner = service.planner.restrictTo(permissions);
+    this.submitter = service.submitter;
+  }
+
+  @Override
+  public SessionJobService restrictToCaller(Caller caller) {
+    return new LocalJobService(this, caller);
   }
 
   /**
@@ -75,13 +95,16 @@ public final class LocalJobService implements SessionJobService {
 
   @Override
   public JobStatus submitJob(JobRequest request) {
-    return callSubmitter(request, () -> submitter.submitJob(request));
+    JobRequest admitted = permissions.scopeSubmissionKey(permissions.admitRequest(request));
+    return callSubmitter(admitted, () -> submitter.submitJob(admitted, planner));
   }
 
   @Override
   public JobStatus submitJob(JobRequest request, SessionState session) {
     String key = Objects.requireNonNull(request.submissionKey());
-    return callSubmitter(request, () -> submitter.submitOnce(key, request, session).status());
+    JobRequest admitted = permissions.admitRequest(request);
+    return callSubmitter(
+        admitted, () -> submitter.submitOnce(key, admitted, session, planner).status());
   }
 
   @Override
@@ -101,17 +124,18 @@ public final class LocalJobService implements SessionJobService {
 
   @Override
   public ScriptAnalysis analyzeScript(JobRequest request, SessionState session) {
-    return planner.analyzeScript(request, session);
+    return planner.analyzeScript(permissions.admitRequest(request), session);
   }
 
   @Override
   public JobPlan previewPlan(JobRequest request, SessionState session, Instant submitTime) {
-    return planner.previewPlan(request, session, getPlanningSlotCount(), submitTime);
+    return planner.previewPlan(
+        permissions.admitRequest(request), session, getPlanningSlotCount(), submitTime);
   }
 
   @Override
   public void readResultPages(String jobId, long offset, Consumer<Page> pageConsumer) {
-    results.readPages(getJob(jobId), offset, pageConsumer);
+    results.readPages(getOwnJob(jobId, READ_RESULT), offset, pageConsumer);
   }
 
   @Override
@@ -156,6 +180,9 @@ public final class LocalJobService implements SessionJobService {
   public JobStatus cancelJob(String jobId) {
     return callLeader(
         () -> {
+          if (!permissions.isAdmin()) {
+            getOwnJob(jobId, "cancel");
+          }
           leadership.getLeader().cancelJob(jobId);
           return getJob(jobId).status();
         });
@@ -187,12 +214,13 @@ public final class LocalJobService implements SessionJobService {
 
   @Override
   public void readResult(String jobId, long offset, Consumer<List<@Nullable Object>> rowConsumer) {
-    results.readRows(getJob(jobId), offset, rowConsumer);
+    results.readRows(getOwnJob(jobId, READ_RESULT), offset, rowConsumer);
   }
 
   @Override
   public String explainJob(JobRequest request, ExplainFormat format) {
-    return planner.explainRequest(request, format, getPlanningSlotCount());
+    return planner.explainRequest(
+        permissions.admitRequest(request), format, getPlanningSlotCount());
   }
 
   @Override
@@ -208,6 +236,12 @@ public final class LocalJobService implements SessionJobService {
         leadership.listCoordinators(),
         leader.listWorkers(),
         leader.listLostWorkers());
+  }
+
+  private JobRecord getOwnJob(String jobId, String action) {
+    JobRecord job = getJob(jobId);
+    permissions.checkOwner(job.status(), action);
+    return job;
   }
 
   private JobRecord getJob(String jobId) {

@@ -3,6 +3,7 @@ package io.lineal.coordinator.service;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
+import io.lineal.coordinator.access.Caller;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.planner.ScriptAnalysis;
@@ -23,6 +24,9 @@ public interface SessionJobService extends JobService {
    * The request's key alone identifies the job, because a session's state can change in between.
    */
   JobStatus submitJob(JobRequest request, SessionState session);
+
+  /** Returns a view that does only what {@code caller} may, and records its name in its jobs. */
+  SessionJobService restrictToCaller(Caller caller);
 
   @Nullable JobStatus findJobByKey(String submissionKey);
 

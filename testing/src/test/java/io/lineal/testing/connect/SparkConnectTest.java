@@ -6,6 +6,8 @@ import io.lineal.testing.process.LinealCommand;
 import io.lineal.testing.process.ProcessCluster;
 import io.lineal.testing.process.SparkClients;
 import io.lineal.testsupport.Slow;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -42,6 +44,33 @@ class SparkConnectTest {
   void hidesFailoversFromPySpark() {
     try (ProcessCluster cluster = startCluster(2)) {
       new SparkClients(cluster, directory).runPython(PROGRAMS.resolve("test_failover.py"));
+    }
+  }
+
+  @Test
+  void enforcesTheRolesOfNamedTokens() throws IOException {
+    Path files = Files.createDirectory(directory.resolve("files"));
+    Files.writeString(files.resolve("a.csv"), "n\n1\n");
+    Path tokens =
+        Files.writeString(
+            directory.resolve("tokens.json"),
+            """
+            {"analyst": {"role": "read", "token": "analyst-0123456789"},
+             "nightly": {"role": "write", "token": "nightly-0123456789"}}""");
+    try (ProcessCluster cluster =
+        new ProcessCluster(
+            LinealCommand.DEFAULT,
+            directory,
+            "--workers=1",
+            "--worker-cores=2",
+            "--worker-memory=512m",
+            "--named-tokens-file=" + tokens)) {
+      new SparkClients(cluster, directory)
+          .runPython(PROGRAMS.resolve("test_roles.py"), files.toString());
+
+      assertThat(cluster.createClient().listJobs(100, null))
+          .extracting(job -> job.metadata().submitter())
+          .containsOnly("analyst", "nightly");
     }
   }
 

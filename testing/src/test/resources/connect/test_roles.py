@@ -1,0 +1,49 @@
+"""Takes a directory with a CSV file as its argument. The cluster has the tokens analyst (read) and nightly (write)."""
+
+import os
+import sys
+import uuid
+
+from pyspark.errors import PySparkException
+from pyspark.sql import SparkSession
+
+URL = os.environ.pop("SPARK_REMOTE").split(";token=")[0]
+SESSION_ID = uuid.uuid4()
+
+
+def connect_as(name):
+    return SparkSession.builder.remote(f"{URL};token={name}-0123456789;user_id=same;session_id={SESSION_ID}").create()
+
+
+def assert_denied(action):
+    try:
+        action()
+    except PySparkException as error:
+        assert "may not" in str(error), error
+    else:
+        raise AssertionError("The action was permitted")
+
+
+nightly, analyst = connect_as("nightly"), connect_as("analyst")
+nightly.range(10).write.saveAsTable("t")
+nightly.range(1).createTempView("own_view")
+
+# Equal user and session ids do not give another token's session.
+assert not analyst.catalog.tableExists("own_view")
+assert analyst.table("t").count() == 10
+
+# Uploads and caches are files of the session.
+assert analyst.createDataFrame([(index,) for index in range(10_000)], "a INT").count() == 10_000
+cached = analyst.table("t").selectExpr("rand() AS r").cache()
+assert sorted(cached.collect()) == sorted(cached.collect())
+
+assert_denied(lambda: analyst.range(1).write.mode("append").saveAsTable("t"))
+assert_denied(lambda: cached.write.saveAsTable("u"))
+assert_denied(lambda: analyst.range(1).write.csv(sys.argv[1] + "/export"))
+assert_denied(lambda: analyst.sql("DROP TABLE t"))
+assert_denied(lambda: analyst.sql("CREATE NAMESPACE db"))
+assert_denied(lambda: analyst.read.csv(sys.argv[1]).schema)
+assert_denied(lambda: nightly.read.csv(sys.argv[1]).collect())
+analyst.conf.set("spark.sql.warehouse.dir", os.path.dirname(sys.argv[1]))
+assert_denied(lambda: analyst.table(os.path.basename(sys.argv[1])).collect())
+assert nightly.table("t").count() == 10
