@@ -115,7 +115,7 @@ public final class ExitCodes {
     return firstFailure;
   }
 
-  static int reportFailure(Throwable error) {
+  public static int reportFailure(Throwable error) {
     LinealException failure = translateFailure(error);
     System.err.println(failure.getCode() + ": " + failure.getMessage());
     return getExitCode(failure);

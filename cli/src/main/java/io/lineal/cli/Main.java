@@ -12,6 +12,7 @@ import io.lineal.cli.command.QueryCommand;
 import io.lineal.cli.command.ReferenceCommand;
 import io.lineal.cli.command.RestoreCommand;
 import io.lineal.cli.command.RunCommand;
+import io.lineal.cli.command.ShellCommand;
 import io.lineal.cli.command.TableCommand;
 import io.lineal.cli.command.TransactionCommand;
 import io.lineal.cli.command.VerifyCommand;
@@ -50,6 +51,7 @@ public final class Main {
           DemoCommand.class,
           RunCommand.class,
           QueryCommand.class,
+          ShellCommand.class,
           ExplainCommand.class,
           GenerateCommand.class,
           JobCommand.class,

@@ -1,5 +1,6 @@
 package io.lineal.cli.output;
 
+import io.lineal.core.task.Cancellation;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.lineal.cli.Termination;
 import io.lineal.client.JobRequest;
@@ -104,8 +105,8 @@ public final class ResultPrinter {
           }
           if (rowCount.get() % UNINTERRUPTED_ROW_COUNT == 0) {
             TerminalText.checkOutput();
-          }
-          consumer.accept(row);
+ Cancellation.checkCancelled(); }
+ consumer.accept(row);
         });
   }
 

@@ -1,0 +1,112 @@
+package io.lineal.cli.shell;
+
+import io.lineal.planner.parser.Statement;
+import io.lineal.planner.parser.ViewStatement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The SET, USE and temporary view statements of a shell. Each statement is a job of its own, so
+ * they are repeated before it. Immutable.
+ */
+record Preamble(List<Entry> entries) {
+  static final Preamble EMPTY = new Preamble(List.of());
+  private static final Pattern LISTS_VIEWS = Pattern.compile("(?i)^SHOW\\s+VIEWS\\b");
+
+  /** {@code viewName} is that of the view that the statement creates or drops, in lower case. */
+  record Entry(String sql, Statement statement, @Nullable String viewName) {}
+
+  /** Returns null if {@code statement} is a job. */
+  @Nullable Preamble tryAppend(String sql, Statement statement) {
+    List<Entry> result = new ArrayList<>(entries);
+    switch (statement) {
+      case Statement.SetTimeZone _ -> {
+        // A script's time zone must precede its views.
+        result.removeIf(entry -> entry.statement() instanceof Statement.SetTimeZone);
+        result.addFirst(new Entry(sql, statement, null));
+      }
+      case Statement.Use _, Statement.SetAudit _, Statement.SetOverwriteMode _ -> {
+        // The earlier namespace may have been dropped.
+        if (statement instanceof Statement.Use && !result.isEmpty() && result.getLast().statement() instanceof Statement.Use) {
+          result.removeLast();
+        }
+        result.add(new Entry(sql, statement, null));
+      }
+      case Statement.CreateView view -> {
+        Entry entry = new Entry(sql, statement, formatName(view.name().names));
+        result.add(entry);
+        if (view.replace()) {
+          removeIfUnread(result, formatName(view.name().names), entry);
+        }
+      }
+      case ViewStatement.Drop drop when listViews().contains(formatName(drop.name().names)) -> {
+        result.add(new Entry(sql, statement, formatName(drop.name().names)));
+        removeIfUnread(result, formatName(drop.name().names), null);
+      }
+      default -> {
+        return null;
+      }
+    }
+    return new Preamble(result);
+  }
+
+  Preamble removeLast() { return new Preamble(entries.subList(0, entries.size() - 1)); }
+
+ Set<String> listViews() {
+    Set<String> names = new TreeSet<>();
+    for (Entry entry : entries) {
+      if (entry.viewName() != null && entry.statement() instanceof Statement.CreateView) {
+        names.add(entry.viewName());
+      } else if (entry.viewName() != null) {
+        names.remove(entry.viewName());
+      }
+    }
+    return names;
+  }
+
+  /** Omits the views that {@code sql} cannot read, because their tables may no longer exist. */
+  String formatFor(String sql) {
+    List<String> readers = new ArrayList<>(List.of(sql));
+    Set<String> neededNames = new TreeSet<>();
+    boolean listsViews = LISTS_VIEWS.matcher(sql).find();
+    for (int index = 0; index < readers.size(); index++) {
+      for (Entry entry : entries) {
+        String name = entry.viewName();
+        if (name != null && (listsViews || mentionsName(readers.get(index), name)) && neededNames.add(name)) {
+          entries.stream().filter(other -> name.equals(other.viewName())).map(Entry::sql).forEach(readers::add);
+        }
+      }
+    }
+    return entries.stream()
+        .filter(entry -> entry.viewName() == null || neededNames.contains(entry.viewName()))
+        .map(entry -> terminateStatement(entry.sql()))
+        .collect(Collectors.joining());
+  }
+
+  /** SET needs its semicolon on its own line, whereas a comment would hide one there. */
+  static String terminateStatement(String sql) {
+    String text = sql.strip() + ";";
+    return StatementSplitter.splitText(text).remainder().isEmpty() ? text + "\n" : sql + ";\n";
+  }
+
+  private static void removeIfUnread(List<Entry> entries, String name, @Nullable Entry kept) {
+    if (entries.stream().noneMatch(entry -> entry.viewName() != null && !name.equals(entry.viewName()) && mentionsName(entry.sql(), name))) {
+      entries.removeIf(entry -> name.equals(entry.viewName()) && !entry.equals(kept));
+    }
+  }
+
+  private static boolean mentionsName(String sql, String name) {
+    String word = "(?<!\\w)" + Pattern.quote(name.replace("`", "``")) + "(?!\\w)";
+    return Pattern.compile(word).matcher(sql.toLowerCase(Locale.ROOT)).find();
+  }
+
+  private static String formatName(List<String> parts) {
+    return String.join(".", parts).toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,81 @@
+"""lineal shell, with a script on standard input and on a terminal."""
+
+import json
+import os
+import pty
+import re
+import select
+import signal
+import subprocess
+import tempfile
+import termios
+import time
+import unittest
+
+LINEAL = os.environ["LINEAL"]
+
+
+class ShellTest(unittest.TestCase):
+    def setUp(self):
+        self.directory = self.enterContext(tempfile.TemporaryDirectory())
+        self.command = [LINEAL, "shell", f"--warehouse={self.directory}/warehouse", "--format=csv"]
+
+    def test_keeps_the_session_and_stops_at_the_first_error(self):
+        script = r"""
+            CREATE NAMESPACE shop; USE shop;
+            CREATE TABLE items AS SELECT 'a;\'b' AS name; -- a comment; with a semicolon
+            CREATE TABLE old AS SELECT 1 AS id;
+            CREATE TEMP VIEW broken AS TABLE old; DROP TABLE old;
+            CREATE TEMP VIEW inner_view AS SELECT 'first' AS name;
+            CREATE TEMP VIEW outer_view AS SELECT upper(name) AS name FROM inner_view -- the end
+            ;
+            CREATE OR REPLACE TEMP VIEW inner_view AS TABLE items;
+            SET TIME ZONE 'Asia/Tokyo';
+            SELECT name, timestamp_seconds(0) AS time /* ; */ FROM outer_view;
+            DROP VIEW broken; SHOW FUNCTIONS LIKE 'row_n*|uppe*';
+            SELECT name,
+              missing FROM outer_view;
+            SELECT 'not reached'"""
+        result = subprocess.run([*self.command, "--worker-cores=1"], input=script, capture_output=True, text=True)
+        self.assertEqual(
+            result.stdout.splitlines(), ["name,time", "A;'B,1970-01-01 09:00:00", "function", "row_number", "upper"], result.stderr)
+        self.assertRegex(result.stderr, "SQL_INVALID: line 2, column 15: .*missing")
+        self.assertEqual(result.returncode, 2)
+
+    def start_prompt(self):
+        status = subprocess.check_output([LINEAL, "cluster", "status", "--format=json", "--directory", os.environ["CLUSTER_DIRECTORY"]])
+        command = [*self.command, "--coordinator=" + json.loads(status)["url"], f"--history-file={self.directory}/history"]
+        self.pid, self.terminal = pty.fork()
+        if self.pid == 0:
+            signal.signal(signal.SIGINT, signal.SIG_DFL)
+            termios.tcsetwinsize(0, (40, 200))
+            os.execve(LINEAL, command, {**os.environ, "TERM": "xterm"})
+        self.addCleanup(os.close, self.terminal)
+        self.send_keys("", "lineal>")
+
+    def send_keys(self, keys, expected_pattern):
+        os.write(self.terminal, keys.encode())
+        output, deadline = "", time.monotonic() + 60
+        while not re.search(expected_pattern, output, re.DOTALL):
+            self.assertTrue(select.select([self.terminal], [], [], max(deadline - time.monotonic(), 0))[0], output)
+            output += os.read(self.terminal, 65536).decode(errors="replace")
+
+    def exit_prompt(self, keys):
+        os.write(self.terminal, keys.encode())
+        self.assertEqual(os.waitpid(self.pid, 0)[1], 0)
+
+    def test_completes_cancels_and_recalls(self):
+        self.start_prompt()
+        self.send_keys("CREATE TABLE warehouses AS\rSELECT 'north' AS zone_name;\r", "Created table.*lineal>")
+        self.send_keys("SELECT max(hash(id)) FROM range(100000000000000);\r", "RUNNING|running|Stage")
+        self.send_keys("\x03", "CANCELLED.*lineal>")
+        self.send_keys("SELECT oops;\r", "SQL_INVALID.*lineal>")
+        self.send_keys("sele\t initca\t(zone_name) FROM wareh\t WHERE zone_n\t != '';\r", "North.*lineal>")
+        self.exit_prompt("\x04")
+
+        self.start_prompt()
+        self.send_keys("\x10\r", "North.*lineal>")
+        self.exit_prompt("exit\r")
+
+
+unittest.main()
