@@ -21,6 +21,11 @@ Inspection Show() :
 {
     LOOKAHEAD({ isNext("CATALOGS") }) <IDENTIFIER> pattern = NamePattern() { return new Inspection.Catalogs(pattern); }
 |
+    LOOKAHEAD({ isNext("FUNCTIONS") || isNext("ALL|SYSTEM|USER FUNCTIONS") })
+    { key = isNext("FUNCTIONS") ? "ALL" : getNextToken().image; }
+    <IDENTIFIER> pattern = NamePattern()
+    { return new Inspection.Functions(!key.equalsIgnoreCase("USER"), !key.equalsIgnoreCase("SYSTEM"), pattern); }
+|
     LOOKAHEAD({ isNext("CURRENT") }) <IDENTIFIER> NamespaceWord() { return new Inspection.CurrentNamespace(); }
 |
     LOOKAHEAD({ isNext("NAMESPACES|SCHEMAS|DATABASES") }) <IDENTIFIER> namespace = InNamespace() pattern = NamePattern()
@@ -68,6 +73,10 @@ Inspection Describe() :
     final SqlNode query;
 }
 {
+    LOOKAHEAD(<IDENTIFIER> Identifier(), { isNext("FUNCTION") })
+    <IDENTIFIER> [ LOOKAHEAD({ isNext("EXTENDED") }) <IDENTIFIER> ] name = CompoundIdentifier()
+    { return new Inspection.FunctionDetails(name); }
+|
     LOOKAHEAD(<IDENTIFIER> Identifier(), { isNext("NAMESPACE|SCHEMA|DATABASE") })
     <IDENTIFIER> isExtended = Extended() name = CompoundIdentifier()
     { return new Inspection.NamespaceDetails(name, isExtended); }

@@ -174,6 +174,14 @@ class SqlTest(unittest.TestCase):
                 self.read_rows(sql)
             self.assertEqual(failure.exception.getCondition(), expected_condition)
 
+    def test_lists_functions(self):
+        catalog = self.spark.catalog
+        self.assertEqual([function.name for function in catalog.listFunctions(pattern="posexplode*|UPPER")], ["posexplode", "posexplode_outer", "upper"])
+        self.assertEqual([catalog.functionExists(name) for name in ["COUNT", "lag", "missing", "c*"]], [True, True, False, False])
+        self.assertIn("upper(STRING)", catalog.getFunction("UPPER").description)
+        self.assertRaisesRegex(errors.AnalysisException, "Unknown function", catalog.getFunction, "missing")
+        self.assertEqual(self.read_rows("SHOW USER FUNCTIONS"), [])
+
     def test_interrupts_by_tag(self):
         interrupted_ids = []
         self.spark.registerProgressHandler(

@@ -1,5 +1,6 @@
 package io.lineal.functions;
 
+import java.util.HashMap;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Determinism;
@@ -119,6 +120,12 @@ public final class FunctionRegistry implements Functions, AutoCloseable {
   }
 
   @Override
+ public Map<String, List<String>> listSignatures(boolean areUserFunctions) {
+ Map<String, List<String>> signatures = new HashMap<>();
+ (areUserFunctions ? getUserFunctions() : BuiltInFunctions.loadAllFunctions()).forEach((name, function) -> signatures.put(name, function.overloads().stream().map(Overload::getSignature).toList()));
+ return signatures; }
+
+ @Override
   public Signature resolveFunction(String name, List<Expression> arguments) {
     SqlFunction function = getFunction(name);
     SqlFunction.Resolution resolution = function.resolveOverload(arguments);

@@ -1,5 +1,6 @@
 package io.lineal.functions;
 
+import java.util.Map;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
@@ -34,6 +35,9 @@ public interface Functions {
   }
 
   boolean isAggregate(String name);
+
+ /** Returns the signatures of the built-in or of the user functions, by each of their names. */
+ Map<String, List<String>> listSignatures(boolean areUserFunctions);
 
   /**
    * Resolves a scalar function, operator, special form other than a cast, or aggregate by Spark's

@@ -46,9 +46,7 @@ final class PropertyStatements {
       return formatProperties(new TreeMap<>(session.getRecord().properties()));
     }
     if (value != null) {
-      SparkProperties.checkProperty(name, value.strip());
-      session.updateProperties(properties -> properties.put(name, value.strip()));
-    }
+      session.updateProperties(properties -> SparkProperties.assignProperties(properties, Map.of(name, value.strip()))); }
     return formatProperties(
         Map.of(name, Objects.requireNonNullElse(session.findProperty(name), "<undefined>")));
   }

@@ -1,5 +1,6 @@
 package io.lineal.connect.session;
 
+import java.util.HashMap;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.util.ArrayList;
@@ -19,12 +20,10 @@ public final class ConfigRequests {
     switch (operation.getOpTypeCase()) {
       case SET -> {
         // The builder's properties arrive with the flag "silent", and are checked all the same.
-        List<KeyValue> assignments = operation.getSet().getPairsList();
-        assignments.forEach(pair -> SparkProperties.checkProperty(pair.getKey(), pair.getValue()));
-        session.updateProperties(
-            properties ->
-                assignments.forEach(pair -> properties.put(pair.getKey(), pair.getValue())));
-      }
+        Map<String, String> assignments = new HashMap<>();
+ operation.getSet().getPairsList().forEach(pair -> assignments.put(pair.getKey(), pair.getValue()));
+ session.updateProperties(properties -> SparkProperties.assignProperties(properties, assignments));
+ }
       case UNSET ->
           session.updateProperties(
               properties -> operation.getUnset().getKeysList().forEach(properties::remove));

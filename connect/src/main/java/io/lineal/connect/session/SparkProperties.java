@@ -1,5 +1,6 @@
 package io.lineal.connect.session;
 
+import java.util.Objects;
 import static java.util.Map.entry;
 
 import io.lineal.client.JobRequest;
@@ -25,6 +26,10 @@ public final class SparkProperties {
   private static final String SETTING_PREFIX = "spark.lineal.";
   private static final String TABLE_PREFIX = SETTING_PREFIX + "table.";
   private static final String JARS = SETTING_PREFIX + "jars";
+ private static final String ANSI = "spark.sql.ansi.enabled";
+
+ /** dbt-spark always turns ANSI mode off. With this property, the user overrules that. */
+ private static final String FORCE_ANSI = SETTING_PREFIX + "force_ansi";
 
   private static final Map<String, String> SETTING_NAMES =
       Map.of(
@@ -46,7 +51,7 @@ public final class SparkProperties {
   /** The properties of which only one value is implemented. */
   private static final Map<String, String> FIXED_VALUES =
       Map.ofEntries(
-          entry("spark.sql.ansi.enabled", "true"),
+          entry(ANSI, "true"),
           entry("spark.sql.caseSensitive", "false"),
           entry("spark.sql.crossJoin.enabled", "true"),
           entry("spark.sql.timestampType", "TIMESTAMP_LTZ"),
@@ -101,15 +106,20 @@ public final class SparkProperties {
 
   private SparkProperties() {}
 
-  /** Throws unless a session can honor the assignment. */
-  public static void checkProperty(String name, String value) {
+  /** Applies {@code assignments} together, or throws unless a session can honor each. */
+ public static void assignProperties(Map<String, String> properties, Map<String, String> assignments) {
+ properties.putAll(assignments);
+ if (Boolean.parseBoolean(properties.get(FORCE_ANSI))) { properties.remove(ANSI); }
+ assignments.keySet().stream().filter(properties::containsKey).forEach(name -> checkProperty(name, Objects.requireNonNull(properties.get(name))));
+ }
+
+ private static void checkProperty(String name, String value) {
     String fixedValue = FIXED_VALUES.get(name);
     if (fixedValue != null) {
       if (!fixedValue.equalsIgnoreCase(value.strip())) {
         throw new LinealException(
             ErrorCode.SQL_UNSUPPORTED,
-            "The property %s=%s is not supported; its value is always %s"
-                .formatted(name, value, fixedValue));
+            "The property %s=%s is not supported; its value is always %s%s".formatted(name, value, fixedValue, name.equals(ANSI) ? ". If a tool such as dbt sets it, accept ANSI mode with " + FORCE_ANSI + "=true" : ""));
       }
     } else if (isEffective(name)) {
       JobRequest request = createRequest("", Map.of(name, value), null);
@@ -154,7 +164,7 @@ public final class SparkProperties {
             tables.put(name.substring(TABLE_PREFIX.length()), value);
           } else if (name.equals(JARS)) {
             jars.addAll(List.of(value.split(",", -1)));
-          } else if (name.startsWith(SETTING_PREFIX)) {
+          } else if (name.startsWith(SETTING_PREFIX) && !name.equals(FORCE_ANSI)) {
             settings.put(getSettingName(name), value);
           } else if (SETTING_NAMES.containsKey(name)) {
             settings.put(SETTING_NAMES.get(name), value);

@@ -1,5 +1,6 @@
 package io.lineal.planner.analyzer;
 
+import java.util.Set;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.planner.logical.Lists;
@@ -20,7 +21,9 @@ final class DerivedFunctions {
 
   private DerivedFunctions() {}
 
-  static boolean isDefined(Syntax.FunctionCall call) {
+  static Set<String> listFunctions() { return Set.copyOf(Lists.map(BODIES.keySet(), key -> key.substring(0, key.indexOf('/')))); }
+
+ static boolean isDefined(Syntax.FunctionCall call) {
     return BODIES.containsKey(getKey(call));
   }
 

@@ -33,7 +33,9 @@ record Generator(ExpressionAnalyzer analyzer, SqlNode node, String name, boolean
           "json_tuple",
           "stack");
 
-  static boolean isCall(SqlNode node) {
+  static Set<String> listFunctions() { return NAMES; }
+
+ static boolean isCall(SqlNode node) {
     return Syntax.unwrap(node) instanceof Syntax.FunctionCall call && NAMES.contains(call.name());
   }
 

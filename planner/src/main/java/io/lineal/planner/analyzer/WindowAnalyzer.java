@@ -82,7 +82,9 @@ final class WindowAnalyzer {
                     clause.keyMatcher()));
   }
 
-  static boolean isWindowFunction(String name) {
+  static Set<String> listFunctions() { return ORDERED_FUNCTIONS.keySet(); }
+
+ static boolean isWindowFunction(String name) {
     return ORDERED_FUNCTIONS.containsKey(name);
   }
 
