@@ -232,9 +232,9 @@ class FaultTest(SessionTest):
         for url in status["url"].split(","):
             request = urllib.request.Request(url + "/api/v1/jobs?limit=1", headers={"Authorization": "Bearer " + token})
             with contextlib.suppress(OSError):
-                job = json.load(urllib.request.urlopen(request))[0]
-                if job["state"] == "RUNNING" and ("Stores a cached" in job["description"]) == is_cache_job:
-                    return job
+                for job in json.load(urllib.request.urlopen(request)):
+                    if job["state"] == "RUNNING" and ("Stores a cached" in job["description"]) == is_cache_job:
+                        return job
         return None
 
     def run_with_fault(self, action, is_cache_job, inject_fault):

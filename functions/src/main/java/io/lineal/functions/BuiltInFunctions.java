@@ -40,11 +40,12 @@ public final class BuiltInFunctions {
   }
 
   static Map<String, SqlFunction> loadAllFunctions() {
- // No function has this name, so every family is loaded.
- var _ = loadFunction("");
- return FUNCTIONS; }
+    // No function has this name, so every family is loaded.
+    var _ = loadFunction("");
+    return FUNCTIONS;
+  }
 
- public static FunctionFamily createFamily(int index) {
+  public static FunctionFamily createFamily(int index) {
     return switch (index) {
       case 0 -> Operators.createFamily();
       case 1 -> VolatileFunctions.createFamily();

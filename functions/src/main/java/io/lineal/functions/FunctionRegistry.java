@@ -1,6 +1,5 @@
 package io.lineal.functions;
 
-import java.util.HashMap;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Determinism;
@@ -20,6 +19,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -120,12 +120,17 @@ public final class FunctionRegistry implements Functions, AutoCloseable {
   }
 
   @Override
- public Map<String, List<String>> listSignatures(boolean areUserFunctions) {
- Map<String, List<String>> signatures = new HashMap<>();
- (areUserFunctions ? getUserFunctions() : BuiltInFunctions.loadAllFunctions()).forEach((name, function) -> signatures.put(name, function.overloads().stream().map(Overload::getSignature).toList()));
- return signatures; }
+  public Map<String, List<String>> listSignatures(boolean areUserFunctions) {
+    Map<String, List<String>> signatures = new HashMap<>();
+    (areUserFunctions ? getUserFunctions() : BuiltInFunctions.loadAllFunctions())
+        .forEach(
+            (name, function) ->
+                signatures.put(
+                    name, function.overloads().stream().map(Overload::getSignature).toList()));
+    return signatures;
+  }
 
- @Override
+  @Override
   public Signature resolveFunction(String name, List<Expression> arguments) {
     SqlFunction function = getFunction(name);
     SqlFunction.Resolution resolution = function.resolveOverload(arguments);

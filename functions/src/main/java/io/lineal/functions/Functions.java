@@ -1,6 +1,5 @@
 package io.lineal.functions;
 
-import java.util.Map;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
@@ -10,6 +9,7 @@ import io.lineal.functions.catalog.FunctionProperties;
 import io.lineal.functions.expression.PageProjector;
 import io.lineal.functions.kernel.Environment;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The built-in functions plus one job's user functions. Thread-safe. */
@@ -36,8 +36,8 @@ public interface Functions {
 
   boolean isAggregate(String name);
 
- /** Returns the signatures of the built-in or of the user functions, by each of their names. */
- Map<String, List<String>> listSignatures(boolean areUserFunctions);
+  /** Returns the signatures of the built-in or of the user functions, by each of their names. */
+  Map<String, List<String>> listSignatures(boolean areUserFunctions);
 
   /**
    * Resolves a scalar function, operator, special form other than a cast, or aggregate by Spark's

@@ -1,8 +1,5 @@
 package io.lineal.cli.command;
 
-import io.lineal.cli.shell.StatementSplitter;
-import io.lineal.cli.shell.ShellSession;
-import io.lineal.cli.shell.Prompt;
 import io.lineal.cli.ExitCodes;
 import io.lineal.cli.Termination;
 import io.lineal.cli.option.EngineOptions;
@@ -10,26 +7,19 @@ import io.lineal.cli.option.JobOptions;
 import io.lineal.cli.option.TextFiles;
 import io.lineal.cli.output.ProgressPrinter;
 import io.lineal.cli.output.ResultFormat;
+import io.lineal.cli.shell.Prompt;
+import io.lineal.cli.shell.ShellSession;
+import io.lineal.cli.shell.StatementSplitter;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
-import org.jline.reader.EndOfFileException;
-import org.jline.reader.LineReader;
-import org.jline.reader.LineReaderBuilder;
-import org.jline.reader.UserInterruptException;
-import org.jline.terminal.Terminal;
-import org.jline.terminal.TerminalBuilder;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -67,12 +57,13 @@ public final class ShellCommand implements Callable<Integer> {
           ShellSession session = new ShellSession(engine.getJobService(), template, format);
           try {
             if (System.console() == null) {
- String script = TextFiles.readText(Path.of("-"));
- Termination.addSignalAction(session::interruptStatement);
- return runStatements(session, StatementSplitter.listStatements(script), false);
- }
- Prompt.readStatements(session, historyFile, statements -> runStatements(session, statements, true));
- return ExitCodes.SUCCESS;
+              String script = TextFiles.readText(Path.of("-"));
+              Termination.addSignalAction(session::interruptStatement);
+              return runStatements(session, StatementSplitter.listStatements(script), false);
+            }
+            Prompt.readStatements(
+                session, historyFile, statements -> runStatements(session, statements, true));
+            return ExitCodes.SUCCESS;
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
@@ -80,9 +71,10 @@ public final class ShellCommand implements Callable<Integer> {
   }
 
   /** Stops at the first error, on which later statements may depend. */
-  private static int runStatements(ShellSession session, List<String> statements, boolean showsProgress) {
+  private static int runStatements(
+      ShellSession session, List<String> statements, boolean showsProgress) {
     for (String sql : statements) {
-      
+
       Termination.checkSignal();
       int exitCode = runStatement(session, sql, showsProgress ? createProgressListener() : _ -> {});
       if (exitCode != ExitCodes.SUCCESS) {
@@ -93,15 +85,17 @@ public final class ShellCommand implements Callable<Integer> {
   }
 
   private static int runStatement(ShellSession session, String sql, Consumer<JobStatus> listener) {
- try {
-   ShellSession.EndedJob job = session.runStatement(sql, listener);
-   return job == null ? ExitCodes.SUCCESS : ExitCodes.reportOutcome(job.status(), List.of(job.printer()::printOutput));
- } catch (LinealException e) {
-   return ExitCodes.reportFailure(e);
- }
- }
+    try {
+      ShellSession.EndedJob job = session.runStatement(sql, listener);
+      return job == null
+          ? ExitCodes.SUCCESS
+          : ExitCodes.reportOutcome(job.status(), List.of(job.printer()::printOutput));
+    } catch (LinealException e) {
+      return ExitCodes.reportFailure(e);
+    }
+  }
 
- private static Consumer<JobStatus> createProgressListener() {
+  private static Consumer<JobStatus> createProgressListener() {
     ProgressPrinter printer = new ProgressPrinter();
     return status -> {
       if (status.wallSeconds() >= MIN_PROGRESS_SECONDS) {
@@ -109,6 +103,4 @@ public final class ShellCommand implements Callable<Integer> {
       }
     };
   }
-
-  
 }

@@ -1,6 +1,5 @@
 package io.lineal.cli.output;
 
-import io.lineal.core.task.Cancellation;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.lineal.cli.Termination;
 import io.lineal.client.JobRequest;
@@ -14,6 +13,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.settings.SqlSettings;
+import io.lineal.core.task.Cancellation;
 import io.lineal.core.text.ValueFormatter;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
@@ -105,8 +105,9 @@ public final class ResultPrinter {
           }
           if (rowCount.get() % UNINTERRUPTED_ROW_COUNT == 0) {
             TerminalText.checkOutput();
- Cancellation.checkCancelled(); }
- consumer.accept(row);
+            Cancellation.checkCancelled();
+          }
+          consumer.accept(row);
         });
   }
 

@@ -33,7 +33,9 @@ record Preamble(List<Entry> entries) {
       }
       case Statement.Use _, Statement.SetAudit _, Statement.SetOverwriteMode _ -> {
         // The earlier namespace may have been dropped.
-        if (statement instanceof Statement.Use && !result.isEmpty() && result.getLast().statement() instanceof Statement.Use) {
+        if (statement instanceof Statement.Use
+            && !result.isEmpty()
+            && result.getLast().statement() instanceof Statement.Use) {
           result.removeLast();
         }
         result.add(new Entry(sql, statement, null));
@@ -56,9 +58,11 @@ record Preamble(List<Entry> entries) {
     return new Preamble(result);
   }
 
-  Preamble removeLast() { return new Preamble(entries.subList(0, entries.size() - 1)); }
+  Preamble removeLast() {
+    return new Preamble(entries.subList(0, entries.size() - 1));
+  }
 
- Set<String> listViews() {
+  Set<String> listViews() {
     Set<String> names = new TreeSet<>();
     for (Entry entry : entries) {
       if (entry.viewName() != null && entry.statement() instanceof Statement.CreateView) {
@@ -78,8 +82,13 @@ record Preamble(List<Entry> entries) {
     for (int index = 0; index < readers.size(); index++) {
       for (Entry entry : entries) {
         String name = entry.viewName();
-        if (name != null && (listsViews || mentionsName(readers.get(index), name)) && neededNames.add(name)) {
-          entries.stream().filter(other -> name.equals(other.viewName())).map(Entry::sql).forEach(readers::add);
+        if (name != null
+            && (listsViews || mentionsName(readers.get(index), name))
+            && neededNames.add(name)) {
+          entries.stream()
+              .filter(other -> name.equals(other.viewName()))
+              .map(Entry::sql)
+              .forEach(readers::add);
         }
       }
     }
@@ -96,7 +105,12 @@ record Preamble(List<Entry> entries) {
   }
 
   private static void removeIfUnread(List<Entry> entries, String name, @Nullable Entry kept) {
-    if (entries.stream().noneMatch(entry -> entry.viewName() != null && !name.equals(entry.viewName()) && mentionsName(entry.sql(), name))) {
+    if (entries.stream()
+        .noneMatch(
+            entry ->
+                entry.viewName() != null
+                    && !name.equals(entry.viewName())
+                    && mentionsName(entry.sql(), name))) {
       entries.removeIf(entry -> name.equals(entry.viewName()) && !entry.equals(kept));
     }
   }

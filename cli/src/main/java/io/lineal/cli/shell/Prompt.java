@@ -1,14 +1,11 @@
 package io.lineal.cli.shell;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jline.reader.EndOfFileException;
 import org.jline.reader.LineReader;
@@ -23,8 +20,11 @@ public final class Prompt {
   private Prompt() {}
 
   /** Passes the statements of each input to {@code runner}, until the user exits. */
-  public static void readStatements(ShellSession session, @Nullable Path historyFile, Consumer<List<String>> runner) throws IOException {
-    try (Terminal terminal = TerminalBuilder.builder().system(true).graphemeCluster(false).build()) {
+  public static void readStatements(
+      ShellSession session, @Nullable Path historyFile, Consumer<List<String>> runner)
+      throws IOException {
+    try (Terminal terminal =
+        TerminalBuilder.builder().system(true).graphemeCluster(false).build()) {
       SqlCompleter completer = new SqlCompleter(session);
       LineReader reader =
           LineReaderBuilder.builder()
@@ -37,13 +37,15 @@ public final class Prompt {
               .option(LineReader.Option.CASE_INSENSITIVE, true)
               .build();
       terminal.handle(Terminal.Signal.INT, _ -> session.interruptStatement());
-      System.err.println("End each statement with ';'. Tab completes, Ctrl-C cancels, and Ctrl-D exits.");
-      for (String text = readText(reader); !StatementSplitter.EXIT.matcher(text).matches(); text = readText(reader)) {
+      System.err.println(
+          "End each statement with ';'. Tab completes, Ctrl-C cancels, and Ctrl-D exits.");
+      for (String text = readText(reader);
+          !StatementSplitter.EXIT.matcher(text).matches();
+          text = readText(reader)) {
         runner.accept(StatementSplitter.listStatements(text));
         System.out.flush();
         completer.clearNames();
       }
-      
     }
   }
 
@@ -60,8 +62,11 @@ public final class Prompt {
   /** Statements can hold private values, so only the owner may enter a new directory. */
   private static Path createHistoryFile(@Nullable Path historyFile) throws IOException {
     String stateHome =
-        Objects.requireNonNullElse(System.getenv("XDG_STATE_HOME"), System.getProperty("user.home") + "/.local/state");
-    Path file = Objects.requireNonNullElse(historyFile, Path.of(stateHome, "lineal", "shell-history")).toAbsolutePath();
+        Objects.requireNonNullElse(
+            System.getenv("XDG_STATE_HOME"), System.getProperty("user.home") + "/.local/state");
+    Path file =
+        Objects.requireNonNullElse(historyFile, Path.of(stateHome, "lineal", "shell-history"))
+            .toAbsolutePath();
     Files.createDirectories(
         Objects.requireNonNull(file.getParent()),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));

@@ -1,8 +1,5 @@
 package io.lineal.cli.shell;
 
-import org.jspecify.annotations.Nullable;
-import java.io.IOException;
-
 import io.lineal.cli.output.ResultFormat;
 import io.lineal.cli.output.ResultPrinter;
 import io.lineal.client.ExplainFormat;
@@ -16,6 +13,7 @@ import io.lineal.core.task.Cancellation;
 import io.lineal.planner.parser.ScriptNotices;
 import io.lineal.planner.parser.ScriptParser;
 import io.lineal.planner.parser.Statement;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,16 +21,20 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a shell's statements, each as one job after the {@link Preamble}. */
 public final class ShellSession {
- /** Prints a job's rows or analyzed plan. */
- public interface Printer { void printOutput() throws IOException; }
+  /** Prints a job's rows or analyzed plan. */
+  public interface Printer {
+    void printOutput() throws IOException;
+  }
 
- public record EndedJob(JobStatus status, Printer printer) {}
+  public record EndedJob(JobStatus status, Printer printer) {}
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
-  private static final Pattern EXPLAIN = Pattern.compile("(?i)EXPLAIN\\b(?<analyze>\\s+ANALYZE\\b)?");
+  private static final Pattern EXPLAIN =
+      Pattern.compile("(?i)EXPLAIN\\b(?<analyze>\\s+ANALYZE\\b)?");
   private static final Pattern LINE_NUMBER = Pattern.compile("^line (\\d+)(?=, column )");
 
   private final JobService service;
@@ -53,19 +55,19 @@ public final class ShellSession {
   }
 
   /** Returns null for a statement that needs no job. */
- public @Nullable EndedJob runStatement(String text, Consumer<JobStatus> listener) {
- isInterrupted = false;
- Matcher explain = EXPLAIN.matcher(text);
-      if (!explain.lookingAt()) {
-        return runUnprefixed(text, listener);
-      }
-      String sql = explain.group().replaceAll("\\S", " ") + text.substring(explain.end());
-      if (explain.group("analyze") == null) {
-        System.out.println(explainStatement(preamble, sql));
-        return null;
-      }
-      JobStatus status = runJob(sql, listener);
-      return new EndedJob(status, () -> System.out.println(service.getAnalyzedPlan(status.jobId())));
+  public @Nullable EndedJob runStatement(String text, Consumer<JobStatus> listener) {
+    isInterrupted = false;
+    Matcher explain = EXPLAIN.matcher(text);
+    if (!explain.lookingAt()) {
+      return runUnprefixed(text, listener);
+    }
+    String sql = explain.group().replaceAll("\\S", " ") + text.substring(explain.end());
+    if (explain.group("analyze") == null) {
+      System.out.println(explainStatement(preamble, sql));
+      return null;
+    }
+    JobStatus status = runJob(sql, listener);
+    return new EndedJob(status, () -> System.out.println(service.getAnalyzedPlan(status.jobId())));
   }
 
   /** Returns one column of a query's result, or nothing if the query fails. */
@@ -75,7 +77,8 @@ public final class ShellSession {
     try {
       JobStatus status = runJob(sql, _ -> {});
       if (status.state() == JobState.SUCCEEDED) {
-        service.readResult(status.jobId(), 0, row -> names.add(String.valueOf(row.get(columnIndex))));
+        service.readResult(
+            status.jobId(), 0, row -> names.add(String.valueOf(row.get(columnIndex))));
       }
       return names;
     } catch (LinealException _) {
@@ -96,22 +99,34 @@ public final class ShellSession {
           ErrorCode.SQL_UNSUPPORTED,
           "Variables, CACHE and COMMIT last for one job, and the shell runs each statement as a job; use lineal run");
     }
-    ScriptNotices.findNotices(sql, template.parameters()).forEach(notice -> System.err.println("Notice: " + notice));
+    ScriptNotices.findNotices(sql, template.parameters())
+        .forEach(notice -> System.err.println("Notice: " + notice));
     if (statements.isEmpty()) {
       return null;
     }
-    Preamble extended = statements.size() == 1 ? preamble.tryAppend(sql, statements.getFirst()) : null;
+    Preamble extended =
+        statements.size() == 1 ? preamble.tryAppend(sql, statements.getFirst()) : null;
     if (extended != null) {
       // The parser has checked a SET, and dropping a view that is broken must succeed.
-      if (statements.getFirst() instanceof Statement.CreateView || statements.getFirst() instanceof Statement.Use) {
-        var _ = explainStatement(extended.removeLast(), Preamble.terminateStatement(sql) + "SELECT 1");
+      if (statements.getFirst() instanceof Statement.CreateView
+          || statements.getFirst() instanceof Statement.Use) {
+        var _ =
+            explainStatement(extended.removeLast(), Preamble.terminateStatement(sql) + "SELECT 1");
       }
       preamble = extended;
       return null;
     }
     JobStatus status = runJob(sql, listener);
     JobRequest request = createRequest(preamble.formatFor(sql) + sql);
-    return new EndedJob(status, () -> Cancellation.runWithCheck(this::checkNotInterrupted, () -> { ResultPrinter.printResult(service, request, status, format); return status; }));
+    return new EndedJob(
+        status,
+        () ->
+            Cancellation.runWithCheck(
+                this::checkNotInterrupted,
+                () -> {
+                  ResultPrinter.printResult(service, request, status, format);
+                  return status;
+                }));
   }
 
   private static boolean needsScript(Statement statement) {
@@ -141,7 +156,8 @@ public final class ShellSession {
   private <T> T sendRequest(Preamble earlier, String sql, Function<JobRequest, T> call) {
     String prefix = earlier.formatFor(sql);
     try {
-      return Cancellation.runWithCheck(this::checkNotInterrupted, () -> call.apply(createRequest(prefix + sql)));
+      return Cancellation.runWithCheck(
+          this::checkNotInterrupted, () -> call.apply(createRequest(prefix + sql)));
     } catch (LinealException e) {
       Matcher position = LINE_NUMBER.matcher(String.valueOf(e.getMessage()));
       if (!position.find()) {
@@ -149,12 +165,21 @@ public final class ShellSession {
       }
       long line = Long.parseLong(position.group(1)) - prefix.lines().count();
       throw new LinealException(
-          e.getCode(), position.replaceFirst(line > 0 ? "line " + line : "In an earlier USE or temporary view"), e);
+          e.getCode(),
+          position.replaceFirst(line > 0 ? "line " + line : "In an earlier USE or temporary view"),
+          e);
     }
   }
 
   private JobRequest createRequest(String sql) {
-    return new JobRequest(sql, template.tables(), template.warehouse(), template.settings(), template.parameters(), template.jars(), null);
+    return new JobRequest(
+        sql,
+        template.tables(),
+        template.warehouse(),
+        template.settings(),
+        template.parameters(),
+        template.jars(),
+        null);
   }
 
   private void checkNotInterrupted() {

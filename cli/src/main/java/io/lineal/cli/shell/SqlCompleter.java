@@ -46,7 +46,8 @@ final class SqlCompleter implements Completer {
     String word = line.word();
     boolean isLowerCase = !word.equals(word.toUpperCase(Locale.ROOT));
     Set<String> values = new TreeSet<>();
-    KEYWORDS.forEach(keyword -> values.add(isLowerCase ? keyword.toLowerCase(Locale.ROOT) : keyword));
+    KEYWORDS.forEach(
+        keyword -> values.add(isLowerCase ? keyword.toLowerCase(Locale.ROOT) : keyword));
     values.addAll(readNames("SHOW FUNCTIONS", 0));
     List<String> names = new ArrayList<>(session.listLocalNames());
     names.addAll(readNames("SHOW TABLES", 1));
@@ -57,7 +58,8 @@ final class SqlCompleter implements Completer {
         .results()
         .forEach(table -> names.addAll(readNames("SHOW COLUMNS IN " + table.group(1), 0)));
     names.forEach(name -> values.add(SqlText.quoteName(name)));
-    values.forEach(value -> candidates.add(new Candidate(value, value, null, null, null, null, false)));
+    values.forEach(
+        value -> candidates.add(new Candidate(value, value, null, null, null, null, false)));
   }
 
   private List<String> readNames(String sql, int columnIndex) {

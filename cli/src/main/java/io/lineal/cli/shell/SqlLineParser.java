@@ -1,7 +1,6 @@
 package io.lineal.cli.shell;
 
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jline.reader.CompletingParsedLine;
 import org.jline.reader.EOFError;
 import org.jline.reader.ParsedLine;
@@ -9,8 +8,7 @@ import org.jline.reader.Parser;
 
 /** Continues the input until a semicolon ends it, and finds the name at the cursor. */
 final class SqlLineParser implements Parser {
-  private record Name(String line, int cursor, String word)
-      implements CompletingParsedLine {
+  private record Name(String line, int cursor, String word) implements CompletingParsedLine {
     @Override
     public int wordCursor() {
       return word.length();

@@ -1,10 +1,10 @@
 package io.lineal.cli.shell;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Divides the user's text at the semicolons outside strings, quoted names and comments. */
 public final class StatementSplitter {
@@ -13,7 +13,7 @@ public final class StatementSplitter {
 
   static final Pattern EXIT = Pattern.compile("(?i)\\s*(exit|quit)\\s*;?\\s*");
 
- /** An unterminated token extends to the end of the text. */
+  /** An unterminated token extends to the end of the text. */
   private static final Pattern TOKEN =
       Pattern.compile(
           """
@@ -25,12 +25,15 @@ public final class StatementSplitter {
   private StatementSplitter() {}
 
   /** Returns the statements before any EXIT. The last one needs no semicolon. */
- public static List<String> listStatements(String text) {
- Split split = splitText(text);
- return Stream.concat(split.statements().stream(), Stream.of(split.remainder())).filter(sql -> !sql.isEmpty()).takeWhile(sql -> !EXIT.matcher(sql).matches()).toList();
- }
+  public static List<String> listStatements(String text) {
+    Split split = splitText(text);
+    return Stream.concat(split.statements().stream(), Stream.of(split.remainder()))
+        .filter(sql -> !sql.isEmpty())
+        .takeWhile(sql -> !EXIT.matcher(sql).matches())
+        .toList();
+  }
 
- static Split splitText(String text) {
+  static Split splitText(String text) {
     List<String> statements = new ArrayList<>();
     int startIndex = -1;
     for (Matcher token = TOKEN.matcher(text); token.find(); ) {

@@ -35,8 +35,9 @@ record CatalogRequests(Operation operation) {
       createFields("name", "catalog", "description", "locationUri");
   private static final List<Field> TABLE_FIELDS =
       createFields("name", "catalog", "namespace", "description", "tableType", "isTemporary");
-  private static final List<Field> FUNCTION_FIELDS = createFields("name", "catalog", "namespace", "description", "className", "isTemporary");
- private static final List<Field> COLUMN_FIELDS =
+  private static final List<Field> FUNCTION_FIELDS =
+      createFields("name", "catalog", "namespace", "description", "className", "isTemporary");
+  private static final List<Field> COLUMN_FIELDS =
       createFields(
           "name", "description", "dataType", "nullable", "isPartition", "isBucket", "isCluster");
 
@@ -92,16 +93,41 @@ record CatalogRequests(Operation operation) {
               joinName(
                   request.getListColumns().getDbName(), request.getListColumns().getTableName()));
       case LIST_FUNCTIONS -> {
- var list = request.getListFunctions();
- if (!list.getDbName().isEmpty()) { describeDatabase(list.getDbName()); }
- yield new ArrowRows(FUNCTION_FIELDS, listNames("SHOW FUNCTIONS", list.getPattern()).map(name -> createRow(name, null, null, null, null, true)).toList()); }
- case GET_FUNCTION -> {
- var function = request.getGetFunction();
- List<List<@Nullable Object>> details = inspectCatalog("DESCRIBE FUNCTION " + quoteName(joinName(function.getDbName(), function.getFunctionName()))).rows();
- yield new ArrowRows(FUNCTION_FIELDS, List.of(createRow(function.getFunctionName().toLowerCase(Locale.ROOT), null, null, details.getLast().getFirst(), null, true))); }
- // No function belongs to a database.
- case FUNCTION_EXISTS -> createValue(request.getFunctionExists().getDbName().isEmpty() && listNames("SHOW FUNCTIONS", "").anyMatch(request.getFunctionExists().getFunctionName()::equalsIgnoreCase));
- case DROP_TEMP_VIEW -> dropTemporaryView(request.getDropTempView().getViewName());
+        var list = request.getListFunctions();
+        if (!list.getDbName().isEmpty()) {
+          describeDatabase(list.getDbName());
+        }
+        yield new ArrowRows(
+            FUNCTION_FIELDS,
+            listNames("SHOW FUNCTIONS", list.getPattern())
+                .map(name -> createRow(name, null, null, null, null, true))
+                .toList());
+      }
+      case GET_FUNCTION -> {
+        var function = request.getGetFunction();
+        List<List<@Nullable Object>> details =
+            inspectCatalog(
+                    "DESCRIBE FUNCTION "
+                        + quoteName(joinName(function.getDbName(), function.getFunctionName())))
+                .rows();
+        yield new ArrowRows(
+            FUNCTION_FIELDS,
+            List.of(
+                createRow(
+                    function.getFunctionName().toLowerCase(Locale.ROOT),
+                    null,
+                    null,
+                    details.getLast().getFirst(),
+                    null,
+                    true)));
+      }
+      // No function belongs to a database.
+      case FUNCTION_EXISTS ->
+          createValue(
+              request.getFunctionExists().getDbName().isEmpty()
+                  && listNames("SHOW FUNCTIONS", "")
+                      .anyMatch(request.getFunctionExists().getFunctionName()::equalsIgnoreCase));
+      case DROP_TEMP_VIEW -> dropTemporaryView(request.getDropTempView().getViewName());
       case REFRESH_TABLE -> {
         new CacheInvalidation(operation)
             .refreshRelation(resolveName(request.getRefreshTable().getTableName()));

@@ -46,7 +46,9 @@ final class PropertyStatements {
       return formatProperties(new TreeMap<>(session.getRecord().properties()));
     }
     if (value != null) {
-      session.updateProperties(properties -> SparkProperties.assignProperties(properties, Map.of(name, value.strip()))); }
+      session.updateProperties(
+          properties -> SparkProperties.assignProperties(properties, Map.of(name, value.strip())));
+    }
     return formatProperties(
         Map.of(name, Objects.requireNonNullElse(session.findProperty(name), "<undefined>")));
   }

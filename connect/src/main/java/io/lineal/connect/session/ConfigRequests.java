@@ -1,9 +1,9 @@
 package io.lineal.connect.session;
 
-import java.util.HashMap;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.spark.connect.proto.ConfigRequest;
@@ -21,9 +21,13 @@ public final class ConfigRequests {
       case SET -> {
         // The builder's properties arrive with the flag "silent", and are checked all the same.
         Map<String, String> assignments = new HashMap<>();
- operation.getSet().getPairsList().forEach(pair -> assignments.put(pair.getKey(), pair.getValue()));
- session.updateProperties(properties -> SparkProperties.assignProperties(properties, assignments));
- }
+        operation
+            .getSet()
+            .getPairsList()
+            .forEach(pair -> assignments.put(pair.getKey(), pair.getValue()));
+        session.updateProperties(
+            properties -> SparkProperties.assignProperties(properties, assignments));
+      }
       case UNSET ->
           session.updateProperties(
               properties -> operation.getUnset().getKeysList().forEach(properties::remove));

@@ -1,6 +1,5 @@
 package io.lineal.connect.session;
 
-import java.util.Objects;
 import static java.util.Map.entry;
 
 import io.lineal.client.JobRequest;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,10 +26,10 @@ public final class SparkProperties {
   private static final String SETTING_PREFIX = "spark.lineal.";
   private static final String TABLE_PREFIX = SETTING_PREFIX + "table.";
   private static final String JARS = SETTING_PREFIX + "jars";
- private static final String ANSI = "spark.sql.ansi.enabled";
+  private static final String ANSI = "spark.sql.ansi.enabled";
 
- /** dbt-spark always turns ANSI mode off. With this property, the user overrules that. */
- private static final String FORCE_ANSI = SETTING_PREFIX + "force_ansi";
+  /** dbt-spark always turns ANSI mode off. With this property, the user overrules that. */
+  private static final String FORCE_ANSI = SETTING_PREFIX + "force_ansi";
 
   private static final Map<String, String> SETTING_NAMES =
       Map.of(
@@ -107,19 +107,33 @@ public final class SparkProperties {
   private SparkProperties() {}
 
   /** Applies {@code assignments} together, or throws unless a session can honor each. */
- public static void assignProperties(Map<String, String> properties, Map<String, String> assignments) {
- properties.putAll(assignments);
- if (Boolean.parseBoolean(properties.get(FORCE_ANSI))) { properties.remove(ANSI); }
- assignments.keySet().stream().filter(properties::containsKey).forEach(name -> checkProperty(name, Objects.requireNonNull(properties.get(name))));
- }
+  public static void assignProperties(
+      Map<String, String> properties, Map<String, String> assignments) {
+    properties.putAll(assignments);
+    if (Boolean.parseBoolean(properties.get(FORCE_ANSI))) {
+      properties.remove(ANSI);
+    }
+    assignments.keySet().stream()
+        .filter(properties::containsKey)
+        .forEach(name -> checkProperty(name, Objects.requireNonNull(properties.get(name))));
+  }
 
- private static void checkProperty(String name, String value) {
+  private static void checkProperty(String name, String value) {
     String fixedValue = FIXED_VALUES.get(name);
     if (fixedValue != null) {
       if (!fixedValue.equalsIgnoreCase(value.strip())) {
         throw new LinealException(
             ErrorCode.SQL_UNSUPPORTED,
-            "The property %s=%s is not supported; its value is always %s%s".formatted(name, value, fixedValue, name.equals(ANSI) ? ". If a tool such as dbt sets it, accept ANSI mode with " + FORCE_ANSI + "=true" : ""));
+            "The property %s=%s is not supported; its value is always %s%s"
+                .formatted(
+                    name,
+                    value,
+                    fixedValue,
+                    name.equals(ANSI)
+                        ? ". If a tool such as dbt sets it, accept ANSI mode with "
+                            + FORCE_ANSI
+                            + "=true"
+                        : ""));
       }
     } else if (isEffective(name)) {
       JobRequest request = createRequest("", Map.of(name, value), null);

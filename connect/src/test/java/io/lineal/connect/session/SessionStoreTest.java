@@ -64,14 +64,14 @@ class SessionStoreTest {
     SessionStore sessions = startLeader();
     Session session = sessions.openSession(Caller.LOCAL, "user", "id", "");
     String hash = sessions.writeArtifact(session, new byte[] {1, 2});
- CacheEntry entry = CacheEntry.createEmpty(CacheEntry.Kind.CACHE, "", null);
- session.updateCaches(entries -> entries.put("key", entry));
- String cacheUri = sessions.getCacheFiles().getTableUri(session.key(), entry.id()) + "/data/0";
- assertThat(store.putIfAbsent(cacheUri, new byte[] {3})).isTrue();
+    CacheEntry entry = CacheEntry.createEmpty(CacheEntry.Kind.CACHE, "", null);
+    session.updateCaches(entries -> entries.put("key", entry));
+    String cacheUri = sessions.getCacheFiles().getTableUri(session.key(), entry.id()) + "/data/0";
+    assertThat(store.putIfAbsent(cacheUri, new byte[] {3})).isTrue();
     clockShift = SessionStore.IDLE_TIMEOUT;
     sessions.deleteIdleSessions();
     assertThat(startLeader().readArtifact(session, hash)).containsExactly(1, 2);
- assertThat(store.readObject(cacheUri)).containsExactly(3);
+    assertThat(store.readObject(cacheUri)).containsExactly(3);
 
     clockShift = SessionStore.IDLE_TIMEOUT.plusHours(2);
     SessionStore successor = startLeader();
@@ -88,7 +88,8 @@ class SessionStoreTest {
   void refusesADamagedRecord() throws IOException {
     Session session = startLeader().openSession(Caller.LOCAL, "user", "id", "");
     session.updateProperties(properties -> properties.put("zone", "Tokyo"));
-    Path file = directory.resolve("sessions-v1").resolve(session.key()).resolve("000000000001.json");
+    Path file =
+        directory.resolve("sessions-v1").resolve(session.key()).resolve("000000000001.json");
     Files.writeString(file, Files.readString(file).replace("Tokyo", "Kyoto"));
 
     assertThatThrownBy(() -> startLeader().openSession(Caller.LOCAL, "user", "id", ""))

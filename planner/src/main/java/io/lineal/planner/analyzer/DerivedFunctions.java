@@ -1,6 +1,5 @@
 package io.lineal.planner.analyzer;
 
-import java.util.Set;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.planner.logical.Lists;
@@ -11,6 +10,7 @@ import io.lineal.planner.parser.Syntax;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
 
@@ -21,9 +21,11 @@ final class DerivedFunctions {
 
   private DerivedFunctions() {}
 
-  static Set<String> listFunctions() { return Set.copyOf(Lists.map(BODIES.keySet(), key -> key.substring(0, key.indexOf('/')))); }
+  static Set<String> listFunctions() {
+    return Set.copyOf(Lists.map(BODIES.keySet(), key -> key.substring(0, key.indexOf('/'))));
+  }
 
- static boolean isDefined(Syntax.FunctionCall call) {
+  static boolean isDefined(Syntax.FunctionCall call) {
     return BODIES.containsKey(getKey(call));
   }
 

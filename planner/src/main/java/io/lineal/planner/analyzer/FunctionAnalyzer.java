@@ -78,11 +78,30 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
       Set.of("first", "last", "first_value", "last_value", "any_value");
 
   /** Returns the functions that the analyzer implements without an overload. */
- static List<String> listOwnFunctions() {
- return Stream.of(CAST_FUNCTIONS.keySet(), UNIT_FUNCTIONS.keySet(), WindowAnalyzer.listFunctions(), DerivedFunctions.listFunctions(), Generator.listFunctions(),
- Set.of("grouping", "grouping_id", TimeWindow.NAME, SessionWindow.NAME, FileNameTable.FUNCTION_NAME, "current_catalog", "current_database", "current_schema", "struct", "cast", "try_cast")).flatMap(Set::stream).toList(); }
+  static List<String> listOwnFunctions() {
+    return Stream.of(
+            CAST_FUNCTIONS.keySet(),
+            UNIT_FUNCTIONS.keySet(),
+            WindowAnalyzer.listFunctions(),
+            DerivedFunctions.listFunctions(),
+            Generator.listFunctions(),
+            Set.of(
+                "grouping",
+                "grouping_id",
+                TimeWindow.NAME,
+                SessionWindow.NAME,
+                FileNameTable.FUNCTION_NAME,
+                "current_catalog",
+                "current_database",
+                "current_schema",
+                "struct",
+                "cast",
+                "try_cast"))
+        .flatMap(Set::stream)
+        .toList();
+  }
 
- Expression analyzeCall() {
+  Expression analyzeCall() {
     if (OrderedListAnalyzer.isCall(call)) {
       return new OrderedListAnalyzer(analyzer, call, node).analyzeCall();
     }

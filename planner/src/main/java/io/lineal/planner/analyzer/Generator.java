@@ -33,9 +33,11 @@ record Generator(ExpressionAnalyzer analyzer, SqlNode node, String name, boolean
           "json_tuple",
           "stack");
 
-  static Set<String> listFunctions() { return NAMES; }
+  static Set<String> listFunctions() {
+    return NAMES;
+  }
 
- static boolean isCall(SqlNode node) {
+  static boolean isCall(SqlNode node) {
     return Syntax.unwrap(node) instanceof Syntax.FunctionCall call && NAMES.contains(call.name());
   }
 

@@ -40,9 +40,14 @@ record InspectionHandler(QueryContext context, NameResolver names) {
       case Inspection.NamespaceDetails describe -> describeNamespace(describe);
       case Inspection.Tables show -> showTables(show);
       case Inspection.Views show -> showViews(show);
-      case Inspection.Functions show -> ResultRows.createColumn("function", filterNames(listSignatures(show.includesBuiltIn(), show.includesUser()).keySet(), show.pattern()));
- case Inspection.FunctionDetails describe -> describeFunction(describe.name());
- case Inspection.Columns show ->
+      case Inspection.Functions show ->
+          ResultRows.createColumn(
+              "function",
+              filterNames(
+                  listSignatures(show.includesBuiltIn(), show.includesUser()).keySet(),
+                  show.pattern()));
+      case Inspection.FunctionDetails describe -> describeFunction(describe.name());
+      case Inspection.Columns show ->
           ResultRows.createColumn(
               "col_name", Lists.map(findRelation(show.name()).columns(), ColumnDescription::name));
       case Inspection.Properties show -> findRelation(show.name()).showProperties(show.key());
@@ -60,21 +65,29 @@ record InspectionHandler(QueryContext context, NameResolver names) {
   }
 
   private Map<String, List<String>> listSignatures(boolean includesBuiltIn, boolean includesUser) {
- Map<String, List<String>> signatures = new TreeMap<>();
- if (includesBuiltIn) {
-   FunctionAnalyzer.listOwnFunctions().forEach(name -> signatures.put(name, List.of(name + "(...)")));
-   signatures.putAll(context.factory().getFunctions().listSignatures(false));
- }
- if (includesUser) { signatures.putAll(context.factory().getFunctions().listSignatures(true)); }
- return signatures; }
+    Map<String, List<String>> signatures = new TreeMap<>();
+    if (includesBuiltIn) {
+      FunctionAnalyzer.listOwnFunctions()
+          .forEach(name -> signatures.put(name, List.of(name + "(...)")));
+      signatures.putAll(context.factory().getFunctions().listSignatures(false));
+    }
+    if (includesUser) {
+      signatures.putAll(context.factory().getFunctions().listSignatures(true));
+    }
+    return signatures;
+  }
 
- private ResultRows describeFunction(SqlIdentifier name) {
- String key = Namespace.getKey(name);
- List<String> signatures = listSignatures(true, true).get(key);
- if (signatures == null) { throw SqlErrors.createInvalid(name, "Unknown function " + key); }
- return ResultRows.createColumn("function_desc", List.of("Function: " + key, "Usage: " + String.join("; ", signatures))); }
+  private ResultRows describeFunction(SqlIdentifier name) {
+    String key = Namespace.getKey(name);
+    List<String> signatures = listSignatures(true, true).get(key);
+    if (signatures == null) {
+      throw SqlErrors.createInvalid(name, "Unknown function " + key);
+    }
+    return ResultRows.createColumn(
+        "function_desc", List.of("Function: " + key, "Usage: " + String.join("; ", signatures)));
+  }
 
- private ResultRows showNamespaces(Inspection.Namespaces show) {
+  private ResultRows showNamespaces(Inspection.Namespaces show) {
     List<String> parent =
         show.parent() == null ? List.of() : names.resolveExistingNamespace(show.parent());
     List<String> children =
@@ -121,8 +134,14 @@ record InspectionHandler(QueryContext context, NameResolver names) {
       SqlIdentifier identifier =
           new SqlIdentifier(addCatalogName(Lists.append(levels, name)), new SqlParserPos(1, 1));
       // dbt refuses a name that is not in lower case, as Spark's own catalog has them all.
- boolean isAmbiguous = !name.equals(name.toLowerCase(Locale.ROOT)) && tableNames.stream().filter(name::equalsIgnoreCase).count() > 1;
- result.addRow(SqlText.formatName(levels).toLowerCase(Locale.ROOT), isAmbiguous ? name : name.toLowerCase(Locale.ROOT), false, formatInformation(identifier));
+      boolean isAmbiguous =
+          !name.equals(name.toLowerCase(Locale.ROOT))
+              && tableNames.stream().filter(name::equalsIgnoreCase).count() > 1;
+      result.addRow(
+          SqlText.formatName(levels).toLowerCase(Locale.ROOT),
+          isAmbiguous ? name : name.toLowerCase(Locale.ROOT),
+          false,
+          formatInformation(identifier));
     }
     return result;
   }

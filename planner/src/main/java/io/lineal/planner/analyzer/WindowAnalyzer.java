@@ -82,9 +82,11 @@ final class WindowAnalyzer {
                     clause.keyMatcher()));
   }
 
-  static Set<String> listFunctions() { return ORDERED_FUNCTIONS.keySet(); }
+  static Set<String> listFunctions() {
+    return ORDERED_FUNCTIONS.keySet();
+  }
 
- static boolean isWindowFunction(String name) {
+  static boolean isWindowFunction(String name) {
     return ORDERED_FUNCTIONS.containsKey(name);
   }
 

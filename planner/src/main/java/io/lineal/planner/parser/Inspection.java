@@ -23,11 +23,12 @@ public sealed interface Inspection {
 
   record Views(@Nullable SqlIdentifier namespace, String pattern) implements Inspection {}
 
-  record Functions(boolean includesBuiltIn, boolean includesUser, String pattern) implements Inspection {}
+  record Functions(boolean includesBuiltIn, boolean includesUser, String pattern)
+      implements Inspection {}
 
- record FunctionDetails(SqlIdentifier name) implements Inspection {}
+  record FunctionDetails(SqlIdentifier name) implements Inspection {}
 
- record Columns(SqlIdentifier name) implements Inspection {}
+  record Columns(SqlIdentifier name) implements Inspection {}
 
   record Properties(SqlIdentifier name, @Nullable String key) implements Inspection {}
 

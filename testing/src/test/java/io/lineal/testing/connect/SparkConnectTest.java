@@ -27,7 +27,7 @@ class SparkConnectTest {
     try (ProcessCluster cluster = startCluster(1)) {
       SparkClients clients = new SparkClients(cluster, directory);
       clients.runPython(PROGRAMS.resolve("test_sql.py"));
- clients.runPython(PROGRAMS.resolve("test_dbt.py"));
+      clients.runPython(PROGRAMS.resolve("test_dbt.py"));
       assertThat(clients.runJdbc(PROGRAMS.resolve("JdbcClient.java")).lines())
           .containsSubsequence(
               "id BIGINT, name STRING, price DECIMAL(5,2), day DATE",

@@ -13,8 +13,10 @@ import org.junit.jupiter.api.io.TempDir;
 class ShellTest {
   @Test
   void runsScriptsAndAPrompt(@TempDir Path directory) {
-    try (ProcessCluster cluster = new ProcessCluster(LinealCommand.DEFAULT, directory, "--workers=1", "--worker-cores=1")) {
-      new SparkClients(cluster, directory).runPython(LinealCommand.HOME.resolve("testing/src/test/resources/shell/test_shell.py"));
+    try (ProcessCluster cluster =
+        new ProcessCluster(LinealCommand.DEFAULT, directory, "--workers=1", "--worker-cores=1")) {
+      new SparkClients(cluster, directory)
+          .runPython(LinealCommand.HOME.resolve("testing/src/test/resources/shell/test_shell.py"));
     }
   }
 }
