@@ -47,7 +47,6 @@ public final class Leader implements AutoCloseable {
   private final LeaderTerm term;
   private final CommitExecutor commitExecutor;
   private final CleanupExecutor cleanupExecutor;
-  private final Scheduler scheduler;
   private final JobHistory history;
   private final EventLoop events;
   private final LogWriter logWriter;
@@ -76,7 +75,6 @@ public final class Leader implements AutoCloseable {
     this.term = new LeaderTerm(epoch);
     this.loopExecutor = term.createExecutor("leader", 3);
     this.historyExecutor = term.createExecutor("history", 4);
-    this.scheduler = scheduler;
     scheduler.setCoordinatorCpu(
         jobId ->
             cpuMeters
