@@ -100,7 +100,7 @@ final class ReadSequence implements Sequence {
                 random.nextInt(2, 4),
                 values.choose(List.of("none", "none", "full")),
                 values.choose(List.of("file", "partition"))));
-    runInSpark(StatementSequence.MERGE_ON_READ);
+    runInSpark(TablePairWriter.MERGE_ON_READ);
     runInSpark("INSERT INTO $T BY NAME " + createRows(0));
     for (int step = 1; step <= stepCount; step++) {
       runInSpark(createStatement(step));

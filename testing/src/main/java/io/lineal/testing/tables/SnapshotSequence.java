@@ -1,6 +1,6 @@
 package io.lineal.testing.tables;
 
-import static io.lineal.testing.tables.StatementSequence.checkEqual;
+import static io.lineal.testing.tables.TablePair.checkEqual;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;

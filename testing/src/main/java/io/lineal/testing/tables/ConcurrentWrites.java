@@ -1,0 +1,92 @@
+package io.lineal.testing.tables;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.fixtures.RestCatalogServer;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.apache.iceberg.TableMetadata;
+
+/** Lets Spark commit during a commit of Lineal. */
+record ConcurrentWrites(
+    TablePair tables,
+    TablePairWriter writer,
+    RandomStatements statements,
+    Random random,
+    List<String> log) {
+  /** Lineal's write must either follow the statement that Spark commits meanwhile, or conflict. */
+  void runConcurrentWrites(RestCatalogServer server) {
+    writer.useCopyOnWriteIfNeeded();
+    TableMetadata table = tables.lineal().loadMetadata(tables.expectedName());
+    int writeKind = random.nextInt(4);
+    String sql =
+        switch (writeKind) {
+          case 0 -> new RandomChanges(random, table).createStatement();
+          case 1 -> "INSERT OVERWRITE $T " + statements.createInsertSource(table);
+          default -> "INSERT INTO $T " + statements.createInsertSource(table);
+        };
+    String sparkSql =
+        random.nextBoolean()
+            ? statements.createSparkRowChange(table)
+            : statements.createSparkStatement(table);
+    // The task runs at most once, so Spark's own request passes the gate.
+    FutureTask<Boolean> sparkCommit = new FutureTask<>(() -> writer.runInSpark(sparkSql), true);
+    server.setGate(
+        request -> {
+          if (request.method().equals("POST")
+              && request.path().endsWith(tables.actualName().replace(".", "/tables/"))) {
+            sparkCommit.run();
+          }
+          return 0;
+        });
+    try {
+      writer.runWrite(random.nextBoolean() ? "static" : "dynamic", sql);
+      tables.addCount(
+          sparkCommit.isDone()
+              ? "concurrent writes that commit"
+              : "concurrent writes without a commit");
+    } catch (LinealException e) {
+      if (e.getCode() != ErrorCode.COMMIT_CONFLICT
+          || !sparkCommit.isDone()
+          || !explainsConflict(
+              table, tables.lineal().loadMetadata(tables.expectedName()), writeKind == 0)) {
+        throw e;
+      }
+      tables.addCount("concurrent writes that conflict");
+      tables.compareRows("", "");
+    } finally {
+      server.setGate(_ -> 0);
+      if (sparkCommit.state() == Future.State.FAILED) {
+        log.add("During Lineal's commit: " + sparkCommit.exceptionNow());
+      }
+    }
+    if (sparkCommit.state() == Future.State.FAILED) {
+      throw new AssertionError(sparkCommit.exceptionNow());
+    }
+  }
+
+  /**
+   * A row change conflicts with a new snapshot or schema. Any write conflicts with other columns or
+   * partitioning, but not with another comment, property, sort order, branch or tag.
+   */
+  private static boolean explainsConflict(
+      TableMetadata before, TableMetadata after, boolean readsTable) {
+    return !before.spec().fields().equals(after.spec().fields())
+        || !describeColumns(after).equals(describeColumns(before))
+        || (readsTable
+            && (before.currentSchemaId() != after.currentSchemaId()
+                || !Objects.equals(before.ref("main"), after.ref("main"))));
+  }
+
+  private static List<String> describeColumns(TableMetadata table) {
+    return table.schema().columns().stream()
+        .map(
+            column ->
+                "%d %s %s %b"
+                    .formatted(column.fieldId(), column.name(), column.type(), column.isOptional()))
+        .toList();
+  }
+}
