@@ -15,5 +15,6 @@ Suspected by a model that read `TransitName`, and reproduced by another ([indepe
 | Rely on the server's refusal of a repeated version | The specification does not require it |
 
 - **Namespaces.** Their delayed requests created, dropped and reverted them too, and they have no identity, condition or rename. Such a request is now sent at most once, and an unanswered one fails the job with `OUTCOME_UNKNOWN`. That does not stop the request, but no job reports a success that it could undo. The price is a failed job for one 503 of a gateway.
-- **What remains.** A delayed creation of a table brings a dropped name back: a known issue. Sending it at most once would fail jobs at a failover. Creating it under a transit name would need the permission to rename for every `CREATE TABLE`, and catalogs tie a new table's location and credentials to its name. A replacement by another writer between Lineal's check and its request is overwritten without a conflict, as if it had come first.
+- **Tables** had [the same bug](delayed-request-restores-a-table.md).
+- **What remains.** A replacement by another writer between Lineal's check and its request is overwritten without a conflict, as if it had come first.
 - **Test.** `DelayedCatalogRequestTest`.

@@ -16,8 +16,10 @@ import io.lineal.table.commit.ConsistencyRecord;
 import io.lineal.table.commit.IcebergCatalog;
 import io.lineal.table.commit.PendingCreations;
 import io.lineal.table.commit.RecordCopies;
+import io.lineal.table.iceberg.CreationRecords;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.table.manifest.OutputManifests;
 import io.lineal.transaction.JobTransactions;
 import java.nio.file.Files;
@@ -161,6 +163,12 @@ public final class JobCleaner {
     // Listed before the tables are loaded, so a file that a restore adds meanwhile is not judged.
     Set<String> candidateUris = new HashSet<>();
     listDirectoryUris(job, targets).forEach(uri -> candidateUris.addAll(listUris(uri)));
+    for (TableTarget target : targets) {
+      if (target.catalogUrl() != null
+          && MetadataCatalog.openForTarget(store, target) instanceof RestCatalog rest) {
+        new CreationRecords(store, rest, target, job.id()).dropTransitTables(candidateUris);
+      }
+    }
     List<String> creationUris =
         candidateUris.stream().filter(PendingCreations::isMarkerUri).toList();
     candidateUris.removeIf(JobLayout::isTransactionObject);
@@ -257,7 +265,7 @@ public final class JobCleaner {
           hasOperations);
     }
     if (RepeatedCreations.hasAppliedAttempt(store, target, candidateUris)) {
-      candidateUris.clear();
+      candidateUris.removeIf(uri -> !uri.endsWith(".parquet"));
     }
   }
 

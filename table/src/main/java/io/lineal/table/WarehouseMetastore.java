@@ -5,6 +5,7 @@ import io.lineal.core.table.CatalogUpdate;
 import io.lineal.core.table.Metastore;
 import io.lineal.core.table.TableTarget;
 import io.lineal.table.catalog.CatalogNames;
+import io.lineal.table.catalog.ChangeContext;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,9 +83,10 @@ public final class WarehouseMetastore implements Metastore {
   /**
    * A REST catalog chooses the location of a new table only if its namespace exists. If the script
    * creates both, this creates its namespaces now. The caller must then discard the plan, and pass
-   * the result to {@link #addEarlyCreations} of the next planning.
+   * the result to {@link #addEarlyCreations} of the next planning. A resent submit has the same
+   * {@code submit}, but may lack fewer namespaces, so their names give the indexes.
    */
-  public List<CatalogChange.CreateNamespace> createNamespacesEarly() {
+  public List<CatalogChange.CreateNamespace> createNamespacesEarly(ChangeContext submit) {
     List<CatalogChange.CreateNamespace> creations = namespaces.listEarlyCreations();
     creations.forEach(
         creation ->
@@ -92,7 +94,9 @@ public final class WarehouseMetastore implements Metastore {
                 .getWarehouse()
                 .getClient()
                 .createNamespace(
-                    CatalogNames.createNamespace(creation.levels()), creation.properties(), null));
+                    CatalogNames.createNamespace(creation.levels()),
+                    creation.properties(),
+                    submit.withChangeIndex(creation.levels().hashCode() & Integer.MAX_VALUE)));
     return creations;
   }
 

@@ -262,8 +262,10 @@ class RestCommitTest extends TransactionContract {
     assertBlocked(pending);
     warehouse.cleanJob("b", List.of(target), List.of(), JobCleaner.LogState.UNINTERRUPTED);
 
-    assertThat(pending.trySend()).isTrue();
-    assertThat(warehouse.readIds()).contains(2L);
+    // Cleanup has revoked this attempt of a creation, but has kept the files.
+    assertThat(pending.trySend()).isEqualTo(tableExists);
+    assertThat(pending.resolve().isCommitted()).isTrue();
+    assertThat(warehouse.readIds()).containsOnlyOnce(2L);
   }
 
   @Test
@@ -375,7 +377,7 @@ class RestCommitTest extends TransactionContract {
 
     assertThatThrownBy(() -> pending.trySend())
         .isInstanceOf(CommitRejectedException.class)
-        .hasMessageContaining("View with same name");
+        .hasMessageContaining("View already exists");
   }
 
   @Test
@@ -606,9 +608,10 @@ class RestCommitTest extends TransactionContract {
     proxy.forwardDelayedRequests();
 
     assertThat(target.catalogUrl()).endsWith("/tables/t");
-    assertThat(second.trySend()).isFalse();
-    assertThat(first.trySend()).isTrue();
-    assertThat(warehouse.readIds()).containsExactly(1L);
+    // The delayed request has created only a transit table.
+    assertThat(second.trySend()).isTrue();
+    assertThat(first.trySend()).isFalse();
+    assertThat(warehouse.readIds()).containsExactly(2L);
   }
 
   @Test

@@ -41,6 +41,13 @@ public interface LoadedTable {
   StagedUpdate stageUpdate(
       TransactionRecord record, TableUpdate update, List<Marker> otherMarkers, boolean isForced);
 
+  /**
+   * Keeps the transaction's delayed requests from creating the table once its name is free again.
+   *
+   * @param isForced whether to return although a request cannot be revoked
+   */
+  default void revokeCreations(TransactionRecord record, boolean isForced) {}
+
   /** Like {@link StagedUpdate#tryCommit}, for a version that differs only in its markers. */
   boolean tryCommitMarkers(List<Marker> markers);
 }

@@ -5,6 +5,7 @@ import io.lineal.client.JobRequest;
 import io.lineal.coordinator.access.Caller;
 import io.lineal.coordinator.access.Permissions;
 import io.lineal.coordinator.common.CoordinatorConfig;
+import io.lineal.coordinator.common.StateLayout;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -34,7 +35,9 @@ import io.lineal.table.LocationChecks;
 import io.lineal.table.OutputVolumes;
 import io.lineal.table.PinnedVersions;
 import io.lineal.table.WarehouseCatalog;
+import io.lineal.table.catalog.ChangeContext;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -43,6 +46,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -60,15 +64,19 @@ public final class JobPlanner {
   private final @Nullable String defaultWarehouse;
   private final boolean hasRemoteWorkers;
   private final Permissions permissions;
+  private final @Nullable ChangeContext submitContext;
 
   public JobPlanner(Store store, @Nullable String defaultWarehouse, boolean hasRemoteWorkers) {
+    this.submitContext = null;
     this.hasRemoteWorkers = hasRemoteWorkers;
     this.store = new HedgedStore(store);
     this.defaultWarehouse = defaultWarehouse;
     this.permissions = new Permissions(Caller.LOCAL, defaultWarehouse);
   }
 
-  private JobPlanner(JobPlanner planner, Permissions permissions) {
+  private JobPlanner(
+      JobPlanner planner, Permissions permissions, @Nullable ChangeContext submitContext) {
+    this.submitContext = submitContext;
     this.hasRemoteWorkers = planner.hasRemoteWorkers;
     this.store = planner.store;
     this.defaultWarehouse = planner.defaultWarehouse;
@@ -77,7 +85,7 @@ public final class JobPlanner {
 
   /** Returns a planner that checks each location in a script, and each plan. */
   public JobPlanner restrictTo(Permissions newPermissions) {
-    return new JobPlanner(this, newPermissions);
+    return new JobPlanner(this, newPermissions, submitContext);
   }
 
   public @Nullable String getCallerName() {
@@ -89,6 +97,14 @@ public final class JobPlanner {
         store,
         config.defaultWarehouse(),
         !Addresses.resolveAddress(config.controlAddress()).getAddress().isLoopbackAddress());
+  }
+
+  /** Returns a planner that may create the namespaces of a submitted script's new tables. */
+  public JobPlanner allowEarlyCreations(
+      Store stateStore, StateLayout layout, Runnable leadershipCheck) {
+    ChangeContext context =
+        new ChangeContext(stateStore, layout.getCatalogRequestDirectory(), "", 0, leadershipCheck);
+    return new JobPlanner(this, permissions, context);
   }
 
   /** Explains a job without a coordinator. */
@@ -190,8 +206,11 @@ public final class JobPlanner {
               functions -> {
                 JobPlan plan = planning.apply(functions);
                 List<CatalogChange.CreateNamespace> namespaces =
-                    isSubmitted
-                        ? catalogs.getLast().findMetastore().createNamespacesEarly()
+                    isSubmitted && submitContext != null
+                        ? catalogs
+                            .getLast()
+                            .findMetastore()
+                            .createNamespacesEarly(identifySubmit(submitContext, request))
                         : List.of();
                 if (namespaces.isEmpty()) {
                   return plan;
@@ -203,6 +222,17 @@ public final class JobPlanner {
     } finally {
       versionListener.accept(catalogs.getLast().describePinnedVersions());
     }
+  }
+
+  /** A client resends a submit with its key. */
+  private static ChangeContext identifySubmit(ChangeContext context, JobRequest request) {
+    String key = request.submissionKey();
+    UUID id =
+        key == null
+            ? UUID.randomUUID()
+            : UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8));
+    return new ChangeContext(
+        context.store(), context.requestDirectory(), id.toString(), 0, context.leadershipCheck());
   }
 
   private PlanningContext createContext(

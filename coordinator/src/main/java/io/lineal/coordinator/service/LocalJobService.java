@@ -54,7 +54,10 @@ public final class LocalJobService implements SessionJobService {
     this.mountCheck = new WarehouseMountCheck(KnownMounts.PROCESS_MOUNTS, this::reportMissingMount);
     this.results = new ResultReader(context.store());
     this.leadership = leadership;
-    this.planner = JobPlanner.createForCoordinator(config, context.store());
+    this.planner =
+        JobPlanner.createForCoordinator(config, context.store())
+            .allowEarlyCreations(
+                context.store(), context.layout(), () -> leadership.getLeader().checkLeadership());
     this.submitter =
         new JobSubmitter(
             context,

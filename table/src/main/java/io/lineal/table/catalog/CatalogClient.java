@@ -34,9 +34,8 @@ public interface CatalogClient {
   /** Returns the last level of each child. Like all listings, it is empty for a missing parent. */
   List<String> listNamespaces(Namespace parent);
 
-  /** Succeeds if the namespace exists with these properties. A submit has no {@code context}. */
-  void createNamespace(
-      Namespace namespace, Map<String, String> properties, @Nullable ChangeContext context);
+  /** Succeeds if the namespace exists with these properties. */
+  void createNamespace(Namespace namespace, Map<String, String> properties, ChangeContext context);
 
   void updateNamespace(Namespace namespace, PropertyChange properties, ChangeContext context);
 

@@ -9,8 +9,8 @@ import io.lineal.storage.Store;
  * @param leadershipCheck throws if this leader has a successor
  */
 public record ChangeContext(
-    Store store,
-    String requestDirectory,
-    String jobId,
-    int changeIndex,
-    Runnable leadershipCheck) {}
+    Store store, String requestDirectory, String jobId, int changeIndex, Runnable leadershipCheck) {
+  public ChangeContext withChangeIndex(int index) {
+    return new ChangeContext(store, requestDirectory, jobId, index, leadershipCheck);
+  }
+}

@@ -68,7 +68,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
 
   @Override
   public void createNamespace(
-      Namespace namespace, Map<String, String> properties, @Nullable ChangeContext context) {
+      Namespace namespace, Map<String, String> properties, ChangeContext context) {
     openProperties(formatUri(namespace))
         .updateText(
             text -> {

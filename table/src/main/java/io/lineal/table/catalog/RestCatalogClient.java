@@ -13,12 +13,12 @@ import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.table.iceberg.RestClient;
 import io.lineal.table.iceberg.RestClient.Response;
+import io.lineal.table.iceberg.TransitTable;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -97,7 +97,7 @@ public final class RestCatalogClient implements CatalogClient {
 
   @Override
   public void createNamespace(
-      Namespace namespace, Map<String, String> properties, @Nullable ChangeContext context) {
+      Namespace namespace, Map<String, String> properties, ChangeContext context) {
     BooleanSupplier isMissing =
         () -> {
           Map<String, String> existing = loadNamespace(namespace);
@@ -108,11 +108,8 @@ public final class RestCatalogClient implements CatalogClient {
             postJson(
                 prefixUrl + "namespaces",
                 Map.of("namespace", namespace.levels(), "properties", properties));
-    Optional<Response> reply =
-        context == null
-            ? Optional.of(request.get())
-            : new RequestRecords(context).sendAtMostOnce(isMissing, request);
-    reply
+    new RequestRecords(context)
+        .sendAtMostOnce(isMissing, request)
         .filter(response -> !response.isCatalogError(409) || isMissing.getAsBoolean())
         .ifPresent(RestCatalogClient::checkApplied);
   }
@@ -136,7 +133,7 @@ public final class RestCatalogClient implements CatalogClient {
   @Override
   public void dropNamespace(Namespace namespace, ChangeContext context) {
     for (String name : listNames(namespace, "tables")) {
-      if (isPlaceholder(namespace, name)) {
+      if (isHidden(namespace, name)) {
         deleteResource(formatUrl(TableIdentifier.of(namespace, name), "tables"));
       }
     }
@@ -151,13 +148,15 @@ public final class RestCatalogClient implements CatalogClient {
   @Override
   public List<String> listTables(Namespace namespace) {
     return listNames(namespace, "tables").stream()
-        .filter(name -> !isPlaceholder(namespace, name))
+        .filter(name -> !isHidden(namespace, name))
         .toList();
   }
 
-  private boolean isPlaceholder(Namespace namespace, String name) {
-    return TransitName.matchesName(name)
-        && TransitName.isPlaceholder(openTable(TableIdentifier.of(namespace, name)).loadMetadata());
+  private boolean isHidden(Namespace namespace, String name) {
+    return TransitTable.matchesName(name)
+        || (TransitName.matchesName(name)
+            && TransitName.isPlaceholder(
+                openTable(TableIdentifier.of(namespace, name)).loadMetadata()));
   }
 
   @Override

@@ -12,15 +12,18 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.TableResolver;
+import io.lineal.table.iceberg.CreationRecords;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.ExpiryIntents;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.RestCatalog;
+import io.lineal.table.iceberg.RestCreation;
 import io.lineal.transaction.CommitBlockedException;
 import io.lineal.transaction.LoadedTable;
 import io.lineal.transaction.Marker;
 import io.lineal.transaction.StagedUpdate;
+import io.lineal.transaction.TransactionDirectory;
 import io.lineal.transaction.TransactionRecord;
 import java.util.List;
 import java.util.Map;
@@ -159,8 +162,18 @@ final class IcebergVersion implements LoadedTable {
   private StagedUpdate stageVersion(
       TransactionRecord record, TableUpdate update, List<Marker> otherMarkers, boolean isForced) {
     checkExists(record);
+    // Some catalogs refuse a table at the location of an earlier attempt.
+    revokeCreations(record, isForced);
+    RestCreation creation =
+        base == null && catalog instanceof RestCatalog rest
+            ? new RestCreation(
+                rest,
+                new CreationRecords(store, rest, target, record.job().jobId()),
+                () -> new TransactionDirectory(store, record.getUri()).findOutcome() != null,
+                isForced)
+            : null;
     CommitRequest request = createRequest(record, update, isForced);
-    SnapshotWriter writer = new SnapshotWriter(stagingStore, request);
+    SnapshotWriter writer = new SnapshotWriter(stagingStore, request, creation);
     SnapshotWriter.Change change =
         readSnapshots(
             () ->
@@ -184,7 +197,15 @@ final class IcebergVersion implements LoadedTable {
         MarkerProperties.replaceMarkers(change.table(), markers),
         marker,
         stagingStore,
-        request);
+        request,
+        creation);
+  }
+
+  @Override
+  public void revokeCreations(TransactionRecord record, boolean isForced) {
+    if (catalog instanceof RestCatalog rest && record.isNewTable(target)) {
+      new CreationRecords(store, rest, target, record.job().jobId()).revokeAttempts(isForced);
+    }
   }
 
   @Override

@@ -15,7 +15,7 @@ import io.lineal.table.TableResolver;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.MetadataCatalog;
-import io.lineal.table.iceberg.RestCatalog;
+import io.lineal.table.iceberg.RestCreation;
 import io.lineal.table.manifest.OutputManifests;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
@@ -45,8 +45,10 @@ public final class SnapshotWriter {
   private final CommitRequest request;
   private final TableTarget target;
   private final String metadataDirectory;
+  private final @Nullable RestCreation creation;
 
-  public SnapshotWriter(Store store, CommitRequest request) {
+  SnapshotWriter(Store store, CommitRequest request, @Nullable RestCreation creation) {
+    this.creation = creation;
     this.store = store;
     this.request = request;
     this.target = request.target();
@@ -60,8 +62,7 @@ public final class SnapshotWriter {
   Change changeDefinition(MetadataCatalog catalog, @Nullable TableMetadata base) {
     checkPreconditions(catalog, base);
     CommitOperations operations = new CommitOperations(store, target, base, metadataDirectory);
-    TableMetadata table =
-        operations.finishTable(stageNewTable(catalog, base, operations.prepareTable()));
+    TableMetadata table = operations.finishTable(stageNewTable(operations.prepareTable()));
     long snapshotId = table.currentSnapshot() == null ? 0 : table.currentSnapshot().snapshotId();
     TableCommit commit =
         new TableCommit(
@@ -90,8 +91,7 @@ public final class SnapshotWriter {
           target, "it has the job's snapshot %d already".formatted(snapshotId));
     }
     CommitOperations operations = new CommitOperations(store, target, base, metadataDirectory);
-    TableMetadata table =
-        operations.prepareBranch(stageNewTable(catalog, base, operations.prepareTable()));
+    TableMetadata table = operations.prepareBranch(stageNewTable(operations.prepareTable()));
     // Another writer can take the ids that were planned for a new partition spec.
     List<OutputManifest> manifests =
         StagedFiles.readManifests(
@@ -146,9 +146,8 @@ public final class SnapshotWriter {
     return new Change(operations.addEffects(commit, updated), updated);
   }
 
-  private static TableMetadata stageNewTable(
-      MetadataCatalog catalog, @Nullable TableMetadata base, TableMetadata table) {
-    return base == null && catalog instanceof RestCatalog rest ? rest.stageTable(table) : table;
+  private TableMetadata stageNewTable(TableMetadata table) {
+    return creation == null ? table : creation.stageTable(table);
   }
 
   private void checkPreconditions(MetadataCatalog catalog, @Nullable TableMetadata base) {

@@ -4,10 +4,12 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableCommit;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.table.iceberg.RestCreation;
 import io.lineal.transaction.CommitRejectedException;
 import io.lineal.transaction.Marker;
 import io.lineal.transaction.StagedUpdate;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +23,8 @@ record StagedVersion(
     TableMetadata updated,
     Marker marker,
     StagingStore files,
-    CommitRequest request)
+    CommitRequest request,
+    @Nullable RestCreation creation)
     implements StagedUpdate {
   @Override
   public TableCommit getCommit() {
@@ -45,10 +48,11 @@ record StagedVersion(
     } catch (LinealException e) {
       throw new CommitRejectedException(e);
     }
-    return catalog.tryCommit(
-        base,
-        updated,
-        current -> MarkerProperties.listMarkers(current).contains(marker) || hasSnapshot(current));
+    Predicate<TableMetadata> hasChange =
+        current -> MarkerProperties.listMarkers(current).contains(marker) || hasSnapshot(current);
+    return creation == null
+        ? catalog.tryCommit(base, updated, hasChange)
+        : creation.tryCommit(updated, hasChange);
   }
 
   /** The snapshot of another attempt has the same id, but another record and sequence number. */

@@ -108,24 +108,41 @@ public final class RestCatalog implements MetadataCatalog {
    *
    * @return the table with the staged UUID; Lakekeeper refuses another UUID or location
    */
-  public TableMetadata stageTable(TableMetadata table) {
+  TableMetadata stageTable(TableMetadata table) {
+    Response response = sendDefinition(table);
+    // After a 409 the commit decides whether it conflicts with the holder of the name.
+    if (!response.isSuccess() && !response.isCatalogError(409)) {
+      throw CommitBlockedException.translateReadFailure(response.createException());
+    }
+    return assignStagedUuid(table, response);
+  }
+
+  /** Returns null if the catalog refuses the table. */
+  @Nullable TableMetadata tryStageTable(TableMetadata table) {
+    Response response = sendDefinition(table);
+    if (!response.isSuccess() && !response.isRejection()) {
+      throw createOutageException(response);
+    }
+    return response.isSuccess() ? assignStagedUuid(table, response) : null;
+  }
+
+  private Response sendDefinition(TableMetadata table) {
     ObjectNode request = Serialization.JSON.createObjectNode().put("location", table.location());
     request.set("schema", JsonUtil.parse(SchemaParser.toJson(table.schema()), node -> node));
     request.set(
         "partition-spec", JsonUtil.parse(PartitionSpecParser.toJson(table.spec()), node -> node));
     table.properties().forEach(request.putObject("properties")::put);
-    Response response = stageCreation(request, Map.of());
-    // After a 409 the commit decides whether it conflicts with the holder of the name.
-    if (!response.isSuccess() && !response.isCatalogError(409)) {
-      throw CommitBlockedException.translateReadFailure(response.createException());
-    }
+    return stageCreation(request, Map.of());
+  }
+
+  private static TableMetadata assignStagedUuid(TableMetadata table, Response response) {
     String uuid = response.findText("/metadata/table-uuid");
     return uuid == null ? table : TableMetadata.buildFrom(table).assignUUID(uuid).build();
   }
 
   /** Sends the definition in {@code request} as a staged creation, which creates no table. */
   private Response stageCreation(ObjectNode request, Map<String, String> headers) {
-    checkNamespaceExists();
+    var _ = fetchNamespace();
     request
         .put("name", TableDefinition.decodePercentEscapes(Uris.getFileName(tableUrl)))
         .put("stage-create", true);
@@ -141,9 +158,32 @@ public final class RestCatalog implements MetadataCatalog {
       @Nullable TableMetadata base, TableMetadata updated, Predicate<TableMetadata> hasChange) {
     RestCommit commit = RestCommit.createExclusive(base, updated, maxLoadTimeMillis);
     Response response = sendCommit(commit);
+    return hasReplied(response, hasChange) || resolveCommit(base, commit, response, hasChange);
+  }
+
+  Response sendCreation(TableMetadata table) {
+    return sendCommit(RestCommit.createExclusive(null, table, maxLoadTimeMillis));
+  }
+
+  boolean hasReplied(Response response, Predicate<TableMetadata> hasChange) {
     TableMetadata replied = findMetadata(response);
-    return (replied != null && hasChange.test(replied))
-        || resolveCommit(base, commit, response, hasChange);
+    return replied != null && hasChange.test(replied);
+  }
+
+  /** Like {@link #resolveCommit}, for a request that would give a new table this name. */
+  boolean resolveCreation(Response response, Predicate<TableMetadata> hasChange) {
+    return resolveCommit(null, new RestCommit(List.of(), List.of()), response, hasChange);
+  }
+
+  /** Returns another table of this namespace. Its commits use the same bound of the clock. */
+  RestCatalog openSibling(String name) {
+    RestCatalog sibling = new RestCatalog(getNamespaceUrl() + "/tables/" + name);
+    sibling.maxLoadTimeMillis = maxLoadTimeMillis;
+    return sibling;
+  }
+
+  static LinealException createOutageException(Response response) {
+    return new LinealException(ErrorCode.STORE_UNAVAILABLE, response.describeReply());
   }
 
   @Override
@@ -188,9 +228,20 @@ public final class RestCatalog implements MetadataCatalog {
     return response.isSuccess() || response.isCatalogError(409);
   }
 
-  private String getPrefixUrl() {
+  String getPrefixUrl() {
     String namespaceUrl = getNamespaceUrl();
     return namespaceUrl.substring(0, namespaceUrl.lastIndexOf("/namespaces/"));
+  }
+
+  /** Returns the levels as the catalog spells them, since its separator is not known here. */
+  List<String> loadNamespaceLevels() {
+    Response response = fetchNamespace();
+    List<String> levels =
+        response.parseBody().path("namespace").valueStream().map(JsonNode::asText).toList();
+    if (levels.isEmpty()) {
+      throw createOutageException(response);
+    }
+    return levels;
   }
 
   /** {@code levelSeparator} is percent-encoded, as in the catalog's configuration. */
@@ -273,7 +324,7 @@ public final class RestCatalog implements MetadataCatalog {
     return response.isSuccess() && response.findText("/metadata/view-uuid") != null;
   }
 
-  private String getNamespaceUrl() {
+  String getNamespaceUrl() {
     return tableUrl.substring(0, tableUrl.lastIndexOf("/tables/"));
   }
 
@@ -286,11 +337,12 @@ public final class RestCatalog implements MetadataCatalog {
     }
   }
 
-  private void checkNamespaceExists() {
+  private Response fetchNamespace() {
     Response response = RestClient.fetchResource(getNamespaceUrl());
     if (!response.isSuccess()) {
       throw CommitBlockedException.translateReadFailure(response.createException());
     }
+    return response;
   }
 
   private TableMetadata parseMetadata(Response response) {
@@ -303,7 +355,9 @@ public final class RestCatalog implements MetadataCatalog {
     TableMetadata table =
         IcebergErrors.translateErrors(
             response.url(), () -> LoadTableResponseParser.fromJson(body).tableMetadata());
-    VendedCredentials.registerTable(tableUrl, table);
+    if (!TransitTable.matchesName(Uris.getFileName(tableUrl))) {
+      VendedCredentials.registerTable(tableUrl, table);
+    }
     return table;
   }
 }

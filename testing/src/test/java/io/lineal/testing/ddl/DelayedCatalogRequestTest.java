@@ -2,22 +2,24 @@ package io.lineal.testing.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.client.JobRequest;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.fixtures.RestCatalogServer;
-import io.lineal.testsupport.KnownIssue;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway answers a request with 503, and forwards it after later jobs have finished. */
 class DelayedCatalogRequestTest extends CatalogFixture {
@@ -146,30 +148,47 @@ class DelayedCatalogRequestTest extends CatalogFixture {
     assertThat(readRows("SHOW NAMESPACES IN $N")).isEmpty();
   }
 
-  @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "A gateway or a paused former leader delivers the REST request that creates a table, or that table's namespace, after a later job has dropped or renamed it",
-      effect =
-          "The name exists again. The table cannot be read once its job's cleanup has run; drop it again")
-  @ExpectedToFail(
-      value = "A creation requires only a free name, and must be repeated after a failover",
-      withExceptions = AssertionError.class)
-  void creationDoesNotRestoreADroppedTable() throws Exception {
+  /** A job sends the table to a transit name, and then renames it. */
+  @ParameterizedTest
+  @CsvSource({".*/tables/_lineal_new_.*, 1", ".*/rename, 2"})
+  void creationDoesNotRestoreADroppedTable(String pathPattern, int delayedIndex) throws Exception {
+    AtomicInteger requestCount = new AtomicInteger();
     server.setGate(
-        request ->
-            request.method().equals("POST")
-                    && request.path().endsWith("/tables/t")
-                    && delayed.compareAndSet(null, request)
-                ? 503
-                : 0);
+        request -> {
+          if (!request.method().equals("POST")
+              || !request.path().matches(pathPattern)
+              || requestCount.incrementAndGet() != delayedIndex) {
+            return 0;
+          }
+          delayed.set(request);
+          return 503;
+        });
     runJob("CREATE TABLE t AS SELECT 1 a");
+    assertThat(readRows("TABLE t")).containsExactly("1");
     runJob("DROP TABLE t");
 
     forwardDelayedChange();
 
     assertThat(readRows("SHOW TABLES")).isEmpty();
+    runJob("DROP NAMESPACE $N");
+  }
+
+  @Test
+  void resentSubmitDoesNotRepeatTheCreationOfItsNamespace() throws Exception {
+    JobRequest request =
+        new JobRequest(
+                expandScript("CREATE NAMESPACE $N.sub; CREATE TABLE $N.sub.t AS SELECT 1 a"),
+                Map.of(),
+                warehouse.getUri())
+            .withSubmissionKey(namespace);
+    delayChange(1);
+
+    assertThatThrownBy(() -> warehouse.runJob(request)).hasMessageContaining("HTTP 503");
+    assertThatThrownBy(() -> warehouse.runJob(request)).hasMessageContaining("may still apply");
+
+    assertThat(readRows("SHOW NAMESPACES IN $N")).isEmpty();
+    forwardDelayedChange();
+    assertThat(readRows("SHOW NAMESPACES IN $N")).hasSize(1);
   }
 
   private List<List<String>> describeNamespaces() {

@@ -78,7 +78,8 @@ class StandaloneRunTest {
       CountDownLatch commitRequest = new CountDownLatch(1);
       catalog.setGate(
           request -> {
-            if (!request.method().equals("POST") || !request.path().endsWith("/tables/t")) {
+            if (!request.method().equals("POST")
+                || !request.path().contains("/tables/_lineal_new_")) {
               return 0;
             }
             commitRequest.countDown();

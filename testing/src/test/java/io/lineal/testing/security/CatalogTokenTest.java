@@ -167,7 +167,8 @@ class CatalogTokenTest {
   }
 
   private static boolean isCommit(RestCatalogServer.Request request, String table) {
-    return request.method().equals("POST") && request.path().endsWith("/tables/" + table);
+    return request.method().equals("POST")
+        && request.path().matches(".*/tables/(_lineal_new_.*|" + table + ")");
   }
 
   private static void writeToken(String token) {

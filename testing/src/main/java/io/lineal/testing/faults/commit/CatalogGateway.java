@@ -3,18 +3,22 @@ package io.lineal.testing.faults.commit;
 import io.lineal.fixtures.FaultyProxy;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Hands the commit requests of jobs to a fault, which applies and answers them. */
 final class CatalogGateway {
   private static final Pattern JOB_ID = Pattern.compile("/lineal-([^/]+)/_transaction-");
+  private static final Pattern TRANSIT_NAME = Pattern.compile("_lineal_new_\\w+");
 
   /** A request whose sender waits for {@link #sendReply}. */
   record CommitRequest(
@@ -34,6 +38,7 @@ final class CatalogGateway {
   }
 
   private final BlockingQueue<CommitRequest> requests = new SynchronousQueue<>();
+  private final Map<String, String> jobIdsByTransitName = new ConcurrentHashMap<>();
   private volatile Predicate<CommitRequest> filter = _ -> false;
   private volatile String rejectedJobId = "";
   private volatile int rejectionStatus;
@@ -58,24 +63,30 @@ final class CatalogGateway {
   private byte @Nullable [] interceptRequest(
       String header, byte[] body, FaultyProxy.Forwarder forwarder) {
     String json = new String(body, StandardCharsets.UTF_8);
-    Matcher jobId = JOB_ID.matcher(json);
-    if (!jobId.find()) {
+    String path = header.split(" ", 3)[1];
+    Matcher marker = JOB_ID.matcher(json);
+    Matcher transit = TRANSIT_NAME.matcher(path + json);
+    String transitName = transit.find() ? transit.group() : "";
+    boolean hasMarker = marker.find();
+    String jobId = hasMarker ? marker.group(1) : jobIdsByTransitName.get(transitName);
+    if (jobId == null || header.startsWith("GET ")) {
       return null;
     }
-    if (jobId.group(1).equals(rejectedJobId)) {
+    if (jobId.equals(rejectedJobId)) {
       return FaultyProxy.createErrorReply(rejectionStatus, "");
     }
-    if (!json.contains("/lineal-" + jobId.group(1) + "/snap-")) {
+    String table = path.substring(path.lastIndexOf('/') + 1);
+    if (path.endsWith("/rename")) {
+      table = JsonUtil.parse(json, node -> node).at("/destination/name").asText();
+    } else if (!transitName.isEmpty()) {
+      // The rename is the commit of a new table.
+      jobIdsByTransitName.put(transitName, jobId);
+      return null;
+    } else if (!json.contains("/lineal-" + jobId + "/snap-")) {
       // The request changes only a marker.
       return null;
     }
-    String path = header.split(" ", 3)[1];
-    CommitRequest request =
-        new CommitRequest(
-            jobId.group(1),
-            path.substring(path.lastIndexOf('/') + 1),
-            forwarder,
-            new CompletableFuture<>());
+    CommitRequest request = new CommitRequest(jobId, table, forwarder, new CompletableFuture<>());
     return filter.test(request) && requests.offer(request) ? request.reply().join() : null;
   }
 }
