@@ -233,7 +233,7 @@ class FaultTest(SessionTest):
             request = urllib.request.Request(url + "/api/v1/jobs?limit=1", headers={"Authorization": "Bearer " + token})
             with contextlib.suppress(OSError):
                 for job in json.load(urllib.request.urlopen(request)):
-                    if job["state"] == "RUNNING" and ("Stores a cached" in job["description"]) == is_cache_job:
+                    if job["state"] == "RUNNING" and (job["metadata"]["name"] == "cache") == is_cache_job:
                         return job
         return None
 

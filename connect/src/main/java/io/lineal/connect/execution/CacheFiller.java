@@ -1,13 +1,17 @@
 package io.lineal.connect.execution;
 
+import io.lineal.client.JobRequest;
 import io.lineal.client.JobStatus;
 import io.lineal.connect.session.CacheEntry;
 import io.lineal.connect.session.Session;
 import io.lineal.connect.session.SessionRecord;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.settings.JobSettings;
 import io.lineal.planner.session.CacheState;
 import io.lineal.planner.session.CacheUsage;
 import io.lineal.planner.session.SessionState;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 
@@ -59,10 +63,14 @@ record CacheFiller(Operation operation) {
       return;
     }
     Session session = operation.session;
+    JobRequest request = session.createRequest(sql);
+    // The job has the SQL of its reader, so only its name tells it apart.
+    Map<String, String> settings = new HashMap<>(request.settings());
+    settings.put(JobSettings.NAME.name(), "cache");
     JobStatus job =
         operation.jobs.submitJob(
-            session
-                .createRequest("/* Stores a cached part of: */ " + sql)
+            request
+                .withSettings(settings)
                 .withSubmissionKey(OperationKeys.formatCacheKey(session, id)),
             state.withCaches(state.caches().withTarget(missing.key())));
     try {
