@@ -1,27 +1,31 @@
 package io.lineal.scheduler.progress;
 
 import io.lineal.core.plan.StageInput;
-import io.lineal.core.plan.StagePlan;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.scheduler.jobs.TaskClaims;
 import io.lineal.scheduler.state.StageState;
 import io.lineal.scheduler.workers.Execution;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How much of a job's work is done, in slot time. A started stage is projected from its own
- * batches, and any other from the planner's estimate, at the rate of the started ones. See
- * journal/progress.md.
+ * How much of a job's work is done, in slot time. A stage is projected from its own batches, or else
+ * from the planner's estimate at the rate of the job's other stages. See journal/progress.md.
  *
- * @param remainingSeconds null while no work is measured, or the job has no slot
+ * @param remainingSeconds null until the job has read a row, and while it has no slot
  */
 record WorkEstimate(double fraction, @Nullable Double remainingSeconds) {
-  /**
-   * Encoding and compressing a byte for a table costs this many times reading and processing it.
-   */
-  private static final double WRITE_COST_FACTOR = 2;
+  /** The cost of writing a byte to a shuffle or a table. Reading and processing one costs 1. */
+  private static final double OUTPUT_BYTE_COST = 1.75;
+
+  /** The assumed output of a shuffle stage per input byte, until one of its batches has finished. */
+  private static final double SHUFFLE_OUTPUT_RATIO = 0.5;
+
+  /** The rate of a job that has finished no batch. */
+  private static final double DEFAULT_SECONDS_PER_COST = 2.5e-9;
+
+  /** A batch opens its input first, so its rows outweigh the expected rate only after this time. */
+  private static final double PRIOR_SECONDS_PER_BATCH = 2;
 
   /** The round trips at the start and the end of a stage. */
   private static final double STAGE_LATENCY_SECONDS = 0.03;
@@ -33,36 +37,22 @@ record WorkEstimate(double fraction, @Nullable Double remainingSeconds) {
   private record StageWork(double doneSeconds, double remainingSeconds, double longestSeconds) {}
 
   static WorkEstimate estimateJob(JobRun job, int slotCount, long nowMillis) {
-    List<StageState> stages = job.state.getStages();
-    @Nullable StageWork[] works = new StageWork[stages.size()];
-    double measuredSeconds = 0;
-    double measuredCost = 0;
-    for (StageRun run : job.getRuns()) {
-      StageWork work = measureStage(run, nowMillis);
-      works[run.stage.getId() - 1] = work;
-      if (work != null) {
-        measuredSeconds += work.doneSeconds() + work.remainingSeconds();
-        measuredCost += estimateCost(run.stage);
-      }
-    }
-    if (measuredCost == 0) {
+    if (job.getRuns().stream().noneMatch(WorkEstimate::hasAdvanced)) {
       return new WorkEstimate(0, null);
     }
+    double secondsPerCost = measureRate(job);
     double doneSeconds = 0;
     double remainingSlotSeconds = 0;
     double remainingSeconds = 0;
-    for (StageState stage : stages) {
-      StageWork work = works[stage.getId() - 1];
-      if (work == null) {
-        work = new StageWork(0, measuredSeconds / measuredCost * estimateCost(stage), 0);
-      }
+    for (StageState stage : job.state.getStages()) {
+      StageRun run = job.findRun(stage.getId());
+      double expectedSeconds = secondsPerCost * estimateCost(stage, run);
+      StageWork work = run == null ? new StageWork(0, expectedSeconds, 0) : measureStage(run, expectedSeconds, nowMillis);
       doneSeconds += work.doneSeconds();
       remainingSlotSeconds += work.remainingSeconds();
       if (work.remainingSeconds() > 0) {
         int parallelism = Math.max(1, Math.min(slotCount, stage.getPlan().taskCount()));
-        remainingSeconds +=
-            STAGE_LATENCY_SECONDS
-                + Math.max(work.remainingSeconds() / parallelism, work.longestSeconds());
+        remainingSeconds += STAGE_LATENCY_SECONDS + Math.max(work.remainingSeconds() / parallelism, work.longestSeconds());
       }
     }
     return new WorkEstimate(
@@ -74,35 +64,52 @@ record WorkEstimate(double fraction, @Nullable Double remainingSeconds) {
     return execution.hasStarted() && execution.findReport() == null;
   }
 
-  private static double estimateCost(StageState stage) {
-    return (1.0 + (double) stage.getPlan().estimatedBytes())
-        * (stage.findTarget() == null ? 1 : 1 + WRITE_COST_FACTOR);
+  private static boolean hasAdvanced(StageRun run) {
+    return run.attempt.getAcceptedTaskCount() > 0 || run.claims.listExecutions().stream().anyMatch(execution -> execution.getInputRowCount() > 0);
   }
 
-  /** Returns null if no batch of the attempt has finished or read a row. */
-  private static @Nullable StageWork measureStage(StageRun run, long nowMillis) {
+  /** The time of a small stage is mostly latency, so the default counts as a hundredth of the job. */
+  private static double measureRate(JobRun job) {
+    double cost = 0;
+    for (StageState stage : job.state.getStages()) {
+      cost += estimateCost(stage, job.findRun(stage.getId())) / 100;
+    }
+    double seconds = DEFAULT_SECONDS_PER_COST * cost;
+    for (StageRun run : job.getRuns()) {
+      seconds += run.attempt.getMetrics().wallNanos() / 1e9;
+      cost += estimateCost(run.stage, run) * getAcceptedShare(run);
+    }
+    return seconds / cost;
+  }
+
+  private static double getAcceptedShare(StageRun run) {
+    return (double) run.attempt.getAcceptedTaskCount() / Math.max(1, run.attempt.getTaskCount());
+  }
+
+  /** A table's output counts uncompressed, like the input from which it is encoded. */
+  private static double estimateCost(StageState stage, @Nullable StageRun run) {
+    double inputBytes = 1.0 + (double) stage.getPlan().estimatedBytes();
+    double outputBytes = inputBytes;
+    if (stage.findTarget() == null) {
+      outputBytes = run == null || getAcceptedShare(run) == 0 ? SHUFFLE_OUTPUT_RATIO * inputBytes : (double) run.attempt.getMetrics().outputBytes() / getAcceptedShare(run);
+    }
+    return inputBytes + OUTPUT_BYTE_COST * outputBytes;
+  }
+
+  private static StageWork measureStage(StageRun run, double expectedSeconds, long nowMillis) {
     double doneSeconds = run.attempt.getMetrics().wallNanos() / 1e9;
     if (run.attempt.isSealed() && !run.isActive()) {
       return new StageWork(doneSeconds, 0, 0);
     }
-    double secondsPerWeight =
-        run.sizer.getNanosPerWeight() > 0
-            ? run.sizer.getNanosPerWeight() / 1e9
-            : estimateRateFromRows(run, nowMillis);
-    if (secondsPerWeight == 0) {
-      return null;
-    }
+    double secondsPerWeight = run.sizer.getNanosPerWeight() > 0 ? run.sizer.getNanosPerWeight() / 1e9 : estimateRateFromRows(run, expectedSeconds, nowMillis);
     double remainingSeconds = secondsPerWeight * (double) run.claims.pending.getWeight();
     double longestSeconds = 0;
     for (TaskClaims.Claim claim : run.claims.getClaims()) {
       Execution execution = claim.executions().getFirst();
-      double expectedSeconds = secondsPerWeight * (double) run.weights.getWeight(claim.tasks());
       double ageSeconds = execution.getAgeMillis(nowMillis) / 1000.0;
+      double delaySeconds = ageSeconds - secondsPerWeight * (double) run.weights.getWeight(claim.tasks());
       // An overdue batch is expected to take half of its delay again.
-      double batchSeconds =
-          execution.findReport() != null
-              ? 0
-              : Math.max(expectedSeconds - ageSeconds, (ageSeconds - expectedSeconds) / 2);
+      double batchSeconds = execution.findReport() != null ? 0 : Math.max(-delaySeconds, delaySeconds / 2);
       doneSeconds += ageSeconds;
       remainingSeconds += batchSeconds;
       longestSeconds = Math.max(longestSeconds, batchSeconds);
@@ -110,28 +117,24 @@ record WorkEstimate(double fraction, @Nullable Double remainingSeconds) {
     return new StageWork(doneSeconds, remainingSeconds, longestSeconds);
   }
 
-  /** Returns the seconds per weight of the running batches, judging by their input rows, or 0. */
-  private static double estimateRateFromRows(StageRun run, long nowMillis) {
-    StagePlan plan = run.stage.getPlan();
-    double rowCount = (double) plan.estimatedSourceRowCount();
-    for (StageInput input : plan.inputs()) {
-      rowCount +=
-          input.broadcast()
-              ? 0
-              : (double) run.job.state.getStage(input.stageId()).getAttempt().getRowCount();
+  /** Returns the seconds per weight of a stage that has finished no batch. */
+  private static double estimateRateFromRows(StageRun run, double expectedSeconds, long nowMillis) {
+    double rowCount = (double) run.stage.getPlan().estimatedSourceRowCount();
+    for (StageInput input : run.stage.getPlan().inputs()) {
+      rowCount += input.broadcast() ? 0 : (double) run.job.state.getStage(input.stageId()).getAttempt().getRowCount();
     }
-    double weightPerRow = (double) run.weights.getTotalWeight() / Math.max(1, rowCount);
+    double totalWeight = Math.max(1, (double) run.weights.getTotalWeight());
+    double expectedRate = expectedSeconds / totalWeight;
     double seconds = 0;
     double readWeight = 0;
     for (Execution execution : run.claims.listExecutions()) {
       if (isRunning(execution) && execution.getInputRowCount() > 0) {
-        seconds += execution.getAgeMillis(nowMillis) / 1000.0;
-        readWeight +=
-            Math.min(
-                weightPerRow * (double) execution.getInputRowCount(),
-                MAX_READ_FRACTION * (double) run.weights.getWeight(execution.getBatch().tasks()));
+        double batchWeight = (double) run.weights.getWeight(execution.getBatch().tasks());
+        double priorWeight = Math.min(batchWeight, PRIOR_SECONDS_PER_BATCH / expectedRate);
+        seconds += execution.getAgeMillis(nowMillis) / 1000.0 + priorWeight * expectedRate;
+        readWeight += priorWeight + Math.min(totalWeight * (double) execution.getInputRowCount() / Math.max(1, rowCount), MAX_READ_FRACTION * batchWeight);
       }
     }
-    return readWeight == 0 ? 0 : seconds / readWeight;
+    return readWeight == 0 ? expectedRate : seconds / readWeight;
   }
 }

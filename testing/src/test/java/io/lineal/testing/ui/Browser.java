@@ -20,9 +20,12 @@ import java.util.regex.Pattern;
 
 /** Headless Chromium, driven through chromedriver's W3C WebDriver endpoints. */
 final class Browser implements AutoCloseable {
-  private static final Pattern STARTED = Pattern.compile("started successfully on port (\\d+)");
+  static final String ENTER_KEY = "\uE007";
+static final String ESCAPE_KEY = "\uE00C";
+
+private static final Pattern STARTED = Pattern.compile("started successfully on port (\\d+)");
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
-  private static final int WIDTH = 1440;
+  private static final int WIDTH = 1280;
 
   /** No host name resolves, so the page can use no external asset. */
   private static final List<String> ARGUMENTS =
@@ -90,16 +93,51 @@ final class Browser implements AutoCloseable {
         .toList();
   }
 
-  void waitForText(String selector, String expectedText) throws IOException, InterruptedException {
-    long startNanos = System.nanoTime();
-    while (readTexts(selector).stream().noneMatch(text -> text.contains(expectedText))) {
-      if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
-        throw new AssertionError(
-            "No '%s' contains '%s' in %s".formatted(selector, expectedText, readTexts("body")));
-      }
-      Thread.sleep(50);
-    }
-  }
+  /** Waits until a JavaScript expression is true. */
+void waitUntil(String expression, Object... arguments) throws IOException, InterruptedException {
+long startNanos = System.nanoTime();
+while (!executeScript("return Boolean(" + expression + ")", arguments).asBoolean()) {
+if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
+throw new AssertionError("'%s' of %s is false in %s".formatted(expression, List.of(arguments), readTexts("body")));
+}
+Thread.sleep(50);
+}
+}
+
+/** Clicks with the mouse, so the element must be visible and stay in the document. */
+void clickElement(String selector) throws IOException, InterruptedException {
+sendCommand(findElement(selector) + "/click", Map.of());
+}
+
+void typeText(String selector, String text) throws IOException, InterruptedException {
+sendCommand(findElement(selector) + "/value", Map.of("text", text));
+}
+
+private String findElement(String selector) throws IOException, InterruptedException {
+return "/element/" + sendCommand("/element", Map.of("using", "css selector", "value", selector)).elements().next().asText();
+}
+
+/** Opens a tab with an empty session storage, and returns its handle. */
+String openTab(String url) throws IOException, InterruptedException {
+String handle = sendCommand("/window/new", Map.of("type", "window")).get("handle").asText();
+selectTab(handle);
+resizeWindow(900);
+openUrl(url);
+return handle;
+}
+
+void selectTab(String handle) throws IOException, InterruptedException {
+sendCommand("/window", Map.of("handle", handle));
+}
+
+/** Closes the current tab, and selects one of the others. */
+void closeTab() throws IOException, InterruptedException {
+selectTab(sendRequest("DELETE", "/window", "").get(0).asText());
+}
+
+void waitForText(String selector, String expectedText) throws IOException, InterruptedException {
+waitUntil("[...document.querySelectorAll(arguments[0])].some(node => node.textContent.includes(arguments[1]))", selector, expectedText);
+}
 
   /** Returns the script errors, policy violations and failed requests since the last call. */
   List<String> takeErrors() throws IOException, InterruptedException {
