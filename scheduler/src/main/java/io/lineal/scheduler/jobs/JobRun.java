@@ -119,7 +119,7 @@ public final class JobRun {
     this.checkpointMode = state.getSetting(RecoverySettings.CHECKPOINT);
     this.checkpointTarget = state.getSetting(RecoverySettings.CHECKPOINT_TARGET);
     this.progressTimeout = new ProgressTimeout(outbox, timers, state);
-    this.cpu = new JobCpu(state, outbox, coordinatorCpuNanos);
+    this.cpu = new JobCpu(state, outbox, pool, coordinatorCpuNanos);
     this.failureSites = new FailureSites(state);
     this.counters = new StageCounters(state.getStages().size());
     JobSubmission submission = state.getSubmission();

@@ -285,8 +285,12 @@ public final class StageRun {
       job.addTimelineEvent(
           TimelineKind.RECOMPUTATION,
           stage.getId(),
-          "Recomputing %d tasks, because their output on worker %s is not readable."
-              .formatted(getMissingTaskCount(), segment.workerId()));
+          "Recomputing %s output on worker %s is not readable."
+              .formatted(
+                  getMissingTaskCount() == 1
+                      ? "1 task, because its"
+                      : getMissingTaskCount() + " tasks, because their",
+                  segment.workerId()));
     }
   }
 

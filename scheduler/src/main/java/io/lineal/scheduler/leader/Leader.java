@@ -334,7 +334,7 @@ public final class Leader {
           && progress.stepCount() > execution.getStepCount()) {
         run.job.progressTimeout.recordLastingProgress();
       }
-      run.job.cpu.recordProgress(progress.executionId(), progress.processCpuNanos());
+      run.job.cpu.recordProgress(worker, progress);
       run.recordProgress(execution, progress);
       slowSources.recordWaits(run, execution);
     }

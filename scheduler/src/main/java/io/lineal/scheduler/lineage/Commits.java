@@ -343,8 +343,12 @@ public final class Commits {
         job.addTimelineEvent(
             TimelineKind.COMMIT,
             stage.getId(),
-            "Published snapshot %s of table %s with %s rows."
-                .formatted(commit.snapshotId(), commit.tableName(), commit.rowCount()));
+            "Published snapshot %s of table %s with %s %s."
+                .formatted(
+                    commit.snapshotId(),
+                    commit.tableName(),
+                    commit.rowCount(),
+                    commit.rowCount() == 1 ? "row" : "rows"));
       }
     }
   }

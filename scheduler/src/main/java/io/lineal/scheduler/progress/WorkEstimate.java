@@ -9,8 +9,8 @@ import io.lineal.scheduler.workers.Execution;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How much of a job's work is done, in slot time. A stage is projected from its own batches, or else
- * from the planner's estimate at the rate of the job's other stages. See journal/progress.md.
+ * How much of a job's work is done, in slot time. A stage is projected from its own batches, or
+ * else from the planner's estimate at the rate of the job's other stages. See journal/progress.md.
  *
  * @param remainingSeconds null until the job has read a row, and while it has no slot
  */
@@ -18,7 +18,9 @@ record WorkEstimate(double fraction, @Nullable Double remainingSeconds) {
   /** The cost of writing a byte to a shuffle or a table. Reading and processing one costs 1. */
   private static final double OUTPUT_BYTE_COST = 1.75;
 
-  /** The assumed output of a shuffle stage per input byte, until one of its batches has finished. */
+  /**
+   * The assumed output of a shuffle stage per input byte, until one of its batches has finished.
+   */
   private static final double SHUFFLE_OUTPUT_RATIO = 0.5;
 
   /** The rate of a job that has finished no batch. */
@@ -40,19 +42,24 @@ record WorkEstimate(double fraction, @Nullable Double remainingSeconds) {
     if (job.getRuns().stream().noneMatch(WorkEstimate::hasAdvanced)) {
       return new WorkEstimate(0, null);
     }
-    double secondsPerCost = measureRate(job);
+    double secondsPerCost = measureRate(job, slotCount);
     double doneSeconds = 0;
     double remainingSlotSeconds = 0;
     double remainingSeconds = 0;
     for (StageState stage : job.state.getStages()) {
       StageRun run = job.findRun(stage.getId());
       double expectedSeconds = secondsPerCost * estimateCost(stage, run);
-      StageWork work = run == null ? new StageWork(0, expectedSeconds, 0) : measureStage(run, expectedSeconds, nowMillis);
+      StageWork work =
+          run == null
+              ? new StageWork(0, expectedSeconds, 0)
+              : measureStage(run, expectedSeconds, nowMillis);
       doneSeconds += work.doneSeconds();
       remainingSlotSeconds += work.remainingSeconds();
       if (work.remainingSeconds() > 0) {
         int parallelism = Math.max(1, Math.min(slotCount, stage.getPlan().taskCount()));
-        remainingSeconds += STAGE_LATENCY_SECONDS + Math.max(work.remainingSeconds() / parallelism, work.longestSeconds());
+        remainingSeconds +=
+            STAGE_LATENCY_SECONDS
+                + Math.max(work.remainingSeconds() / parallelism, work.longestSeconds());
       }
     }
     return new WorkEstimate(
@@ -65,15 +72,22 @@ record WorkEstimate(double fraction, @Nullable Double remainingSeconds) {
   }
 
   private static boolean hasAdvanced(StageRun run) {
-    return run.attempt.getAcceptedTaskCount() > 0 || run.claims.listExecutions().stream().anyMatch(execution -> execution.getInputRowCount() > 0);
+    return run.attempt.getAcceptedTaskCount() > 0
+        || run.claims.listExecutions().stream()
+            .anyMatch(execution -> execution.getInputRowCount() > 0);
   }
 
-  /** The time of a small stage is mostly latency, so the default counts as a hundredth of the job. */
-  private static double measureRate(JobRun job) {
+  /**
+   * The time of the first small stages is mostly latency, so the default rate counts as one more
+   * wave, of at most a tenth of the job.
+   */
+  private static double measureRate(JobRun job, int slotCount) {
     double cost = 0;
     for (StageState stage : job.state.getStages()) {
-      cost += estimateCost(stage, job.findRun(stage.getId())) / 100;
+      cost += estimateCost(stage, job.findRun(stage.getId())) / 10;
     }
+    cost =
+        Math.min(cost, Math.max(1, slotCount) * PRIOR_SECONDS_PER_BATCH / DEFAULT_SECONDS_PER_COST);
     double seconds = DEFAULT_SECONDS_PER_COST * cost;
     for (StageRun run : job.getRuns()) {
       seconds += run.attempt.getMetrics().wallNanos() / 1e9;
@@ -91,7 +105,10 @@ record WorkEstimate(double fraction, @Nullable Double remainingSeconds) {
     double inputBytes = 1.0 + (double) stage.getPlan().estimatedBytes();
     double outputBytes = inputBytes;
     if (stage.findTarget() == null) {
-      outputBytes = run == null || getAcceptedShare(run) == 0 ? SHUFFLE_OUTPUT_RATIO * inputBytes : (double) run.attempt.getMetrics().outputBytes() / getAcceptedShare(run);
+      outputBytes =
+          run == null || getAcceptedShare(run) == 0
+              ? SHUFFLE_OUTPUT_RATIO * inputBytes
+              : (double) run.attempt.getMetrics().outputBytes() / getAcceptedShare(run);
     }
     return inputBytes + OUTPUT_BYTE_COST * outputBytes;
   }
@@ -101,15 +118,20 @@ record WorkEstimate(double fraction, @Nullable Double remainingSeconds) {
     if (run.attempt.isSealed() && !run.isActive()) {
       return new StageWork(doneSeconds, 0, 0);
     }
-    double secondsPerWeight = run.sizer.getNanosPerWeight() > 0 ? run.sizer.getNanosPerWeight() / 1e9 : estimateRateFromRows(run, expectedSeconds, nowMillis);
+    double secondsPerWeight =
+        run.sizer.getNanosPerWeight() > 0
+            ? run.sizer.getNanosPerWeight() / 1e9
+            : estimateRateFromRows(run, expectedSeconds, nowMillis);
     double remainingSeconds = secondsPerWeight * (double) run.claims.pending.getWeight();
     double longestSeconds = 0;
     for (TaskClaims.Claim claim : run.claims.getClaims()) {
       Execution execution = claim.executions().getFirst();
       double ageSeconds = execution.getAgeMillis(nowMillis) / 1000.0;
-      double delaySeconds = ageSeconds - secondsPerWeight * (double) run.weights.getWeight(claim.tasks());
+      double delaySeconds =
+          ageSeconds - secondsPerWeight * (double) run.weights.getWeight(claim.tasks());
       // An overdue batch is expected to take half of its delay again.
-      double batchSeconds = execution.findReport() != null ? 0 : Math.max(-delaySeconds, delaySeconds / 2);
+      double batchSeconds =
+          execution.findReport() != null ? 0 : Math.max(-delaySeconds, delaySeconds / 2);
       doneSeconds += ageSeconds;
       remainingSeconds += batchSeconds;
       longestSeconds = Math.max(longestSeconds, batchSeconds);
@@ -121,7 +143,10 @@ record WorkEstimate(double fraction, @Nullable Double remainingSeconds) {
   private static double estimateRateFromRows(StageRun run, double expectedSeconds, long nowMillis) {
     double rowCount = (double) run.stage.getPlan().estimatedSourceRowCount();
     for (StageInput input : run.stage.getPlan().inputs()) {
-      rowCount += input.broadcast() ? 0 : (double) run.job.state.getStage(input.stageId()).getAttempt().getRowCount();
+      rowCount +=
+          input.broadcast()
+              ? 0
+              : (double) run.job.state.getStage(input.stageId()).getAttempt().getRowCount();
     }
     double totalWeight = Math.max(1, (double) run.weights.getTotalWeight());
     double expectedRate = expectedSeconds / totalWeight;
@@ -132,7 +157,11 @@ record WorkEstimate(double fraction, @Nullable Double remainingSeconds) {
         double batchWeight = (double) run.weights.getWeight(execution.getBatch().tasks());
         double priorWeight = Math.min(batchWeight, PRIOR_SECONDS_PER_BATCH / expectedRate);
         seconds += execution.getAgeMillis(nowMillis) / 1000.0 + priorWeight * expectedRate;
-        readWeight += priorWeight + Math.min(totalWeight * (double) execution.getInputRowCount() / Math.max(1, rowCount), MAX_READ_FRACTION * batchWeight);
+        readWeight +=
+            priorWeight
+                + Math.min(
+                    totalWeight * (double) execution.getInputRowCount() / Math.max(1, rowCount),
+                    MAX_READ_FRACTION * batchWeight);
       }
     }
     return readWeight == 0 ? expectedRate : seconds / readWeight;

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.lineal.core.Serialization;
 import io.lineal.testing.process.LinealCommand;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -13,17 +14,15 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Headless Chromium, driven through chromedriver's W3C WebDriver endpoints. */
 final class Browser implements AutoCloseable {
   static final String ENTER_KEY = "\uE007";
-static final String ESCAPE_KEY = "\uE00C";
+  static final String ESCAPE_KEY = "\uE00C";
 
-private static final Pattern STARTED = Pattern.compile("started successfully on port (\\d+)");
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int WIDTH = 1280;
 
@@ -46,19 +45,23 @@ private static final Pattern STARTED = Pattern.compile("started successfully on 
   private String baseUrl;
 
   Browser() throws IOException, InterruptedException {
+    // With --port=0, the driver exits if the port that it gets for IPv6 is taken for IPv4.
+    int port;
+    try (ServerSocket probe = new ServerSocket(0)) {
+      port = probe.getLocalPort();
+    }
     driver =
-        new ProcessBuilder("chromedriver", "--port=0")
+        new ProcessBuilder("chromedriver", "--port=" + port)
             .redirectError(ProcessBuilder.Redirect.DISCARD)
             .start();
-    String port =
+    List<String> output = new ArrayList<>();
+    boolean hasStarted =
         driver
             .inputReader()
             .lines()
-            .map(STARTED::matcher)
-            .filter(Matcher::find)
-            .findFirst()
-            .orElseThrow()
-            .group(1);
+            .peek(output::add)
+            .anyMatch(line -> line.contains("started successfully"));
+    assertThat(hasStarted).as("chromedriver has started; its output is %s", output).isTrue();
     baseUrl = "http://127.0.0.1:" + port + "/session";
     Map<String, Object> capabilities =
         Map.of(
@@ -94,50 +97,59 @@ private static final Pattern STARTED = Pattern.compile("started successfully on 
   }
 
   /** Waits until a JavaScript expression is true. */
-void waitUntil(String expression, Object... arguments) throws IOException, InterruptedException {
-long startNanos = System.nanoTime();
-while (!executeScript("return Boolean(" + expression + ")", arguments).asBoolean()) {
-if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
-throw new AssertionError("'%s' of %s is false in %s".formatted(expression, List.of(arguments), readTexts("body")));
-}
-Thread.sleep(50);
-}
-}
+  void waitUntil(String expression, Object... arguments) throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (!executeScript("return Boolean(" + expression + ")", arguments).asBoolean()) {
+      if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
+        throw new AssertionError(
+            "'%s' of %s is false in %s"
+                .formatted(expression, List.of(arguments), readTexts("body")));
+      }
+      Thread.sleep(50);
+    }
+  }
 
-/** Clicks with the mouse, so the element must be visible and stay in the document. */
-void clickElement(String selector) throws IOException, InterruptedException {
-sendCommand(findElement(selector) + "/click", Map.of());
-}
+  /** Clicks with the mouse, so the element must be visible and stay in the document. */
+  void clickElement(String selector) throws IOException, InterruptedException {
+    sendCommand(findElement(selector) + "/click", Map.of());
+  }
 
-void typeText(String selector, String text) throws IOException, InterruptedException {
-sendCommand(findElement(selector) + "/value", Map.of("text", text));
-}
+  void typeText(String selector, String text) throws IOException, InterruptedException {
+    sendCommand(findElement(selector) + "/value", Map.of("text", text));
+  }
 
-private String findElement(String selector) throws IOException, InterruptedException {
-return "/element/" + sendCommand("/element", Map.of("using", "css selector", "value", selector)).elements().next().asText();
-}
+  private String findElement(String selector) throws IOException, InterruptedException {
+    return "/element/"
+        + sendCommand("/element", Map.of("using", "css selector", "value", selector))
+            .elements()
+            .next()
+            .asText();
+  }
 
-/** Opens a tab with an empty session storage, and returns its handle. */
-String openTab(String url) throws IOException, InterruptedException {
-String handle = sendCommand("/window/new", Map.of("type", "window")).get("handle").asText();
-selectTab(handle);
-resizeWindow(900);
-openUrl(url);
-return handle;
-}
+  /** Opens a tab with an empty session storage, and returns its handle. */
+  String openTab(String url) throws IOException, InterruptedException {
+    String handle = sendCommand("/window/new", Map.of("type", "window")).get("handle").asText();
+    selectTab(handle);
+    resizeWindow(900);
+    openUrl(url);
+    return handle;
+  }
 
-void selectTab(String handle) throws IOException, InterruptedException {
-sendCommand("/window", Map.of("handle", handle));
-}
+  void selectTab(String handle) throws IOException, InterruptedException {
+    sendCommand("/window", Map.of("handle", handle));
+  }
 
-/** Closes the current tab, and selects one of the others. */
-void closeTab() throws IOException, InterruptedException {
-selectTab(sendRequest("DELETE", "/window", "").get(0).asText());
-}
+  /** Closes the current tab, and selects one of the others. */
+  void closeTab() throws IOException, InterruptedException {
+    selectTab(sendRequest("DELETE", "/window", "").get(0).asText());
+  }
 
-void waitForText(String selector, String expectedText) throws IOException, InterruptedException {
-waitUntil("[...document.querySelectorAll(arguments[0])].some(node => node.textContent.includes(arguments[1]))", selector, expectedText);
-}
+  void waitForText(String selector, String expectedText) throws IOException, InterruptedException {
+    waitUntil(
+        "[...document.querySelectorAll(arguments[0])].some(node => node.textContent.includes(arguments[1]))",
+        selector,
+        expectedText);
+  }
 
   /** Returns the script errors, policy violations and failed requests since the last call. */
   List<String> takeErrors() throws IOException, InterruptedException {

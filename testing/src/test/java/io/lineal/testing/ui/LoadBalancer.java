@@ -25,12 +25,13 @@ final class LoadBalancer implements AutoCloseable {
   LoadBalancer(String leaderUrl, List<String> coordinatorUrls) throws IOException {
     target = URI.create(leaderUrl);
     coordinatorUrls.forEach(url -> startTask(() -> checkReadiness(URI.create(url))));
-    startTask(() -> {
-      while (true) {
-        Socket client = listener.accept();
-        startTask(() -> forwardConnection(client));
-      }
-    });
+    startTask(
+        () -> {
+          while (true) {
+            Socket client = listener.accept();
+            startTask(() -> forwardConnection(client));
+          }
+        });
   }
 
   String getUrl() {
@@ -48,18 +49,20 @@ final class LoadBalancer implements AutoCloseable {
   }
 
   private void startTask(Task task) {
-    threads.execute(() -> {
-      try {
-        task.runTask();
-      } catch (IOException | InterruptedException _) {
-        // A connection or the load balancer has closed.
-      }
-    });
+    threads.execute(
+        () -> {
+          try {
+            task.runTask();
+          } catch (IOException | InterruptedException _) {
+            // A connection or the load balancer has closed.
+          }
+        });
   }
 
   private void checkReadiness(URI url) throws InterruptedException {
     try (HttpClient http = HttpClient.newHttpClient()) {
-      HttpRequest request = HttpRequest.newBuilder(url.resolve("/ready")).timeout(Duration.ofSeconds(1)).build();
+      HttpRequest request =
+          HttpRequest.newBuilder(url.resolve("/ready")).timeout(Duration.ofSeconds(1)).build();
       while (true) {
         try {
           if (http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200) {
@@ -75,12 +78,14 @@ final class LoadBalancer implements AutoCloseable {
 
   private void forwardConnection(Socket client) throws IOException {
     URI url = target;
-    try (client; Socket server = new Socket(url.getHost(), url.getPort())) {
-      startTask(() -> {
-        try (client) {
-          server.getInputStream().transferTo(client.getOutputStream());
-        }
-      });
+    try (client;
+        Socket server = new Socket(url.getHost(), url.getPort())) {
+      startTask(
+          () -> {
+            try (client) {
+              server.getInputStream().transferTo(client.getOutputStream());
+            }
+          });
       client.getInputStream().transferTo(server.getOutputStream());
     }
   }

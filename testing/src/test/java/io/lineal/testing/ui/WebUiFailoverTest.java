@@ -18,27 +18,40 @@ class WebUiFailoverTest {
   /** One tab is on the leader, and one behind a load balancer. The leader never answers again. */
   @ParameterizedTest
   @ValueSource(strings = {"KILL", "STOP"})
-  void followsAJobThroughTheLossOfItsLeader(String signal, @TempDir Path directory) throws Exception {
+  void followsAJobThroughTheLossOfItsLeader(String signal, @TempDir Path directory)
+      throws Exception {
     try (Browser browser = new Browser();
-        ProcessCluster cluster = new ProcessCluster(LinealCommand.DEFAULT, directory, "--workers=1", "--worker-cores=1", "--coordinators=2", "--restart-delay=1h", "--define-pool=nightly=weight:3")) {
+        ProcessCluster cluster =
+            new ProcessCluster(
+                LinealCommand.DEFAULT,
+                directory,
+                "--workers=1",
+                "--worker-cores=1",
+                "--coordinators=2",
+                "--restart-delay=1h",
+                "--define-pool=nightly=weight:3")) {
       List<Long> workerIds = cluster.waitForWorkers();
       List<CoordinatorEntry> coordinators = cluster.getStatus().coordinators();
       CoordinatorEntry leader = findCoordinator(coordinators, "leader");
       String standbyUrl = findCoordinator(coordinators, "standby").url();
-      try (LoadBalancer balancer = new LoadBalancer(leader.url(), List.of(leader.url(), standbyUrl))) {
+      try (LoadBalancer balancer =
+          new LoadBalancer(leader.url(), List.of(leader.url(), standbyUrl))) {
         String token = LocalCredentials.findCredentials(cluster.getUrl()).token();
         String directTab;
         String route;
         // Without its worker, the job cannot end under the first leader.
         LinealCommand.sendSignal("STOP", workerIds);
         try {
-          JobRequest request = new JobRequest("SELECT COUNT(*) FROM range(1000)", Map.of(), null).withSettings(Map.of("pool", "nightly"));
+          JobRequest request =
+              new JobRequest("SELECT COUNT(*) FROM range(1000)", Map.of(), null)
+                  .withSettings(Map.of("pool", "nightly"));
           route = "/#/jobs/" + cluster.createClient().submitJob(request).jobId();
           directTab = browser.openTab(leader.url() + route + "?token=" + token);
           browser.waitForText("h1 .badge", "RUNNING");
           browser.openTab(balancer.getUrl() + route + "?token=" + token);
           browser.waitForText("h1 .badge", "RUNNING");
-          browser.executeScript("const warning = document.getElementById('connection'); new MutationObserver(() => (window.warningText ||= warning.textContent)).observe(warning, { childList: true, subtree: true })");
+          browser.executeScript(
+              "const warning = document.getElementById('connection'); new MutationObserver(() => (window.warningText ||= warning.textContent)).observe(warning, { childList: true, subtree: true })");
           LinealCommand.sendSignal(signal, List.of(leader.pid()));
         } finally {
           LinealCommand.sendSignal("CONT", workerIds);
@@ -54,8 +67,12 @@ class WebUiFailoverTest {
     }
   }
 
-  private static CoordinatorEntry findCoordinator(List<CoordinatorEntry> coordinators, String role) {
-    return coordinators.stream().filter(entry -> entry.role().equals(role)).findFirst().orElseThrow();
+  private static CoordinatorEntry findCoordinator(
+      List<CoordinatorEntry> coordinators, String role) {
+    return coordinators.stream()
+        .filter(entry -> entry.role().equals(role))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static void assertFollowsJob(Browser browser, String expectedUrl) throws Exception {

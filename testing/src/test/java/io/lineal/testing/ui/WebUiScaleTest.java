@@ -40,14 +40,31 @@ class WebUiScaleTest {
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     TransportSecurity workerSecurity = new TransportSecurity(Secret.generateRandom(), null);
     Secret token = Secret.generateRandom();
-    CoordinatorConfig.Http http = new CoordinatorConfig.Http(anyPort, "127.0.0.1", new TransportSecurity(token, null), _ -> {});
+    CoordinatorConfig.Http http =
+        new CoordinatorConfig.Http(
+            anyPort, "127.0.0.1", new TransportSecurity(token, null), _ -> {});
     try (Browser browser = new Browser();
-        Coordinator leader = Coordinator.start(new CoordinatorConfig(Uris.convertToUri(directory), null, anyPort, workerSecurity, http, null, 1, Duration.ofDays(1), false))) {
+        Coordinator leader =
+            Coordinator.start(
+                new CoordinatorConfig(
+                    Uris.convertToUri(directory),
+                    null,
+                    anyPort,
+                    workerSecurity,
+                    http,
+                    null,
+                    1,
+                    Duration.ofDays(1),
+                    false))) {
       browser.openUrl(leader.getUrl() + "/#/workers?token=" + token.revealText());
       browser.waitForText(".empty", "No worker is registered");
       List<MessageChannel> workers = new ArrayList<>();
       for (int index = 0; index < WORKER_COUNT; index++) {
-        workers.add(startWorker(Connection.connectTo(leader.getControlAddress(), workerSecurity, Duration.ofMinutes(1)), index));
+        workers.add(
+            startWorker(
+                Connection.connectTo(
+                    leader.getControlAddress(), workerSecurity, Duration.ofMinutes(1)),
+                index));
       }
       browser.waitForText("dd", "3,200");
       String sql = "SELECT id % 999999937, COUNT(*) FROM range(1000000000000) GROUP BY 1";
@@ -56,9 +73,9 @@ class WebUiScaleTest {
       for (MessageChannel worker : workers.subList(0, LOST_WORKER_COUNT)) {
         worker.close();
       }
-      
 
-      browser.waitUntil("document.querySelectorAll('.badge.LOST').length === arguments[0]", LOST_WORKER_COUNT);
+      browser.waitUntil(
+          "document.querySelectorAll('.badge.LOST').length === arguments[0]", LOST_WORKER_COUNT);
       assertThat(browser.readTexts("tbody tr")).hasSize(WORKER_COUNT + 1);
       assertPageIsShort(browser, "workers-400");
       browser.typeText("[type=search]", "10.0.1.143:");
@@ -74,29 +91,46 @@ class WebUiScaleTest {
 
   private static void assertPageIsShort(Browser browser, String screenshotName) throws Exception {
     browser.saveScreenshot(screenshotName);
-    assertThat(browser.executeScript("return document.body.scrollHeight").asInt()).isLessThan(MAX_PAGE_HEIGHT);
-    assertThat(browser.executeScript("return document.body.scrollWidth <= innerWidth").asBoolean()).isTrue();
+    assertThat(browser.executeScript("return document.body.scrollHeight").asInt())
+        .isLessThan(MAX_PAGE_HEIGHT);
+    assertThat(browser.executeScript("return document.body.scrollWidth <= innerWidth").asBoolean())
+        .isTrue();
   }
 
   /** Its threads end when the connection closes. */
   private static MessageChannel startWorker(Connection connection, int index) throws IOException {
     MessageChannel channel = new MessageChannel(connection, Thread.ofVirtual());
     channel.receiveMessage(LeaderAnnouncement.class);
-    WorkerAddress address = new WorkerAddress("worker-" + index, "10.0.%d.%d".formatted(index / 256, index % 256), 7402);
-    channel.sendMessage(new WorkerMessage.Register(address, 0, SLOT_COUNT, 32L << 30, 0, false, List.of(), List.of(), List.of(), List.of()));
+    WorkerAddress address =
+        new WorkerAddress(
+            "worker-" + index, "10.0.%d.%d".formatted(index / 256, index % 256), 7402);
+    channel.sendMessage(
+        new WorkerMessage.Register(
+            address,
+            0,
+            SLOT_COUNT,
+            32L << 30,
+            0,
+            false,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of()));
     List<ExecutionId> executionIds = new CopyOnWriteArrayList<>();
     Thread heartbeats = Thread.startVirtualThread(() -> sendHeartbeats(channel, executionIds));
-    Thread.startVirtualThread(() -> {
-      try {
-        while (true) {
-          if (channel.receiveMessage(CoordinatorMessage.class) instanceof CoordinatorMessage.RunBatch run) {
-            executionIds.add(run.batch().executionId());
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            while (true) {
+              if (channel.receiveMessage(CoordinatorMessage.class)
+                  instanceof CoordinatorMessage.RunBatch run) {
+                executionIds.add(run.batch().executionId());
+              }
+            }
+          } catch (IOException _) {
+            heartbeats.interrupt();
           }
-        }
-      } catch (IOException _) {
-        heartbeats.interrupt();
-      }
-    });
+        });
     return channel;
   }
 
@@ -105,7 +139,20 @@ class WebUiScaleTest {
       for (long count = 1; ; count++) {
         long stepCount = count;
         long cpuNanos = count * 250_000_000;
-        List<BatchProgress> batches = executionIds.stream().limit(SLOT_COUNT).map(id -> new BatchProgress(id, cpuNanos, stepCount, List.of(), null, cpuNanos, 100_000 * stepCount)).toList();
+        List<BatchProgress> batches =
+            executionIds.stream()
+                .limit(SLOT_COUNT)
+                .map(
+                    id ->
+                        new BatchProgress(
+                            id,
+                            cpuNanos,
+                            stepCount,
+                            List.of(),
+                            null,
+                            cpuNanos,
+                            100_000 * stepCount))
+                .toList();
         channel.sendMessage(new WorkerMessage.Heartbeat(0, 1L << 40, 0, batches));
         Thread.sleep(250);
       }

@@ -1,11 +1,11 @@
 import { createBadge, createElement, createSvgElement } from "./dom.js";
 import { formatCount, formatOrigin } from "./format.js";
 
-const NODE_WIDTH = 184;
+const NODE_WIDTH = 164;
 const NODE_HEIGHT = 76;
-const COLUMN_GAP = 44;
+const COLUMN_GAP = 28;
 const ROW_GAP = 22;
-const MAX_LABEL_LENGTH = 26;
+const MAX_LABEL_LENGTH = 23;
 // A wider graph scrolls, because its text would be too small if it shrank to the window.
 const MAX_SHRUNK_WIDTH = 2000;
 

@@ -23,8 +23,8 @@ const STAGE_COLUMNS = [
   ["Rows", (stage) => formatCompact(stage.row_count), "number"],
   ["Output", renderStageBytes, "number"],
   ["CPU", (stage) => formatSeconds(stage.cpu_seconds), "number"],
-  ["Finished task time p50 · p99 · max", (s) => formatQuantiles(s.task_seconds, formatSeconds), "number"],
-  ["Output rows p50 · p99 · max", (s) => formatQuantiles(s.task_rows, formatCompact), "number"],
+  ["Finished task time\np50 · p99 · max", (s) => formatQuantiles(s.task_seconds, formatSeconds), "number"],
+  ["Task output rows\np50 · p99 · max", (s) => formatQuantiles(s.task_rows, formatCompact), "number"],
 ];
 
 function renderStageClass({ determinism, effective_determinism: effective }) {

@@ -47,7 +47,7 @@ function renderProgress({ progress, state }) {
   return [
     createProgress(fraction, 1),
     createNote(seconds === null ? null : `${formatSeconds(seconds)} left`),
-    reason ? createElement("div", { title: progress.wait_message }, createBadge(reason)) : null,
+    reason ? createElement("div", { class: "wait-reason", title: progress.wait_message }, "Waiting: ", createBadge(reason)) : null,
   ];
 }
 

@@ -1,0 +1,96 @@
+package io.lineal.simulator;
+
+import static io.lineal.core.plan.Determinism.DETERMINISTIC;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.lineal.client.JobProgress;
+import io.lineal.client.JobProgress.WaitReason;
+import io.lineal.client.StageStatus.RepeatedWork;
+import io.lineal.core.message.PartitionSizes;
+import io.lineal.core.task.TaskResults;
+import io.lineal.simulator.ManualCluster.Assignment;
+import io.lineal.simulator.plan.PlanBuilder;
+import java.util.Arrays;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+/** The progress, waits and CPU time that a job's status reports. */
+class JobProgressTest {
+  private static final int TASK_COUNT = 17;
+
+  private final ManualCluster cluster = new ManualCluster(2);
+
+  @Test
+  void hotKeyCountsByItsWorkAndIsListedWithItsWorker() {
+    submitJob();
+    long[] partitionBytes = new long[TASK_COUNT];
+    Arrays.fill(partitionBytes, 10_000);
+    partitionBytes[5] = 840_000;
+    while (cluster.getStage(1).completedTaskCount() < TASK_COUNT) {
+      Assignment batch = cluster.assignments.getFirst();
+      long[] zeros = new long[batch.getBatch().tasks().getTaskCount()];
+      cluster.reportSuccess(
+          batch, new TaskResults(zeros, zeros), PartitionSizes.summarize(partitionBytes));
+    }
+    Assignment hot =
+        cluster.findAssignment(batch -> batch.getBatch().tasks().start() == 5).orElseThrow();
+    while (cluster.getStage(2).completedTaskCount() < TASK_COUNT - 1) {
+      Assignment batch = cluster.findAssignment(other -> !other.equals(hot)).orElseThrow();
+      cluster.setBatchNanos(batch.getBatch().tasks().getTaskCount() * 250_000_000L);
+      cluster.reportSuccess(batch);
+    }
+    cluster.advanceTime(1000);
+
+    assertThat(getProgress().fraction()).isCloseTo(0.2, within(0.03));
+    assertThat(getProgress().remainingSeconds()).isCloseTo(20, within(1.0));
+    assertThat(getProgress().runningBatches())
+        .singleElement()
+        .matches(
+            batch ->
+                batch.firstTask() == 5
+                    && batch.ageSeconds() == 1
+                    && batch.workerId().equals("w" + hot.workerId()));
+  }
+
+  @Test
+  void namesTheWaitsForARepairAndForACommit() {
+    submitJob();
+    cluster.completeStagesBelow(2);
+    cluster.killWorker(1);
+    assertThat(getProgress().waitReason()).isEqualTo(WaitReason.INPUT);
+
+    cluster.completeBatches(_ -> true);
+
+    assertThat(getProgress().waitReason()).isEqualTo(WaitReason.COMMIT);
+    assertThat(getProgress().fraction()).isOne();
+    assertThat(cluster.getStage(1).repeatedWork())
+        .extracting(RepeatedWork::kind)
+        .containsExactly(RepeatedWork.Kind.RECOMPUTED);
+  }
+
+  @Test
+  void cpuTimeOfALostWorkerCountsAndSurvivesAFailover() {
+    submitJob();
+    cluster.reportProgress(cluster.getAssignmentOn(1), 30_000_000_000L, 1);
+    cluster.killWorker(1);
+    cluster.advanceTime(250);
+    assertThat(cluster.getStatus().cpuSeconds()).isEqualTo(30);
+
+    cluster.replaceLeader();
+
+    assertThat(cluster.getStatus().cpuSeconds()).isEqualTo(30);
+    assertThat(getProgress().waitReason()).isEqualTo(WaitReason.FAILOVER);
+  }
+
+  private void submitJob() {
+    PlanBuilder plan = new PlanBuilder(TASK_COUNT).setSetting("checkpoint", "never");
+    plan.addStage(DETERMINISTIC);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    cluster.submitJob(plan);
+  }
+
+  private JobProgress getProgress() {
+    return Objects.requireNonNull(cluster.getStatus().progress());
+  }
+}
