@@ -68,3 +68,42 @@ The bugs came from reading the code for premises that the new plan breaks, not f
 ## Not covered
 
 P5; standalone runs; branches, procedures and exports under faults; deletion vectors; and a catalog that restarts.
+
+## A second review
+
+Another model that wrote none of this code reviewed the later commit changes, the remaining changed tests and the testers' own fixes.
+
+| Find | Kind | Outcome |
+| --- | --- | --- |
+| [A delayed request restored a view](bugs/commits/delayed-request-restores-a-view.md), its earlier definition, or a namespace | Wrong result | Fixed. A namespace's change is sent at most once |
+| [A delayed request restored a dropped table](bugs/commits/delayed-request-restores-a-table.md) | Wrong result | Fixed |
+| [Cleanup broke a table whose creation had applied twice](bugs/cleanup/creation-applied-twice.md) | Lost table | Fixed |
+
+For an existing table, reading found no order of renames, drops, branches, expiry and failovers in which the adoption of a delayed commit deletes a referenced file: the marker names the table's UUID, and only one request can take its sequence number.
+
+The fence of a non-atomic export held in 145 runs of `RandomExportTest`, with six publishers each: 100 in memory, 34 on files with the exchange disabled by a temporary edit, and 11 on MinIO.
+In 867 races of an upload's completion with its abort on MinIO, the abort won 80 times, and no object appeared after an abort had returned.
+
+The following verdicts come from the diffs and the code. No fix was removed to see its test fail.
+
+| Test | Verdict |
+| --- | --- |
+| `CommitGroupTest` | As strict for the new protocol. The failover and the waiter's timeout, which earlier edits had dropped, are back with their former assertions |
+| `ScenarioTest` | The same seeds and assertions, no longer expected to fail. The simulator has changed since, so it is not shown that they still reach their bugs |
+| `ProgressTimeoutTest` | Each case builds its trigger directly. It bounds the timeout per leader, as documented, and no longer across leaders |
+| `CatalogGateway` | As strict. A request has only its own job's changed marker, so the job id is right. It now hands over a new table's rename |
+| The harness's `Warehouse` | Only another way to open the same table |
+| `TableObserver` | Looser by the small objects that the protocol keeps: identity files, creation markers and decided transactions. That includes a `CLOSE` decision, whose deletion the harness therefore does not check. The match of a consistency record is now exact |
+| Spark's expectation files | Each removed refusal is a new feature, and each added pattern names its functions. `levenshtein` with a NULL threshold is an excused difference that the manual lacks |
+| `ThousandWorkersTest` | As strict. It skips the same messages, by their decompressed start |
+| `ExportPublisherTest` | The tests of delayed writes are stricter than the known issue that they replace, because the sender is killed afterwards. The order of one process's exports has lost its test |
+
+| A tester's fix | Verdict |
+| --- | --- |
+| Delete files in the lookup of exception rows | Right, and skipping them is now the explicit case |
+| A rollback before a speculation's data error | Right. It happens once per stage, so a real error still fails the job |
+| The leadership check before a rename | Right for renames, but not enough for views, namespaces and new tables; see above |
+| The exit code of `transaction force` and `abandon` | Right |
+| A probe for the only throttled worker | Right. It adds at most one execution per server |
+| Reports of all damaged checkpoints; an owner that dropped its input | Right. Both change only the order or the worker of a retry |
+| Relay timeouts relative to other peers | No effect on results. If over three quarters of the peers are silent, none counts as late until the leader or the connection gives it up |

@@ -38,7 +38,8 @@ class CatalogUpdateFaultTest extends CatalogFixture {
   void updateThatIsRepeatedAfterAnyChangeAppliesOnce(int failingChange) {
     runJob(
         "CREATE TABLE a AS SELECT 1 x; CREATE TABLE b AS SELECT 2 x; CREATE TABLE c AS SELECT 3 x; CREATE VIEW old AS SELECT 1; CREATE NAMESPACE $N.sub");
-    AtomicInteger changeCount = new AtomicInteger();
+    // The creation of d precedes the update with two probes and a rename.
+    AtomicInteger changeCount = new AtomicInteger(-3);
     server.setGate(
         request -> {
           boolean isChange =
