@@ -47,3 +47,11 @@ assert_denied(lambda: nightly.read.csv(sys.argv[1]).collect())
 analyst.conf.set("spark.sql.warehouse.dir", os.path.dirname(sys.argv[1]))
 assert_denied(lambda: analyst.table(os.path.basename(sys.argv[1])).collect())
 assert nightly.table("t").count() == 10
+
+# The SQL of a redacted job cannot be parsed, and must still discard the caches that the job outdates.
+nightly.sql("CREATE VIEW v AS SELECT 'a' AS name, 1 AS n")
+view, table = nightly.table("v").cache(), nightly.table("t").cache()
+assert (view.first().name, table.count()) == ("a", 10)
+nightly.sql("DELETE FROM t WHERE id = 3")
+nightly.sql("CREATE OR REPLACE VIEW v AS SELECT 'b' AS name, 2 AS n")
+assert (nightly.table("v").first().name, table.count()) == ("b", 9)

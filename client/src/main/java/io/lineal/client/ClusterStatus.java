@@ -2,6 +2,7 @@ package io.lineal.client;
 
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's view of the cluster's processes. */
 public record ClusterStatus(
@@ -31,11 +32,16 @@ public record ClusterStatus(
       String state,
       int slotCount,
       int runningBatchCount,
-      List<RunningStage> runningStages) {
+      List<RunningStage> runningStages,
+      @Nullable WorkerResources resources) {
     public WorkerStatus {
       runningStages = Objects.requireNonNullElse(runningStages, List.of());
     }
   }
+
+  /** As of a worker's last heartbeat. The used heap includes garbage. */
+  public record WorkerResources(
+      long heapUsedBytes, long heapBytes, long diskFreeBytes, long diskBytes, long segmentBytes) {}
 
   /** The batches of one stage that run on one worker. */
   public record RunningStage(String jobId, int stageId, int batchCount, double maxAgeSeconds) {}

@@ -26,6 +26,12 @@ public interface JobService {
   /** Requests cancellation. A job whose last commit is already under way can still succeed. */
   JobStatus cancelJob(String jobId);
 
+  /**
+   * Removes the literals, parameters, plans and messages of an ended job, and returns once neither
+   * history nor the job log has them. After an error, repeat it.
+   */
+  JobStatus redactJob(String jobId);
+
   /** Returns up to {@code limit} matching jobs that precede {@code beforeJobId} if given. */
   JobPage searchJobs(JobFilter filter, int limit, @Nullable String beforeJobId);
 

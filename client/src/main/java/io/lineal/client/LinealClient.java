@@ -102,6 +102,12 @@ public final class LinealClient implements JobService {
   }
 
   @Override
+  public JobStatus redactJob(String jobId) {
+    return fetchStatus(
+        jobId, new Request(getJobPath(jobId) + "/redact", HttpTransport.encodeBody(Map.of())), 0);
+  }
+
+  @Override
   public JobStatus cancelJob(String jobId) {
     return fetchStatus(
         jobId, new Request(getJobPath(jobId) + "/cancel", HttpTransport.encodeBody(Map.of())), 0);

@@ -18,6 +18,7 @@ import io.lineal.coordinator.leader.Leader;
 import io.lineal.coordinator.leader.LeaderContext;
 import io.lineal.coordinator.leader.Leadership;
 import io.lineal.coordinator.leader.RejectedEntries;
+import io.lineal.coordinator.metrics.ClusterGauges;
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
 import io.lineal.coordinator.service.LocalJobService;
 import io.lineal.coordinator.service.SessionJobService;
@@ -209,10 +210,10 @@ public final class Coordinator implements AutoCloseable {
     @Override
     public String formatMetrics() {
       Leader leader = leadership.findLeader();
-      CoordinatorMetrics.Gauges gauges =
+      ClusterGauges gauges =
           leader == null
-              ? new CoordinatorMetrics.Gauges(0, List.of(), List.of())
-              : new CoordinatorMetrics.Gauges(
+              ? new ClusterGauges(0, List.of(), List.of())
+              : new ClusterGauges(
                   leader.getEpoch(), leader.listRunningJobs(), leader.listWorkers());
       return context.metrics().formatMetrics(gauges, storeMetrics);
     }

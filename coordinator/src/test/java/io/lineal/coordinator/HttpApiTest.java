@@ -166,12 +166,16 @@ class HttpApiTest {
     String metrics = sendRequest(leader, "GET", "/metrics", "").body();
     assertThat(metrics)
         .contains("lineal_workers{state=\"ACTIVE\"} 1\n")
+        .contains("lineal_demanded_slots 0\n")
+        .containsPattern(
+            "lineal_job_duration_seconds_bucket\\{pool=\"default\",le=\"\\+Inf\"} [1-9]")
+        .containsPattern("lineal_job_cpu_seconds_total\\{submitter=\"default\"}")
         .containsPattern("lineal_tasks_accepted_total [1-9]");
     assertThat(metrics.lines())
         .allMatch(
             line ->
                 line.matches(
-                    "# (HELP|TYPE) lineal_\\w+ .+|lineal_\\w+(\\{\\w+=\"\\w+\"})? [\\d.E-]+"));
+                    "# (HELP|TYPE) lineal_\\w+ .+|lineal_\\w+(\\{\\w+=\"[\\w.:]+\"(,le=\"[\\w+]+\")?})? [\\d.E-]+"));
   }
 
   @Test

@@ -97,6 +97,29 @@ public final class TransactionDirectory {
     }
   }
 
+  /**
+   * Removes the scans' predicates, which have the script's literals, once the transaction has
+   * ended. If a restored table has it published again, it counts as having read all rows.
+   */
+  public void redactRecord() {
+    Store.ObjectInfo object = store.findObject(getObjectUri("record"));
+    TransactionRecord record = object == null ? null : findRecord();
+    Outcome outcome = record == null ? null : findOutcome();
+    // Any other aborted record is being deleted, and must not reappear without its decision.
+    if (object == null
+        || record == null
+        || outcome == null
+        || !(outcome.isCommitted() || record.hasSeveralTables())) {
+      return;
+    }
+    TransactionRecord redacted = record.removePredicates();
+    if (!store.putIfVersion(
+        object.uri(), object.version(), TransactionCodec.encodeValue(redacted))) {
+      throw new LinealException(
+          ErrorCode.STORE_UNAVAILABLE, object.uri() + " has changed during its redaction");
+    }
+  }
+
   /** Returns the first record that any copy of the job's log has written. */
   TransactionRecord claimRecord(TransactionRecord record) {
     return claimObject("record", record, TransactionRecord.class);

@@ -53,6 +53,17 @@ public record TransactionRecord(
         && earlierCommits.stream().noneMatch(commit -> commit.isTo(target));
   }
 
+  TransactionRecord removePredicates() {
+    return new TransactionRecord(
+        job,
+        index,
+        startTimeMillis,
+        outputDigest,
+        updates,
+        inputs.stream().map(scan -> scan.withSchema(scan.schema(), scan.columns(), null)).toList(),
+        earlierCommits);
+  }
+
   /** New tables go first: they have no marker, so another job can still take their names. */
   List<TableUpdate> listInPublicationOrder() {
     return updates.stream()

@@ -108,13 +108,16 @@ final class LeaderSession implements LeaderLink.Handler<CoordinatorMessage>, Aut
 
   private void sendHeartbeat(Duration interval) {
     try {
+      Runtime runtime = Runtime.getRuntime();
       File disk = Objects.requireNonNull(exchange.getDirectory().getParent()).toFile();
       state.sendMessage(
           new WorkerMessage.Heartbeat(
               exchange.sumSegmentBytes(),
               disk.getUsableSpace(),
               disk.getTotalSpace(),
-              state.listProgress(interval)));
+              state.listProgress(interval),
+              runtime.totalMemory() - runtime.freeMemory(),
+              runtime.maxMemory()));
     } catch (OutOfMemoryError e) {
       // An exception would end the schedule, although the batch that exhausted the heap soon
       // releases it.

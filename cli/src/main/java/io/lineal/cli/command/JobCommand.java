@@ -143,6 +143,16 @@ public final class JobCommand {
     options.printStatus(status, status.state() + "\n");
   }
 
+  @Command(
+      name = "redact",
+      description =
+          "Removes an ended job's literals, parameters, plans and messages from history and the job log.")
+  void redactJob(@Parameters(paramLabel = "JOB_ID") String jobId, @Mixin CommonOptions options)
+      throws IOException {
+    JobStatus status = options.client.createClient().redactJob(jobId);
+    options.printStatus(status, "Redacted " + jobId + "\n");
+  }
+
   @Command(name = "list", description = "Lists jobs, newest first.")
   void listJobs(
       @Option(

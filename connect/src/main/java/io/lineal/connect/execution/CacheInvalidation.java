@@ -2,6 +2,7 @@ package io.lineal.connect.execution;
 
 import io.lineal.client.JobStatus;
 import io.lineal.connect.session.CacheEntry;
+import io.lineal.core.error.LinealException;
 import io.lineal.planner.ScriptAnalysis;
 import io.lineal.planner.parser.Statement;
 import io.lineal.planner.parser.TableStatement;
@@ -9,13 +10,20 @@ import io.lineal.planner.parser.ViewStatement;
 import io.lineal.planner.session.CacheUsage;
 import io.lineal.storage.Uris;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * As in Spark, a session's own write or REFRESH discards the cached rows that derive from its
  * target, and the next read computes them again. Other changes of a source have no effect.
  */
 record CacheInvalidation(Operation operation) {
+  private static final Pattern VIEW_REPLACEMENT =
+      Pattern.compile(
+          "(?i)^[\\s?]*CREATE\\s+OR\\s+REPLACE\\s+VIEW\\s+((?:`[^`]*`|[\\p{L}\\p{N}_.])+)");
+
   /** Call it before the client learns of the job's success. */
   void handleJob(JobStatus job) {
     if (operation.session.getRecord().caches().isEmpty()) {
@@ -28,7 +36,7 @@ record CacheInvalidation(Operation operation) {
       // The name of an export is its directory.
       changed.add(output.table());
     }
-    for (Statement statement : ScriptAnalysis.parseScript(job.sql())) {
+    for (Statement statement : parseDefinitions(job)) {
       boolean removes =
           statement instanceof TableStatement.Drop
               || statement instanceof TableStatement.Rename
@@ -45,6 +53,21 @@ record CacheInvalidation(Operation operation) {
       }
     }
     discardRows(changed, removed);
+  }
+
+  /** The parser accepts no masked literal, and the names in a statement do not depend on them. */
+  private static List<Statement> parseDefinitions(JobStatus job) {
+    if (!job.metadata().redacted()) {
+      return ScriptAnalysis.parseScript(job.sql());
+    }
+    Matcher replacement = VIEW_REPLACEMENT.matcher(job.sql());
+    try {
+      return ScriptAnalysis.parseScript(
+          replacement.find() ? "DROP VIEW " + replacement.group(1) : job.sql().replace('?', ' '));
+    } catch (LinealException _) {
+      // DROP and RENAME have no literal, and the job's outputs name what it has written.
+      return List.of();
+    }
   }
 
   void refreshRelation(CacheUsage.Name name) {

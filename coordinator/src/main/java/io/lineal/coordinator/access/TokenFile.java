@@ -21,7 +21,7 @@ import java.util.Objects;
 
 /** Reads the file of named tokens. No message quotes its text, which has secrets. */
 public final class TokenFile {
-  private record Entry(Role role, String token, List<String> paths, Map<String, String> settings) {
+  record Entry(Role role, String token, List<String> paths, Map<String, String> settings) {
     Entry {
       Objects.requireNonNull(role);
       Objects.requireNonNull(token);

@@ -82,8 +82,9 @@ final class IdleHeartbeats {
       connection.setReadTimeout(CONNECTION_TIMEOUT);
       channel.sendMessage(ControlServer.STANDBY_GREETING);
       var _ = channel.receiveMessage(LeaderAnnouncement.class);
-      while (leaderFinder.get() instanceof Presence current
-          && current.coordinatorId().equals(leader.coordinatorId())) {
+      for (Presence current = leader;
+          current != null && current.coordinatorId().equals(leader.coordinatorId());
+          current = leaderFinder.get()) {
         channel.sendMessage(query.get());
         boolean isIdle = channel.receiveMessage(Reply.class).isIdle();
         leaseEndNanos = System.nanoTime() + (isIdle ? LEASE.toNanos() : 0);

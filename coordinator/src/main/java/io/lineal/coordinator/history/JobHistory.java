@@ -2,6 +2,7 @@ package io.lineal.coordinator.history;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
+import com.google.common.util.concurrent.Striped;
 import io.lineal.client.JobFilter;
 import io.lineal.client.JobPage;
 import io.lineal.client.JobStatus;
@@ -22,10 +23,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +53,7 @@ public final class JobHistory {
   /** A blocked file read would keep the carrier of a virtual thread. Idle threads end. */
   private final ExecutorService readExecutor = Threads.createBoundedExecutor("history-read", 16);
 
+  private final Striped<Lock> writeLocks = Striped.lazyWeakLock(1024);
   private volatile boolean listed;
 
   public JobHistory(Store store, StateLayout layout) {
@@ -70,6 +74,35 @@ public final class JobHistory {
    * of an undecodable status never replaces the original.
    */
   public void persistJob(JobRecord record) {
+    runLocked(record, () -> persistUnlocked(record));
+  }
+
+  /** Like {@link #persistJob}, and then replaces the stored object by its redacted form. */
+  public void redactJob(JobRecord record) {
+    String jobId = record.status().jobId();
+    runLocked(
+        record,
+        () -> {
+          persistUnlocked(record);
+          JobRecord stored = Objects.requireNonNullElse(findPersistedJob(jobId), record);
+          JobRecord redacted = Redaction.redactRecord(stored);
+          writeObject(getJobUri(jobId), redacted);
+          summaries.put(jobId, IndexedJob.indexStatus(redacted.status()));
+        });
+  }
+
+  /** A delayed first write must not replace a redacted object. */
+  private void runLocked(JobRecord record, Runnable write) {
+    Lock lock = writeLocks.get(record.status().jobId());
+    lock.lock();
+    try {
+      write.run();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void persistUnlocked(JobRecord record) {
     String jobId = record.status().jobId();
     String key = record.status().releasesKey() ? null : record.status().submissionKey();
     boolean isStored = isOutcomeStored(record);

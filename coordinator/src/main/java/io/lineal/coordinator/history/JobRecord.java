@@ -7,6 +7,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.table.DataFile;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -14,13 +15,24 @@ import java.util.regex.Pattern;
  * Everything that the API says about one job; history stores it as it is.
  *
  * @param attachment an encoded {@link JobAttachment}
+ * @param transactionUris those of an ended job, whose records a redaction rewrites
  */
-public record JobRecord(JobStatus status, String attachment, List<DataFile> resultFiles) {
+public record JobRecord(
+    JobStatus status, String attachment, List<DataFile> resultFiles, List<String> transactionUris) {
   private static final int MAX_DESCRIPTION_LENGTH = 120;
   private static final int MAX_SCANNED_LENGTH = 8192;
   private static final Pattern COMMENT_OR_STRING =
       Pattern.compile("(?s)'[^']*+'|--[^\\n\\r]*+|/\\*.*?(?:\\*/|\\z)");
   private static final Pattern PARAMETER = Pattern.compile("\\$\\{(\\w++)}");
+
+  /** Releases up to 0.3.0 had no transactions. */
+  public JobRecord {
+    transactionUris = Objects.requireNonNullElse(transactionUris, List.of());
+  }
+
+  public JobRecord(JobStatus status, String attachment, List<DataFile> resultFiles) {
+    this(status, attachment, resultFiles, List.of());
+  }
 
   /** Returns whether the log has only the job's outcome, so that history may have more. */
   public boolean isPartial() {

@@ -52,6 +52,11 @@ final class ApiRoutes {
             JOB + "/cancel",
             Access.TOKEN,
             (exchange, jobId) -> exchange.sendJson(200, getJobs(exchange).cancelJob(jobId))),
+        new Route(
+            "POST",
+            JOB + "/redact",
+            Access.TOKEN,
+            (exchange, jobId) -> exchange.sendJson(200, getJobs(exchange).redactJob(jobId))),
         new Route("GET", JOB + "/result", Access.TOKEN, this::streamResult),
         new Route(
             "GET",

@@ -58,9 +58,10 @@ final class RequestGuard {
       return;
     }
     String authorization = exchange.getHeader("Authorization");
+    Caller caller = tokens.findCaller(authorization);
     if (authorization == null && listensOnLoopback && access == Access.METRICS) {
       checkSameOrigin(exchange);
-    } else if (tokens.findCaller(authorization) instanceof Caller caller) {
+    } else if (caller != null) {
       exchange.setCaller(caller);
     } else {
       exchange.setHeader("WWW-Authenticate", "Bearer");

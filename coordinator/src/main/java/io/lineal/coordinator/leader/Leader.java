@@ -5,6 +5,7 @@ import io.lineal.client.JobStatus;
 import io.lineal.coordinator.common.Futures;
 import io.lineal.coordinator.history.JobHistory;
 import io.lineal.coordinator.history.JobRecord;
+import io.lineal.coordinator.history.Redaction;
 import io.lineal.core.table.TableTarget;
 import io.lineal.scheduler.Scheduler;
 import io.lineal.scheduler.api.Command;
@@ -50,6 +51,7 @@ public final class Leader implements AutoCloseable {
   private final JobHistory history;
   private final EventLoop events;
   private final LogWriter logWriter;
+  private final JobRedactor redactor;
   private final RejectedEntries rejectedEntries;
   private final WorkerConnections connections;
   private final LeaderContext context;
@@ -105,6 +107,13 @@ public final class Leader implements AutoCloseable {
     this.commitExecutor =
         new CommitExecutor(
             term, events, context, transactionTasks, timeouts, this::checkLeadership);
+    this.redactor =
+        new JobRedactor(
+            context.store(),
+            history,
+            logWriter,
+            jobId -> sendRequest(requestId -> new Event.ArchiveJob(requestId, jobId)));
+    redactor.resumeRedactions(scheduler);
   }
 
   /** Starts the term, and announces it to the workers of {@code controlServer}. */
@@ -190,6 +199,7 @@ public final class Leader implements AutoCloseable {
    */
   public String submitJob(JobSubmission plannedJob, CpuMeter cpuMeter, Runnable admissionListener) {
     activity.recordActivity();
+    JobLogger.registerJob(plannedJob);
     StoredSplits splits = StoredSplits.extractManifests(plannedJob);
     JobSubmission submission = splits.job();
     rejectedEntries.checkSubmission(submission);
@@ -218,6 +228,11 @@ public final class Leader implements AutoCloseable {
     sendRequest(requestId -> new Event.CancelJob(requestId, jobId));
   }
 
+  /** Returns once neither history nor the log has the literals of an ended job. */
+  public void redactJob(JobRecord job) {
+    redactor.redactJob(job, term.createFuture());
+  }
+
   /** Returns whether the job ended within {@code timeout}, or is unknown. */
   public boolean awaitJobEnd(String jobId, Duration timeout) {
     CompletableFuture<Boolean> end =
@@ -236,7 +251,7 @@ public final class Leader implements AutoCloseable {
       return Objects.requireNonNullElse(history.findPersistedJob(jobId), live.get());
     }
     // The scheduler needs no store, so an outage cannot hide a recent outcome.
-    return live.isPresent() ? live.get() : history.findJob(jobId);
+    return live.isPresent() ? Redaction.redactIfRequested(live.get()) : history.findJob(jobId);
   }
 
   public @Nullable JobRecord findJobByKey(String submissionKey) {
@@ -254,10 +269,13 @@ public final class Leader implements AutoCloseable {
 
   public List<JobStatus> listRunningJobs() {
     return runQuery(
-        (state, nowMillis) ->
-            streamRunningJobIds(state)
-                .map(jobId -> Objects.requireNonNull(state.findJobStatus(jobId, nowMillis)))
-                .toList());
+            (state, nowMillis) ->
+                streamRunningJobIds(state)
+                    .map(jobId -> Objects.requireNonNull(state.findJobStatus(jobId, nowMillis)))
+                    .toList())
+        .stream()
+        .map(Redaction::redactIfRequested)
+        .toList();
   }
 
   public List<ClusterStatus.LostWorker> listLostWorkers() {
@@ -295,6 +313,9 @@ public final class Leader implements AutoCloseable {
     close();
     jobs.forEach(job -> cleanupTasks.deleteJobFiles(job, true, areEarlierLeadersDead));
     splitManifests.deleteAllManifests();
+    outcomes.stream()
+        .filter(job -> job.status().metadata().redacted())
+        .forEach(redactor::redactTransactions);
     outcomes.forEach(outcomeListener);
     return true;
   }
@@ -350,7 +371,7 @@ public final class Leader implements AutoCloseable {
     String jobId = job.status().jobId();
     transactionTasks.removeJob(jobId);
     Optional.ofNullable(cpuMeters.remove(jobId)).ifPresent(CpuMeter::close);
-    history.addJob(createRecord(job));
+    history.addJob(Redaction.redactIfRequested(createRecord(job)));
     splitManifests.handleJobEnd(jobId);
     CompletableFuture<Boolean> end = jobEnds.remove(jobId);
     if (end != null) {
@@ -361,7 +382,7 @@ public final class Leader implements AutoCloseable {
   private Event writeHistory(EndedJob job) {
     String jobId = job.status().jobId();
     try {
-      history.persistJob(createRecord(job));
+      redactor.persistJob(createRecord(job));
       return new Event.HistoryWriteFinished(jobId, true);
     } catch (RuntimeException e) {
       JobLogger.logFailure(jobId, "history write", e);
@@ -378,7 +399,7 @@ public final class Leader implements AutoCloseable {
   }
 
   private static JobRecord createRecord(EndedJob job) {
-    return new JobRecord(job.status(), job.attachment(), job.resultFiles());
+    return new JobRecord(job.status(), job.attachment(), job.resultFiles(), job.transactionUris());
   }
 
   private static Stream<String> streamRunningJobIds(Scheduler state) {

@@ -28,7 +28,9 @@ final class LogWriter {
 
   private record Append(List<LogRecord> records) implements Work {}
 
-  private record Snapshot(List<LogRecord> records) implements Work {}
+  private record Snapshot(
+      List<LogRecord> records, boolean isRequested, List<CompletableFuture<Boolean>> results)
+      implements Work {}
 
   private record LeadershipCheck(CompletableFuture<Boolean> result) implements Work {}
 
@@ -40,6 +42,7 @@ final class LogWriter {
 
   private static final long MIN_RETRY_DELAY_MILLIS = 100;
   private static final long MAX_RETRY_DELAY_MILLIS = 3000;
+  private static final Duration TRUNCATION_RETRY_DELAY = Duration.ofMinutes(1);
   private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(10);
 
   /** A restart reads the entries one by one, so this bounds its duration. */
@@ -64,6 +67,9 @@ final class LogWriter {
   private final Consumer<Event> eventSink;
   private final BlockingQueue<Work> queue = new LinkedBlockingQueue<>();
   private final AtomicBoolean snapshotDue = new AtomicBoolean();
+  private final AtomicBoolean isTruncationRequested = new AtomicBoolean();
+  private final BlockingQueue<CompletableFuture<Boolean>> truncationResults =
+      new LinkedBlockingQueue<>();
   private volatile long lastContactNanos = System.nanoTime();
   private volatile long confirmationNanos = lastContactNanos;
   private volatile boolean failing;
@@ -71,7 +77,7 @@ final class LogWriter {
   private long durableRecordCount;
   private long nextSnapshotSequence;
   private long nextSnapshotEntryBytes;
-  private long nextSnapshotNanos = System.nanoTime();
+  private volatile long nextSnapshotNanos = System.nanoTime();
 
   LogWriter(
       FencedLog log,
@@ -95,9 +101,24 @@ final class LogWriter {
     if (!records.isEmpty()) {
       queue.add(new Append(records));
     }
-    if (snapshotDue.getAndSet(false)) {
-      queue.add(new Snapshot(snapshotFactory.get()));
+    if (snapshotDue.getAndSet(false)
+        || !truncationResults.isEmpty()
+        || (isTruncationRequested.get() && System.nanoTime() - nextSnapshotNanos >= 0)) {
+      boolean isRequested = isTruncationRequested.getAndSet(false);
+      List<CompletableFuture<Boolean>> results = new ArrayList<>();
+      truncationResults.drainTo(results);
+      queue.add(new Snapshot(snapshotFactory.get(), isRequested, results));
     }
+  }
+
+  /** Replaces all entries so far by a snapshot. {@code result} says whether that has succeeded. */
+  void truncateNow(CompletableFuture<Boolean> result) {
+    truncationResults.add(result);
+  }
+
+  /** Like {@link #truncateNow}, within the share of time for snapshots, and until it succeeds. */
+  void truncateSoon() {
+    isTruncationRequested.set(true);
   }
 
   /** Completes {@code result} once the store has shown that no later leader exists. */
@@ -147,7 +168,14 @@ final class LogWriter {
           }
         }
         case Append append -> appendGroup(append);
-        case Snapshot snapshot -> writeSnapshot(snapshot.records());
+        case Snapshot snapshot -> {
+          boolean isWritten = writeSnapshot(snapshot.records());
+          snapshot.results().forEach(result -> result.complete(isWritten));
+          if (!isWritten && snapshot.isRequested()) {
+            nextSnapshotNanos = System.nanoTime() + TRUNCATION_RETRY_DELAY.toNanos();
+            truncateSoon();
+          }
+        }
         case LeadershipCheck check -> {
           retryDuringOutage(log::checkLeadership, _ -> false);
           check.result().complete(true);
@@ -189,14 +217,20 @@ final class LogWriter {
     }
   }
 
-  private void writeSnapshot(List<LogRecord> records) {
+  private boolean writeSnapshot(List<LogRecord> records) {
+    boolean isWritten = false;
     long startNanos = System.nanoTime();
     long size = LogCodec.measureRecords(records);
     // The log copies the content once. Without a snapshot it only stays longer.
     if (size <= MAX_SNAPSHOT_BYTES && Heap.hasAvailableBytes(2 * size)) {
       byte[] content = LogCodec.encodeRecords(records, size);
       // Not repeated: a store without room for it must still get the entries that end jobs.
-      Threads.runLoggingFailure(() -> log.writeSnapshot(content));
+      try {
+        log.writeSnapshot(content);
+        isWritten = true;
+      } catch (RuntimeException e) {
+        Threads.logFailure(e);
+      }
     } else {
       LOG.log(
           Level.WARNING,
@@ -204,6 +238,7 @@ final class LogWriter {
     }
     nextSnapshotEntryBytes = log.getEntryBytes() + SNAPSHOT_ENTRY_BYTES + 2 * size;
     nextSnapshotNanos = startNanos + SNAPSHOT_PAUSE_FACTOR * (System.nanoTime() - startNanos);
+    return isWritten;
   }
 
   private Stream<LogRecord> streamQueuedRecords() {

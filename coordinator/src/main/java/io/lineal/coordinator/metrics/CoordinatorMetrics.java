@@ -1,8 +1,8 @@
 package io.lineal.coordinator.metrics;
 
-import io.lineal.client.ClusterStatus;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
+import io.lineal.client.Pool;
 import io.lineal.scheduler.api.LogRecord;
 import io.lineal.storage.StoreMetrics;
 import java.util.Arrays;
@@ -11,17 +11,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.DoubleAdder;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 
 /** The counters of one coordinator process, over all of its terms. Thread-safe. */
 public final class CoordinatorMetrics {
-  /** The state of the cluster at one instant; epoch 0 and empty lists on a standby. */
-  public record Gauges(
-      long epoch, List<JobStatus> jobs, List<ClusterStatus.WorkerStatus> workers) {}
-
   private final Map<JobState, LongAdder> endedJobCounts = new EnumMap<>(JobState.class);
   private final Map<String, LongAdder> timelineEventCounts = new ConcurrentHashMap<>();
+  private final Map<String, Histogram> durationsByPool = new ConcurrentHashMap<>();
+  private final Map<String, DoubleAdder> cpuSecondsBySubmitter = new ConcurrentHashMap<>();
+  private final LongAdder spilledBytes = new LongAdder();
   private final LongAdder submittedJobCount = new LongAdder();
   private final LongAdder acceptedTaskCount = new LongAdder();
   private final LongAdder recomputedTaskCount = new LongAdder();
@@ -35,6 +35,7 @@ public final class CoordinatorMetrics {
   private final LongAdder logBytes = new LongAdder();
 
   public CoordinatorMetrics() {
+    durationsByPool.put(Pool.DEFAULT.name(), new Histogram());
     Arrays.stream(JobState.values())
         .filter(JobState::isTerminal)
         .forEach(state -> endedJobCounts.put(state, new LongAdder()));
@@ -57,9 +58,11 @@ public final class CoordinatorMetrics {
     deletedObjectCount.add(objectCount);
   }
 
-  public String formatMetrics(Gauges gauges, StoreMetrics storeMetrics) {
+  public String formatMetrics(ClusterGauges gauges, StoreMetrics storeMetrics) {
     MetricsText text = new MetricsText();
-    addGauges(text, gauges);
+    Runtime runtime = Runtime.getRuntime();
+    gauges.addGauges(text);
+    text.addGauge("heap_used_bytes", "Heap in use.", runtime.totalMemory() - runtime.freeMemory());
     addJobCounters(text);
     text.addCounter("events_total", "Events and queries of the event thread.", eventCount);
     text.addSummary("event_round_seconds", "Rounds of the event thread.", roundCount, roundNanos);
@@ -80,32 +83,17 @@ public final class CoordinatorMetrics {
     return text.toString();
   }
 
-  private static void addGauges(MetricsText text, Gauges gauges) {
-    Runtime runtime = Runtime.getRuntime();
-    text.addGauge("leader_epoch", "The epoch of this leader; 0 on a standby.", gauges.epoch());
-    text.addGauge("running_jobs", "Jobs that have not ended.", gauges.jobs().size());
-    text.addLabelled(
-        "workers",
-        "gauge",
-        "Registered workers.",
-        "state",
-        gauges.workers().stream()
-            .collect(
-                Collectors.groupingBy(ClusterStatus.WorkerStatus::state, Collectors.counting())));
-    text.addGauge(
-        "slots",
-        "Slots of all registered workers.",
-        gauges.workers().stream().mapToInt(ClusterStatus.WorkerStatus::slotCount).sum());
-    text.addGauge(
-        "assigned_batches",
-        "Batches that run or wait on workers.",
-        gauges.workers().stream().mapToInt(ClusterStatus.WorkerStatus::runningBatchCount).sum());
-    text.addGauge("heap_used_bytes", "Heap in use.", runtime.totalMemory() - runtime.freeMemory());
-  }
-
   private void addJobCounters(MetricsText text) {
     text.addCounter("jobs_submitted_total", "Accepted jobs.", submittedJobCount);
     text.addLabelled("jobs_ended_total", "counter", "Ended jobs.", "state", endedJobCounts);
+    text.addHistograms("job_duration_seconds", "From submit to end.", "pool", durationsByPool);
+    text.addLabelled(
+        "job_cpu_seconds_total",
+        "counter",
+        "CPU time of ended jobs.",
+        "submitter",
+        cpuSecondsBySubmitter);
+    text.addCounter("spilled_bytes_total", "Bytes that accepted tasks spilled.", spilledBytes);
     text.addCounter("tasks_accepted_total", "Tasks with an accepted output.", acceptedTaskCount);
     text.addCounter(
         "tasks_recomputed_total", "Recomputed tasks of ended jobs.", recomputedTaskCount);
@@ -122,8 +110,10 @@ public final class CoordinatorMetrics {
   private void countRecord(LogRecord record) {
     switch (record) {
       case LogRecord.JobSubmitted _ -> submittedJobCount.increment();
-      case LogRecord.BatchAccepted accepted ->
-          acceptedTaskCount.add(accepted.report().batch().tasks().getTaskCount());
+      case LogRecord.BatchAccepted accepted -> {
+        acceptedTaskCount.add(accepted.report().batch().tasks().getTaskCount());
+        spilledBytes.add(accepted.report().metrics().spilledBytes());
+      }
       case LogRecord.RolledBack rollback when !rollback.refutesSpeculation() ->
           rollbackCount.increment();
       case LogRecord.TimelineExtended extended ->
@@ -133,6 +123,14 @@ public final class CoordinatorMetrics {
       case LogRecord.JobEnded ended -> {
         JobStatus status = ended.job().status();
         Objects.requireNonNull(endedJobCounts.get(status.state())).increment();
+        durationsByPool
+            .computeIfAbsent(status.metadata().pool().name(), _ -> new Histogram())
+            .recordSeconds(status.wallSeconds());
+        cpuSecondsBySubmitter
+            .computeIfAbsent(
+                Objects.requireNonNullElse(status.metadata().submitter(), ""),
+                _ -> new DoubleAdder())
+            .add(status.cpuSeconds());
         status.stages().forEach(stage -> recomputedTaskCount.add(stage.recomputedTaskCount()));
       }
       default -> {}

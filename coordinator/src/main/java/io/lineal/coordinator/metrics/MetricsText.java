@@ -3,7 +3,7 @@ package io.lineal.coordinator.metrics;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 
-/** Builds Prometheus's text format. Label values are enumeration names, which need no escaping. */
+/** Builds Prometheus's text format. */
 final class MetricsText {
   private final StringBuilder text = new StringBuilder();
 
@@ -20,7 +20,18 @@ final class MetricsText {
   void addLabelled(
       String name, String type, String help, String label, Map<?, ? extends Number> values) {
     addHeader(name, type, help);
-    values.forEach((key, value) -> addSample("%s{%s=\"%s\"}".formatted(name, label, key), value));
+    values.forEach((key, value) -> addSample(name + "{" + formatLabel(label, key) + "}", value));
+  }
+
+  void addHistograms(String name, String help, String label, Map<String, Histogram> histograms) {
+    addHeader(name, "histogram", help);
+    histograms.forEach(
+        (key, histogram) -> histogram.addSamples(this, name, formatLabel(label, key)));
+  }
+
+  static String formatLabel(String label, Object value) {
+    return "%s=\"%s\""
+        .formatted(label, value.toString().replaceAll("[\\\\\"]", "\\\\$0").replace("\n", "\\n"));
   }
 
   void addSummary(String name, String help, Number count, LongAdder totalNanos) {
@@ -38,7 +49,7 @@ final class MetricsText {
     text.append("# HELP lineal_%s %s\n# TYPE lineal_%s %s\n".formatted(name, help, name, type));
   }
 
-  private void addSample(String name, Number value) {
+  void addSample(String name, Number value) {
     text.append("lineal_").append(name).append(' ').append(value).append('\n');
   }
 }

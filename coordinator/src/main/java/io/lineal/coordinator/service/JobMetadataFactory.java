@@ -62,7 +62,8 @@ final class JobMetadataFactory {
                         ? Stream.of(write.target().name())
                         : Stream.empty())
             .distinct()
-            .toList());
+            .toList(),
+        plan.settings().getValue(JobSettings.REDACT));
   }
 
   /** A run without a cluster shares no slots, so its script may name a cluster's pool. */

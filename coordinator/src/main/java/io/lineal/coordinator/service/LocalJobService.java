@@ -180,6 +180,19 @@ public final class LocalJobService implements SessionJobService {
   }
 
   @Override
+  public JobStatus redactJob(String jobId) {
+    Leader leader = leadership.getLeader();
+    JobRecord job = getOwnJob(jobId, "redact");
+    if (!job.status().state().isTerminal()) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Job %s is %s; redact it once it has ended".formatted(jobId, job.status().state()));
+    }
+    leader.redactJob(job);
+    return getJob(jobId).status();
+  }
+
+  @Override
   public JobStatus cancelJob(String jobId) {
     return callLeader(
         () -> {

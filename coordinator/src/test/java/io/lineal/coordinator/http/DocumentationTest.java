@@ -16,6 +16,7 @@ import io.lineal.client.Quantiles;
 import io.lineal.client.Readiness;
 import io.lineal.client.StageStatus;
 import io.lineal.client.TimelineEvent;
+import io.lineal.coordinator.metrics.ClusterGauges;
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.Origin;
@@ -32,6 +33,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -83,6 +85,7 @@ class DocumentationTest {
         StageStatus.RepeatedWork.class,
         ClusterStatus.LostWorker.class,
         ClusterStatus.RunningStage.class,
+        ClusterStatus.WorkerResources.class,
         ClusterStatus.class,
         ClusterStatus.CoordinatorStatus.class,
         ClusterStatus.WorkerStatus.class,
@@ -114,8 +117,7 @@ class DocumentationTest {
     }
     String metrics =
         new CoordinatorMetrics()
-            .formatMetrics(
-                new CoordinatorMetrics.Gauges(0, List.of(), List.of()), new StoreMetrics());
+            .formatMetrics(new ClusterGauges(0, List.of(), List.of()), new StoreMetrics());
     assertThat(
             Pattern.compile("# TYPE lineal_(\\w+)")
                 .matcher(metrics)
@@ -123,6 +125,15 @@ class DocumentationTest {
                 .map(match -> match.group(1)))
         .isNotEmpty()
         .allMatch(name -> manual.contains("`" + name));
+    for (String name : List.of("alerts.yaml", "keda.yaml", "autoscale.sh")) {
+      String example = Files.readString(Path.of(System.getProperty("lineal.home"), "deploy", name));
+      assertThat(Pattern.compile("lineal_\\w+").matcher(example).results().map(MatchResult::group))
+          .isNotEmpty()
+          .allMatch(
+              metric ->
+                  metrics.contains("\n" + metric + " ")
+                      || metrics.contains("TYPE " + metric + " "));
+    }
   }
 
   /** Returns the lines that are nested below the last occurrence of an indented YAML key. */

@@ -46,8 +46,19 @@ public sealed interface WorkerMessage {
    * @param totalDiskBytes the size of their file system, or 0 if it reports none
    */
   record Heartbeat(
-      long segmentBytes, long freeDiskBytes, long totalDiskBytes, List<BatchProgress> batches)
-      implements WorkerMessage {}
+      long segmentBytes,
+      long freeDiskBytes,
+      long totalDiskBytes,
+      List<BatchProgress> batches,
+      long usedHeapBytes,
+      long maxHeapBytes)
+      implements WorkerMessage {
+    /** Reports no heap. */
+    public Heartbeat(
+        long segmentBytes, long freeDiskBytes, long totalDiskBytes, List<BatchProgress> batches) {
+      this(segmentBytes, freeDiskBytes, totalDiskBytes, batches, 0, 0);
+    }
+  }
 
   /**
    * The batch's segment is readable by peers, or all its files are durable. The worker keeps the

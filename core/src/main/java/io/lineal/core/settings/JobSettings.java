@@ -32,7 +32,14 @@ public final class JobSettings {
           JobSettings::parseText,
           "A label of up to 256 characters, by which the job can be found.");
 
-  static final List<SettingKey<?>> KEYS = List.of(POOL, NAME, LABEL);
+  public static final SettingKey<Boolean> REDACT =
+      new SettingKey<>(
+          "redact",
+          "false",
+          SettingParsers::parseBoolean,
+          "Whether the job's literals, parameters, plans and messages are kept out of its status, history and logs: true or false.");
+
+  static final List<SettingKey<?>> KEYS = List.of(POOL, NAME, LABEL, REDACT);
 
   private JobSettings() {}
 

@@ -41,11 +41,11 @@ final class TokenText implements SparkGrammarConstants {
     return token.image.startsWith("-") ? " " + token.image : token.image;
   }
 
-  private int getStartOffset(Token token) {
+  int getStartOffset(Token token) {
     return lineOffsets[token.beginLine - 1] + token.beginColumn - 1;
   }
 
-  private int getEndOffset(Token token) {
+  int getEndOffset(Token token) {
     return lineOffsets[token.endLine - 1] + token.endColumn;
   }
 }

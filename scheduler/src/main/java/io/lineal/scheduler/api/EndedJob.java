@@ -49,12 +49,15 @@ public record EndedJob(
             status.outputs(),
             status.malformedRowCounts(),
             null,
+            status.metadata().removeDetails(),
+            null,
+            null,
             false),
         endTimeMillis,
         rootUri,
         "",
         resultFiles.stream().limit(1).toList(),
-        targets,
+        targets.stream().map(target -> target.withClearedPartitions(List.of())).toList(),
         commits,
         transactionUris);
   }

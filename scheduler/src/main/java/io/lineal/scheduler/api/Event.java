@@ -21,6 +21,12 @@ public sealed interface Event {
   /** Answered by {@link Command.Reply}. The job completes a commit group that is decided. */
   record CancelJob(long requestId, String jobId) implements Event {}
 
+  /**
+   * History has the ended job, so the state keeps only what its cleanup needs. Answered by {@link
+   * Command.Reply}.
+   */
+  record ArchiveJob(long requestId, String jobId) implements Event {}
+
   /** {@code connectionId} is unique among this leader's connections. */
   record MessageReceived(long connectionId, WorkerMessage message) implements Event {}
 

@@ -207,6 +207,7 @@ public final class Leader {
       case Event.TransactionUnfinished unfinished -> commits.handleUnfinished(unfinished);
       case Event.TransactionInterrupted interrupted -> commits.handleInterruption(interrupted);
       case Event.CleanupFinished finished -> cleanup.handleFinishedPass(finished);
+      case Event.ArchiveJob archive -> retention.handleArchiveRequest(archive);
       case Event.HistoryWriteFinished finished -> retention.handleFinishedWrite(finished);
     }
     reconcileState();
@@ -274,7 +275,7 @@ public final class Leader {
       case WorkerMessage.Heartbeat heartbeat -> {
         workers.correctQueue(worker, heartbeat.batches(), detector.getRule().reactionMillis());
         heartbeat.batches().forEach(progress -> handleProgress(worker, progress));
-        worker.setTotalDiskBytes(heartbeat.totalDiskBytes());
+        worker.recordResources(heartbeat);
         if (heartbeat.freeDiskBytes() < heartbeat.segmentBytes() / DISK_RESERVE_DIVISOR) {
           replicas.markDiskFull(worker);
         }

@@ -80,6 +80,15 @@ public final class JobRetention {
     }
   }
 
+  public void handleArchiveRequest(Event.ArchiveJob event) {
+    String jobId = event.jobId();
+    if (jobTable.findEndedJob(jobId) != null && !jobTable.isArchived(jobId)) {
+      writtenJobIds.remove(jobId);
+      archiveJob(jobId);
+    }
+    outbox.getSharedChannel().issueCommand(new Command.Reply(event.requestId(), jobId));
+  }
+
   /**
    * Forgets the oldest jobs that are cleaned and in history. One to whose tables a paused worker
    * may still write is only archived, so that the worker's return can restart its cleanup.

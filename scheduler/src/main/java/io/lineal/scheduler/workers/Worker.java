@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's view of one registration of a worker. {@link WorkerPool} makes all changes of load.
@@ -48,7 +49,7 @@ public final class Worker {
   private final Map<ExecutionId, Execution> executions = new LinkedHashMap<>();
   private long excludedUntilMillis = Long.MIN_VALUE;
   private long planBytes;
-  private long totalDiskBytes;
+  private ClusterStatus.@Nullable WorkerResources resources;
   final Set<Condition> conditions = EnumSet.noneOf(Condition.class);
 
   /** The executions that wait for a slot, judging by the order of assignments and reports. */
@@ -151,13 +152,21 @@ public final class Worker {
     excludedUntilMillis = Math.max(excludedUntilMillis, timeMillis);
   }
 
-  public void setTotalDiskBytes(long byteCount) {
-    totalDiskBytes = byteCount;
+  public void recordResources(WorkerMessage.Heartbeat heartbeat) {
+    resources =
+        new ClusterStatus.WorkerResources(
+            heartbeat.usedHeapBytes(),
+            heartbeat.maxHeapBytes(),
+            heartbeat.freeDiskBytes(),
+            heartbeat.totalDiskBytes(),
+            heartbeat.segmentBytes());
   }
 
   /** Returns the size of its disk, which is infinite unless it has reported one. */
   public double getMaxDiskBytes() {
-    return totalDiskBytes > 0 ? (double) totalDiskBytes : Double.POSITIVE_INFINITY;
+    return resources != null && resources.diskBytes() > 0
+        ? (double) resources.diskBytes()
+        : Double.POSITIVE_INFINITY;
   }
 
   public void addPlanBytes(long byteCount) {
@@ -190,7 +199,8 @@ public final class Worker {
         getState(nowMillis),
         slotCount,
         Math.min(slotBatchCount, slotCount) + immediateBatchCount,
-        listRunningStages(nowMillis));
+        listRunningStages(nowMillis),
+        resources);
   }
 
   /** Executions are in the order of assignment, so the first of a stage is its oldest. */

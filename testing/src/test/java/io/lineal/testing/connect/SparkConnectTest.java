@@ -57,7 +57,7 @@ class SparkConnectTest {
             directory.resolve("tokens.json"),
             """
             {"analyst": {"role": "read", "token": "analyst-0123456789"},
-             "nightly": {"role": "write", "token": "nightly-0123456789"}}""");
+             "nightly": {"role": "write", "token": "nightly-0123456789", "settings": {"redact": "true"}}}""");
     try (ProcessCluster cluster =
         new ProcessCluster(
             LinealCommand.DEFAULT,

@@ -76,6 +76,15 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/JobStatus" }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/jobs/{job_id}/redact:
+    post:
+      operationId: redactJob
+      summary: Removes an ended job's literals, parameters, plans and messages from history and the job log.
+      parameters:
+        - $ref: "#/components/parameters/JobId"
+      responses:
+        "200": { $ref: "#/components/responses/JobStatus" }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/jobs/{job_id}/result:
     get:
       operationId: readResult
@@ -230,6 +239,7 @@ components:
         parameters: { type: object, additionalProperties: { type: string }, description: "The first 100, cut to 256 characters." }
         input_tables: { type: array, items: { type: string } }
         output_tables: { type: array, items: { type: string }, description: Published or not. }
+        redacted: { type: boolean, description: "Whether literals, parameters, plans and messages are removed." }
     Pool:
       type: object
       properties:
@@ -409,6 +419,16 @@ components:
         slot_count: { type: integer }
         running_batch_count: { type: integer }
         running_stages: { type: array, items: { $ref: "#/components/schemas/RunningStage" } }
+        resources: { oneOf: [{ $ref: "#/components/schemas/WorkerResources" }, { type: "null" }] }
+    WorkerResources:
+      type: object
+      description: As of the worker's last heartbeat.
+      properties:
+        heap_used_bytes: { type: integer, format: int64, description: Includes garbage. }
+        heap_bytes: { type: integer, format: int64 }
+        disk_free_bytes: { type: integer, format: int64 }
+        disk_bytes: { type: integer, format: int64 }
+        segment_bytes: { type: integer, format: int64 }
     RunningStage:
       type: object
       properties:

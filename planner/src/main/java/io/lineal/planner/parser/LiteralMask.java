@@ -1,0 +1,61 @@
+package io.lineal.planner.parser;
+
+import com.google.common.base.CharMatcher;
+import java.io.StringReader;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * SQL with a question mark for each character of its strings, numbers and comments, so that lines
+ * and columns stay valid.
+ *
+ * @param values the masked strings and numbers
+ */
+public record LiteralMask(String text, Set<String> values) {
+  private static final Pattern NUMBER = Pattern.compile("\\.?\\d.*");
+
+  /** Only tokens that are known to be no literals are kept, so a lexical error masks the rest. */
+  public static LiteralMask maskSql(String sql) {
+    char[] masked = sql.toCharArray();
+    for (int index = 0; index < masked.length; index++) {
+      masked[index] = Character.isWhitespace(masked[index]) ? masked[index] : '?';
+    }
+    Set<String> values = new HashSet<>();
+    SimpleCharStream input =
+        new SimpleCharStream(
+            new StringReader(sql.replaceFirst("^\\uFEFF", " ")), 1, 1, sql.length() + 2);
+    input.setTabSize(1);
+    SparkGrammarTokenManager lexer =
+        new SparkGrammarTokenManager(input, SparkGrammarConstants.BQID);
+    TokenText positions = new TokenText(sql);
+    try {
+      for (Token token = lexer.getNextToken();
+          token.kind != SparkGrammarConstants.EOF;
+          token = lexer.getNextToken()) {
+        int start = positions.getStartOffset(token);
+        int end = positions.getEndOffset(token);
+        String image = sql.substring(start, end);
+        int quoteIndex = image.startsWith("`") ? -1 : findQuote(image);
+        if (quoteIndex == image.length() - 1) {
+          break;
+        } else if (quoteIndex >= 0) {
+          masked[start + quoteIndex] = image.charAt(quoteIndex);
+          masked[end - 1] = image.charAt(quoteIndex);
+          values.add(image.substring(quoteIndex + 1, image.length() - 1));
+        } else if (NUMBER.matcher(image).matches()) {
+          values.add(image);
+        } else if (token.kind != SparkGrammarConstants.CONTINUED_COMMENT) {
+          sql.getChars(start, end, masked, start);
+        }
+      }
+    } catch (TokenMgrError _) {
+      // The rest stays masked.
+    }
+    return new LiteralMask(new String(masked), values);
+  }
+
+  private static int findQuote(String image) {
+    return CharMatcher.anyOf("'\"").indexIn(image);
+  }
+}
