@@ -82,6 +82,7 @@ Another model that wrote none of this code reviewed the later commit changes, th
 For an existing table, reading found no order of renames, drops, branches, expiry and failovers in which the adoption of a delayed commit deletes a referenced file: the marker names the table's UUID, and only one request can take its sequence number.
 
 The fence of a non-atomic export held in 145 runs of `RandomExportTest`, with six publishers each: 100 in memory, 34 on files with the exchange disabled by a temporary edit, and 11 on MinIO.
+Those runs were weak: with the revocation removed, 10 in memory still passed, because outside S3 the deletion of the old files also removes the pending ones. With more faults in the completions, the test fails on MinIO without the revocation, and 23 runs pass with it.
 In 867 races of an upload's completion with its abort on MinIO, the abort won 80 times, and no object appeared after an abort had returned.
 
 The following verdicts come from the diffs and the code. No fix was removed to see its test fail.

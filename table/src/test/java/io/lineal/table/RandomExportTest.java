@@ -56,7 +56,10 @@ class RandomExportTest {
   void exportsNeverMixInMinio(@TempDir Path directory) throws Exception {
     try (MinioServer server = MinioServer.startServer(directory, "bucket");
         Stores store = Stores.create(server.getEnvironment())) {
-      new Run(store, "s3://bucket/out", 0).runExports();
+      // Elsewhere the deletion of the old files also revokes the pending ones.
+      for (int seed = 0; seed < 3; seed++) {
+        new Run(store, "s3://bucket/out" + seed, seed).runExports();
+      }
     }
   }
 
@@ -88,6 +91,8 @@ class RandomExportTest {
             publishers.add(executor.submit(() -> runPublisher(target, number)));
             Thread.sleep(random.nextInt(MAX_PAUSE_MILLIS));
           }
+          // Otherwise a slow store lets all publishers skip to the last export.
+          publishers.get(publishers.size() - 1 - random.nextInt(2)).get();
         }
       }
       for (Future<?> publisher : publishers) {
@@ -110,7 +115,7 @@ class RandomExportTest {
             if (!method.getName().matches("(put|delete|prepare|complete|revoke).*")) {
               return invokeMethod(method, arguments);
             }
-            int fault = random.nextInt(60);
+            int fault = random.nextInt(method.getName().equals("completeWrite") ? 4 : 60);
             Thread.sleep(fault < 8 ? random.nextInt(MAX_PAUSE_MILLIS) : 0);
             if (fault < 2) {
               isKilled.set(fault == 0);
@@ -155,7 +160,7 @@ class RandomExportTest {
     }
 
     private synchronized Object applyWrite(Method method, Object[] arguments) throws Exception {
-      if (!delayedWrites.isEmpty() && random.nextInt(15) == 0) {
+      if (!delayedWrites.isEmpty() && random.nextInt(25) == 0) {
         delayedWrites.remove(random.nextInt(delayedWrites.size())).run();
       }
       Object result = invokeMethod(method, arguments);
