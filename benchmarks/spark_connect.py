@@ -111,4 +111,5 @@ def main():
                 print(f"{run.__name__} {name}: median {statistics.median(times):.3f} s, {min(times):.3f} to {max(times):.3f}", flush=True)
 
 
-main()
+if __name__ == "__main__":
+    main()

@@ -11,10 +11,14 @@
 
   <properties>
     <grpc.version>1.85.1</grpc.version>
-    <arrow.version>19.0.0</arrow.version>
   </properties>
 
   <dependencies>
+    <dependency>
+      <groupId>io.lineal</groupId>
+      <artifactId>lineal-execution</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>io.lineal</groupId>
       <artifactId>lineal-coordinator</artifactId>
@@ -45,17 +49,6 @@
       <groupId>io.grpc</groupId>
       <artifactId>grpc-stub</artifactId>
       <version>${grpc.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.arrow</groupId>
-      <artifactId>arrow-vector</artifactId>
-      <version>${arrow.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.arrow</groupId>
-      <artifactId>arrow-memory-unsafe</artifactId>
-      <version>${arrow.version}</version>
-      <scope>runtime</scope>
     </dependency>
   </dependencies>
 </project>

@@ -9,11 +9,26 @@
   <artifactId>lineal-execution</artifactId>
   <description>Vectorized operators, memory accounting, spill</description>
 
+  <properties>
+    <arrow.version>19.0.0</arrow.version>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.lineal</groupId>
       <artifactId>lineal-functions</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.arrow</groupId>
+      <artifactId>arrow-vector</artifactId>
+      <version>${arrow.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.arrow</groupId>
+      <artifactId>arrow-memory-unsafe</artifactId>
+      <version>${arrow.version}</version>
+      <scope>runtime</scope>
     </dependency>
   </dependencies>
 </project>

@@ -297,4 +297,5 @@ class FaultTest(SessionTest):
 
 # The finalizers of PySpark can deadlock with several sessions.
 gc.disable()
-unittest.main()
+if __name__ == "__main__":
+    unittest.main()

@@ -44,6 +44,10 @@ assert_denied(lambda: analyst.sql("DROP TABLE t"))
 assert_denied(lambda: analyst.sql("CREATE NAMESPACE db"))
 assert_denied(lambda: analyst.read.csv(sys.argv[1]).schema)
 assert_denied(lambda: nightly.read.csv(sys.argv[1]).collect())
+for session in nightly, analyst:
+    session.udf.register("get_one", lambda: 1)
+    assert_denied(lambda: session.sql("SELECT upper(get_one())").collect())
+    assert_denied(lambda: session.range(1).mapInArrow(lambda batches: batches, "id long").localCheckpoint())
 analyst.conf.set("spark.sql.warehouse.dir", os.path.dirname(sys.argv[1]))
 assert_denied(lambda: analyst.table(os.path.basename(sys.argv[1])).collect())
 assert nightly.table("t").count() == 10

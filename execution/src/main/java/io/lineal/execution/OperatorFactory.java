@@ -17,6 +17,8 @@ import io.lineal.execution.lookup.ExceptionMergeOperator;
 import io.lineal.execution.partial.BypassPolicy;
 import io.lineal.execution.partial.PartialOperator;
 import io.lineal.execution.partial.Reducer;
+import io.lineal.execution.python.PythonBatch;
+import io.lineal.execution.python.PythonMapOperator;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.Operator;
@@ -51,6 +53,7 @@ import org.jspecify.annotations.Nullable;
 /** Builds the operator tree of one batch. */
 final class OperatorFactory {
   private final BatchResources resources;
+  private final PythonBatch python;
   private final int taskCount;
   private final BroadcastTables broadcastTables;
   private final BypassPolicy bypassPolicy;
@@ -66,12 +69,14 @@ final class OperatorFactory {
 
   OperatorFactory(
       BatchResources resources,
+      PythonBatch python,
       int taskCount,
       BroadcastTables broadcastTables,
       BypassPolicy bypassPolicy,
       TransientColumns transientColumns) {
     this.transientColumns = transientColumns;
     this.resources = resources;
+    this.python = python;
     this.taskCount = taskCount;
     this.broadcastTables = broadcastTables;
     this.bypassPolicy = bypassPolicy;
@@ -186,6 +191,7 @@ final class OperatorFactory {
       case PlanNode.Union node -> createUnion(node);
       case PlanNode.Expand node -> new ExpandOperator(resources, createInput(node), node);
       case PlanNode.Explode node -> new ExplodeOperator(createInput(node), node);
+      case PlanNode.PythonMap node -> new PythonMapOperator(python, createInput(node), node);
       case PlanNode.TaskIndex node -> new TaskIndexOperator(createInput(node));
     };
   }

@@ -26,6 +26,7 @@ import io.lineal.execution.output.RoundRobinPartitioner;
 import io.lineal.execution.output.RowIdPartitioner;
 import io.lineal.execution.output.TaskPartitioner;
 import io.lineal.execution.partial.BypassPolicy;
+import io.lineal.execution.python.PythonBatch;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.SharedValue;
 import io.lineal.functions.Functions;
@@ -67,13 +68,16 @@ public final class StageExecutor implements AutoCloseable {
    * its spill files and releases its memory. After an exception the sink's contents are incomplete.
    */
   public TaskResults executeBatch(BatchContext context) {
+    PythonBatch python = new PythonBatch(context, job.settings().getValue(SqlSettings.TIME_ZONE));
     Environment environment =
         new Environment(
                 job.settings().getValue(SqlSettings.TIME_ZONE),
                 job.submitTimeMicros(),
                 context.getStageAttemptId())
-            .withBatchIndex(context.getBatchIndex());
-    try (BatchResources resources = new BatchResources(context, functions, environment)) {
+            .withBatchIndex(context.getBatchIndex())
+            .withPython(python);
+    try (python;
+        BatchResources resources = new BatchResources(context, functions, environment)) {
       FingerprintHasher hasher = createFingerprintHasher();
       BatchRunner runner =
           new BatchRunner(
@@ -81,25 +85,32 @@ public final class StageExecutor implements AutoCloseable {
               resources,
               new OperatorFactory(
                   resources,
+                  python,
                   stage.taskCount(),
                   broadcastTables,
                   bypassPolicy,
                   new TransientColumns(stage.root(), context.getSink().retainsPages())),
               createPartitioner(resources, hasher));
-      if (!fingerprintsInput) {
-        return runner.runTasks(
-            stage.root(),
-            hasher,
-            partitioning == null
-                && !context.getSink().retainsPages()
-                && PrefixClustering.appliesTo(stage.root(), id -> job.getStage(id).output()));
-      }
-      boolean mergeTasks =
-          partitioning instanceof Partitioning.Hash
-              || partitioning instanceof Partitioning.LaterHash
-              || partitioning instanceof Partitioning.KeyRange;
-      return runner.runPartialTasks(stage.root(), hasher, mergeTasks);
+      TaskResults results = runTasks(runner, hasher, context);
+      python.finishCalls();
+      return results;
     }
+  }
+
+  private TaskResults runTasks(BatchRunner runner, FingerprintHasher hasher, BatchContext context) {
+    if (!fingerprintsInput) {
+      return runner.runTasks(
+          stage.root(),
+          hasher,
+          partitioning == null
+              && !context.getSink().retainsPages()
+              && PrefixClustering.appliesTo(stage.root(), id -> job.getStage(id).output()));
+    }
+    boolean mergeTasks =
+        partitioning instanceof Partitioning.Hash
+            || partitioning instanceof Partitioning.LaterHash
+            || partitioning instanceof Partitioning.KeyRange;
+    return runner.runPartialTasks(stage.root(), hasher, mergeTasks);
   }
 
   /** Releases the broadcast hash tables. */

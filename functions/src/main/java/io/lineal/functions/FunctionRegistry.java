@@ -5,6 +5,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Lambdas;
+import io.lineal.core.plan.PythonFunction;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.catalog.Accumulator;
 import io.lineal.functions.catalog.Binding;
@@ -14,6 +15,7 @@ import io.lineal.functions.catalog.SqlFunction;
 import io.lineal.functions.expression.PageProjector;
 import io.lineal.functions.kernel.Environment;
 import io.lineal.functions.type.TypeCoercion;
+import io.lineal.functions.user.PythonOverloads;
 import io.lineal.functions.user.UserFunctionLoader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -241,6 +243,9 @@ public final class FunctionRegistry implements Functions, AutoCloseable {
   }
 
   private @Nullable SqlFunction findFunction(String name) {
+    if (name.equals(PythonFunction.CALL_NAME)) {
+      return PythonOverloads.FUNCTION;
+    }
     String lowerCaseName = name.toLowerCase(Locale.ROOT);
     SqlFunction function = BuiltInFunctions.findFunction(lowerCaseName);
     return function == null ? getUserFunctions().get(lowerCaseName) : function;

@@ -34,6 +34,7 @@ import java.util.Collection;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,7 @@ final class BatchExecution {
 
   private final AtomicLong generatedRowCount = new AtomicLong();
   private final UserCodeWatchdog watchdog;
+  private final Function<String, Path> codeDownloader;
   private final StoreWaits storeWaits;
 
   private volatile @Nullable Thread thread;
@@ -67,6 +69,7 @@ final class BatchExecution {
 
   BatchExecution(CoordinatorMessage.RunBatch command, JobState job, WorkerResources resources) {
     this.command = command;
+    codeDownloader = job::downloadCode;
     watchdog = new UserCodeWatchdog(job::hasEnded);
     storeWaits = new StoreWaits(resources.store());
     this.resources = resources;
@@ -309,6 +312,11 @@ final class BatchExecution {
     @Override
     public MemoryBudget getMemoryBudget() {
       return operatorBudget;
+    }
+
+    @Override
+    public Path downloadCode(String uri) {
+      return codeDownloader.apply(uri);
     }
 
     @Override

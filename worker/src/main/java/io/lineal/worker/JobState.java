@@ -16,7 +16,6 @@ import io.lineal.table.iceberg.VendedCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +37,7 @@ final class JobState {
   private final TableReaders tableReaders;
   private final Map<StageAttempt, StageState> stages = new HashMap<>();
   private final Object functionsLock = new Object();
+  private final Map<String, Path> codeFiles = new HashMap<>();
   private volatile @Nullable FunctionRegistry functions;
   private volatile @Nullable Path jarDirectory;
   private volatile boolean ended;
@@ -148,7 +148,7 @@ final class JobState {
       if (functions == null) {
         try {
           functions =
-              FunctionRegistry.create(plan.jarUris().isEmpty() ? List.of() : downloadJars());
+              FunctionRegistry.create(plan.jarUris().stream().map(this::downloadCode).toList());
         } finally {
           deleteJarsIfEnded();
         }
@@ -157,19 +157,25 @@ final class JobState {
     }
   }
 
-  private List<Path> downloadJars() {
-    try {
-      Path directory =
-          Objects.requireNonNullElse(jarDirectory, resources.exchange().allocatePath(".jars"));
-      jarDirectory = Files.createDirectories(directory);
-      List<Path> jars = new ArrayList<>();
-      for (String uri : plan.jarUris()) {
-        jars.add(directory.resolve(jars.size() + ".jar"));
-        PinnedObjects.downloadPinnedObject(resources.store(), uri, jars.getLast());
+  /** Returns the local copy of a jar or a pickled function. */
+  Path downloadCode(String uri) {
+    synchronized (functionsLock) {
+      try {
+        Path file = codeFiles.get(uri);
+        if (file == null) {
+          Path directory =
+              Objects.requireNonNullElse(jarDirectory, resources.exchange().allocatePath(".jars"));
+          jarDirectory = Files.createDirectories(directory);
+          file = directory.resolve(codeFiles.size() + ".jar").toAbsolutePath();
+          PinnedObjects.downloadPinnedObject(resources.store(), uri, file);
+          codeFiles.put(uri, file);
+        }
+        return file;
+      } catch (IOException e) {
+        throw resources.exchange().createWriteFailure(e);
+      } finally {
+        deleteJarsIfEnded();
       }
-      return jars;
-    } catch (IOException e) {
-      throw resources.exchange().createWriteFailure(e);
     }
   }
 

@@ -5,6 +5,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.time.Dates;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
+import io.lineal.execution.arrow.ArrowTypes;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.LocalDate;

@@ -4,6 +4,7 @@ import io.lineal.core.column.Column;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.Page;
 import io.lineal.core.type.Field;
+import io.lineal.execution.arrow.ArrowWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -141,6 +141,11 @@ final class Operation implements QueryRunner {
   }
 
   @Override
+  public String storeCode(byte[] code) {
+    return session.store().writeCode(session, code);
+  }
+
+  @Override
   public Set<String> listCacheKeys() {
     return session.getRecord().caches().keySet();
   }

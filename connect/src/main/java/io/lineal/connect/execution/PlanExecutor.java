@@ -6,6 +6,7 @@ import io.lineal.connect.arrow.ArrowRows;
 import io.lineal.connect.translation.PlanTranslator;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.PythonFunction;
 import io.lineal.core.task.Cancellation;
 import io.lineal.planner.ScriptAnalysis;
 import io.lineal.planner.parser.Statement;
@@ -13,6 +14,7 @@ import io.lineal.planner.parser.TableStatement;
 import io.lineal.planner.parser.ViewStatement;
 import io.lineal.planner.session.CacheUsage;
 import java.util.List;
+import java.util.Locale;
 import org.apache.spark.connect.proto.Command;
 import org.apache.spark.connect.proto.ExecutePlanResponse.ObservedMetrics;
 import org.apache.spark.connect.proto.Plan;
@@ -95,6 +97,21 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
 
     if (command.hasSqlCommand()) {
       return startSql(getInput(command.getSqlCommand()));
+    }
+    if (command.hasRegisterFunction()) {
+      PythonFunction function = translator.defineFunction(command.getRegisterFunction());
+      // A translated plan calls built-in functions by their names too.
+      if (new CatalogRequests(operation)
+          .inspectCatalog("SHOW SYSTEM FUNCTIONS")
+          .rows()
+          .contains(List.of(function.name().toLowerCase(Locale.ROOT)))) {
+        throw new LinealException(
+            ErrorCode.SQL_INVALID,
+            "'%s' is the name of a built-in function; register another name"
+                .formatted(function.name()));
+      }
+      operation.session.updateOnce(operation.getId(), record -> record.addPythonFunction(function));
+      return new Rows(ArrowRows.EMPTY);
     }
     String sql = translator.translateCommand(command);
     return startCommand(sql, ScriptAnalysis.parseScript(sql));

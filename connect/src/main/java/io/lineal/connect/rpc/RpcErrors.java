@@ -11,6 +11,7 @@ import io.lineal.connect.execution.JobFailedException;
 import io.lineal.connect.session.ConnectException;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.PythonFunction;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,12 @@ final class RpcErrors {
           Status.UNAVAILABLE
               .withDescription(abbreviateMessage(e.getCode() + ": " + e.getMessage()))
               .asRuntimeException();
+      case LinealException e
+          when e.getCode() == ErrorCode.USER_FUNCTION_FAILED
+              && String.valueOf(e.getMessage()).contains(PythonFunction.FAILURE_PREFIX) ->
+          createStatus(
+              new SparkError("org.apache.spark.api.python.PythonException", e.getCode().name()),
+              e.getMessage());
       case LinealException e -> createStatus(classifyCode(e.getCode()), e.getMessage());
       case StackOverflowError _ ->
           createStatus(classifyCode(ErrorCode.SQL_UNSUPPORTED), "The plan nests too deeply");
@@ -110,10 +117,13 @@ final class RpcErrors {
     return Status.INTERNAL.withDescription(message).asRuntimeException(trailers);
   }
 
+  /** Keeps the end too, where a traceback has its exception. */
   private static String abbreviateMessage(String message) {
     byte[] bytes = message.strip().getBytes(UTF_8);
     return bytes.length <= MAX_MESSAGE_BYTES
         ? new String(bytes, UTF_8)
-        : new String(bytes, 0, MAX_MESSAGE_BYTES, UTF_8) + "...";
+        : new String(bytes, 0, MAX_MESSAGE_BYTES / 2, UTF_8)
+            + " ... "
+            + new String(bytes, bytes.length - MAX_MESSAGE_BYTES / 2, MAX_MESSAGE_BYTES / 2, UTF_8);
   }
 }

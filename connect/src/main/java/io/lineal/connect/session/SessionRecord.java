@@ -1,5 +1,6 @@
 package io.lineal.connect.session;
 
+import io.lineal.core.plan.PythonFunction;
 import io.lineal.core.plan.Settings;
 import io.lineal.planner.session.CacheUsage;
 import io.lineal.planner.session.SessionState;
@@ -65,7 +66,8 @@ public record SessionRecord(
     return new SessionRecord(
             serverId,
             properties,
-            new SessionState(Settings.DEFAULT, state.currentNamespace(), state.temporaryViews()),
+            new SessionState(Settings.DEFAULT, state.currentNamespace(), state.temporaryViews())
+                .withPython(sqlState.python()),
             caches,
             retiredCacheIds,
             operationIds)
@@ -79,6 +81,16 @@ public record SessionRecord(
                           ? entry.discardRows()
                           : entry);
             });
+  }
+
+  public SessionRecord addPythonFunction(PythonFunction function) {
+    return new SessionRecord(
+        serverId,
+        properties,
+        sqlState.withPython(sqlState.python().addFunction(function)),
+        caches,
+        retiredCacheIds,
+        operationIds);
   }
 
   /** Retires the tables of the entries that {@code change} removes or replaces. */

@@ -163,6 +163,28 @@ public final class SessionStore {
         });
   }
 
+  String getCodeDirectory(Session session) {
+    return Uris.resolveUri(directoryUri, session.key() + "/code");
+  }
+
+  /** Stores a pickled function in the layout of {@code PinnedObjects}, and returns its URI. */
+  public String writeCode(Session session, byte[] code) {
+    String uri =
+        Uris.resolveUri(
+            getCodeDirectory(session), Digests.computeDigest(code) + "/function.pickle");
+    return callLocked(
+        session.key(),
+        () -> {
+          if (store.findObject(uri) == null) {
+            checkUploadBytes(
+                code.length
+                    + listObjects(session.key()).stream().mapToLong(Store.ObjectInfo::size).sum());
+            var _ = store.putIfAbsent(uri, code);
+          }
+          return uri;
+        });
+  }
+
   private static void checkUploadBytes(long byteCount) {
     if (byteCount > MAX_ARTIFACT_BYTES) {
       throw new LinealException(

@@ -2,6 +2,7 @@ package io.lineal.connect.session;
 
 import static java.util.Map.entry;
 
+import com.google.common.base.Splitter;
 import io.lineal.client.JobRequest;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** The meaning of Spark's properties here. One is accepted if it takes effect, or needs none. */
 public final class SparkProperties {
   public static final String TIME_ZONE = "spark.sql.session.timeZone";
+  public static final String DETERMINISTIC_FUNCTIONS = "spark.lineal.python.deterministic";
   private static final String WAREHOUSE = "spark.sql.warehouse.dir";
   private static final String SETTING_PREFIX = "spark.lineal.";
   private static final String TABLE_PREFIX = SETTING_PREFIX + "table.";
@@ -149,6 +151,18 @@ public final class SparkProperties {
     }
   }
 
+  /** Parses {@link #DETERMINISTIC_FUNCTIONS}. */
+  public static List<String> parseFunctionNames(String value) {
+    List<String> names = Splitter.on(',').trimResults().omitEmptyStrings().splitToList(value);
+    if (names.contains("<lambda>")) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          DETERMINISTIC_FUNCTIONS
+              + " cannot declare <lambda>, which is the name of every lambda; use def");
+    }
+    return names;
+  }
+
   public static boolean isModifiable(String name) {
     return isEffective(name)
         || DEFAULT_VALUES.containsKey(name)
@@ -178,6 +192,8 @@ public final class SparkProperties {
             tables.put(name.substring(TABLE_PREFIX.length()), value);
           } else if (name.equals(JARS)) {
             jars.addAll(List.of(value.split(",", -1)));
+          } else if (name.equals(DETERMINISTIC_FUNCTIONS)) {
+            parseFunctionNames(value);
           } else if (name.startsWith(SETTING_PREFIX) && !name.equals(FORCE_ANSI)) {
             settings.put(getSettingName(name), value);
           } else if (SETTING_NAMES.containsKey(name)) {

@@ -10,10 +10,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.spark.connect.proto.CommonInlineUserDefinedFunction;
 import org.apache.spark.connect.proto.Expression;
 import org.apache.spark.connect.proto.Expression.SortOrder;
 import org.apache.spark.connect.proto.Expression.UnresolvedFunction;
@@ -45,10 +47,15 @@ final class ExpressionTranslator {
           "like|ilike|rlike|regexp|exists|position|between|div|in|and|or|not|values|.*\\W.*");
 
   private final StepList steps;
+  private final Function<CommonInlineUserDefinedFunction, String> userCallTranslator;
   private final LongFunction<String> subqueryReader;
 
   /** {@code subqueryReader} returns the step of the relation with a plan id. */
-  ExpressionTranslator(StepList steps, LongFunction<String> subqueryReader) {
+  ExpressionTranslator(
+      StepList steps,
+      LongFunction<String> subqueryReader,
+      Function<CommonInlineUserDefinedFunction, String> userCallTranslator) {
+    this.userCallTranslator = userCallTranslator;
     this.steps = steps;
     this.subqueryReader = subqueryReader;
   }
@@ -150,9 +157,7 @@ final class ExpressionTranslator {
       case SORT_ORDER ->
           throw Refusals.createInvalid("asc and desc are allowed only in a sort or a window");
       case COMMON_INLINE_USER_DEFINED_FUNCTION ->
-          throw Refusals.createUnsupported(
-              "The user function "
-                  + expression.getCommonInlineUserDefinedFunction().getFunctionName());
+          userCallTranslator.apply(expression.getCommonInlineUserDefinedFunction());
       default -> throw Refusals.createUnsupported("The expression", expression.getExprTypeCase());
     };
   }

@@ -1,5 +1,6 @@
 package io.lineal.connect.translation;
 
+import io.lineal.core.plan.PythonFunction;
 import io.lineal.core.table.ColumnDescription;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
@@ -8,6 +9,7 @@ import io.lineal.planner.parser.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.spark.connect.proto.Command;
+import org.apache.spark.connect.proto.CommonInlineUserDefinedFunction;
 import org.apache.spark.connect.proto.CreateDataFrameViewCommand;
 import org.apache.spark.connect.proto.ExecutePlanResponse.ObservedMetrics;
 import org.apache.spark.connect.proto.Relation;
@@ -51,6 +53,11 @@ public final class PlanTranslator {
       case CREATE_DATAFRAME_VIEW -> translateView(command.getCreateDataframeView());
       default -> throw Refusals.createUnsupported("The command", command.getCommandTypeCase());
     };
+  }
+
+  /** Stores the code of a function that the client registers. */
+  public PythonFunction defineFunction(CommonInlineUserDefinedFunction function) {
+    return relations.getPython().defineFunction(function);
   }
 
   private String translateView(CreateDataFrameViewCommand view) {

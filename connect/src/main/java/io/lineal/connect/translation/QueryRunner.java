@@ -33,6 +33,9 @@ public interface QueryRunner {
    */
   String storeFiles(String key, List<Supplier<byte[]>> files);
 
+  /** Stores a pickled function for the rest of the session, and returns its URI. */
+  String storeCode(byte[] code);
+
   /** Returns the session's value of a Spark property, or else its default. */
   @Nullable String getConfiguration(String key);
 }

@@ -34,7 +34,8 @@ final class RelationTranslator {
 
   private final StepList steps = new StepList();
   private final ExpressionTranslator expressions =
-      new ExpressionTranslator(steps, this::readReference);
+      new ExpressionTranslator(
+          steps, this::readReference, function -> getPython().translateCall(function));
   private final Map<Long, Relation> referencesByPlanId = new HashMap<>();
   private final Set<Long> openReferences = new HashSet<>();
   private final List<Observation> observations = new ArrayList<>();
@@ -47,6 +48,10 @@ final class RelationTranslator {
 
   ExpressionTranslator getExpressions() {
     return expressions;
+  }
+
+  PythonTranslator getPython() {
+    return new PythonTranslator(this, runner);
   }
 
   List<Observation> getObservations() {
@@ -222,6 +227,9 @@ final class RelationTranslator {
             .addAll(drop.hasMinNonNulls() ? List.of(drop.getMinNonNulls()) : List.of());
       }
       case REPLACE -> translateReplace(relation.getReplace());
+      case MAP_PARTITIONS -> getPython().translateMap(relation.getMapPartitions());
+      case GROUP_MAP -> getPython().translateGroupMap(relation.getGroupMap());
+      case CO_GROUP_MAP -> getPython().translateCogroupMap(relation.getCoGroupMap());
       case SAMPLE -> new SampleTranslator(this).translateSample(relation.getSample());
       case SAMPLE_BY -> new SampleTranslator(this).translateStrata(relation.getSampleBy());
       case SHOW_STRING -> new TableRenderer(this).renderText(relation.getShowString());

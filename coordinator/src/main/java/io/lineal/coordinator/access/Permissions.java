@@ -11,6 +11,7 @@ import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableTarget;
 import io.lineal.planner.session.CacheState;
+import io.lineal.planner.stage.PythonUsage;
 import io.lineal.storage.Uris;
 import io.lineal.table.TableDefinition;
 import io.lineal.table.files.Globs;
@@ -81,6 +82,9 @@ public record Permissions(Caller caller, @Nullable String defaultWarehouse) {
 
   /** A job changes nothing but the outputs of its stages and its catalog update. */
   public void checkPlan(JobPlan plan, CacheState caches) {
+    if (!isAdmin() && PythonUsage.callsPython(plan)) {
+      throw createDenial("run Python functions");
+    }
     if (caller.role() == Role.READ && plan.catalogUpdate() != null) {
       throw createDenial("change or maintain a table, view, namespace or directory");
     }

@@ -225,6 +225,14 @@ public sealed interface PlanNode {
   record Explode(PlanNode input, int arrayColumn, boolean outer, List<DataType> outputTypes)
       implements PlanNode {}
 
+  /**
+   * Emits the rows that a Python function returns for those of the task, or for each run of equal
+   * {@code keyColumns}. After its {@link PythonFunction}, the call has only columns as arguments.
+   */
+  record PythonMap(
+      PlanNode input, List<Integer> keyColumns, Expression.Call call, List<DataType> outputTypes)
+      implements PlanNode {}
+
   /** Emits the input columns, followed by the INT index of the task. */
   record TaskIndex(PlanNode input, List<DataType> outputTypes) implements PlanNode {}
 
@@ -255,6 +263,7 @@ public sealed interface PlanNode {
       case Union node -> node.inputs();
       case Expand node -> List.of(node.input());
       case Explode node -> List.of(node.input());
+      case PythonMap node -> List.of(node.input());
       case TaskIndex node -> List.of(node.input());
     };
   }

@@ -45,6 +45,11 @@ public interface BatchContext {
   /** Adds rows that no input has delivered to the input rows in the batch's progress. */
   default void recordGeneratedRows(int rowCount) {}
 
+  /** Returns a local copy of a function's code, which exists until the job ends. */
+  default Path downloadCode(String uri) {
+    throw new UnsupportedOperationException("This context has no store");
+  }
+
   /** Adds to the spilled bytes in the batch's metrics. */
   default void recordSpilledBytes(long byteCount) {}
 

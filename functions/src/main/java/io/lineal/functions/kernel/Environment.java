@@ -15,12 +15,19 @@ public record Environment(
     long submitTimeMicros,
     long stageAttemptId,
     AtomicLong nextRowId,
-    AtomicInteger taskIndex) {
+    AtomicInteger taskIndex,
+    PythonEvaluator python) {
   /** A batch may draw 2^36 row ids before it reaches those of another. */
   private static final int ROW_ID_BITS = 36;
 
   public Environment(ZoneId timeZone, long submitTimeMicros, long stageAttemptId) {
-    this(timeZone, submitTimeMicros, stageAttemptId, new AtomicLong(), new AtomicInteger());
+    this(
+        timeZone,
+        submitTimeMicros,
+        stageAttemptId,
+        new AtomicLong(),
+        new AtomicInteger(),
+        PythonEvaluator.NONE);
   }
 
   /** Returns the environment of the batch that {@code batchIndex} identifies in its stage. */
@@ -30,6 +37,12 @@ public record Environment(
         submitTimeMicros,
         stageAttemptId,
         new AtomicLong((long) batchIndex << ROW_ID_BITS),
-        new AtomicInteger());
+        new AtomicInteger(),
+        python);
+  }
+
+  public Environment withPython(PythonEvaluator evaluator) {
+    return new Environment(
+        timeZone, submitTimeMicros, stageAttemptId, nextRowId, taskIndex, evaluator);
   }
 }

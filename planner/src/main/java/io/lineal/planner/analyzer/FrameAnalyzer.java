@@ -139,6 +139,7 @@ final class FrameAnalyzer {
       case "aggregate" -> FrameAggregations.aggregateRows(step, null, List.of());
       case "pivot" -> FrameAggregations.pivotRows(step);
       case "unpivot" -> FrameAggregations.unpivotRows(step);
+      case "python_map" -> PythonCalls.mapRows(step);
       case "join" -> FrameJoins.joinInputs(step);
       case "set_operation" -> FrameJoins.combineInputs(step);
       case "filter" -> FrameRowOperators.filterRows(step);

@@ -4,6 +4,7 @@ import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.plan.PythonFunction;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.functions.Functions;
@@ -102,6 +103,10 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
   }
 
   Expression analyzeCall() {
+    PythonFunction python = PythonCalls.findFunction(call, analyzer.context());
+    if (python != null) {
+      return PythonCalls.analyzeCall(this, python);
+    }
     if (OrderedListAnalyzer.isCall(call)) {
       return new OrderedListAnalyzer(analyzer, call, node).analyzeCall();
     }

@@ -3,6 +3,7 @@ package io.lineal.planner.analyzer;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.plan.PythonFunction;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.SqlErrors;
@@ -96,7 +97,7 @@ final class GroupKeyMatcher {
     Object form = syntax.getForm(node);
     SqlNode keyNode = Objects.requireNonNull(keysByForm.get(form));
     Expression key = keyNode.equals(node) ? value : analyzer.analyzeExpression(keyNode);
-    if (Expressions.isVolatile(value)
+    if (PythonFunction.hasImmovableCall(value)
         || !key.type().equals(value.type())
         || !Expressions.getColumns(key).equals(Expressions.getColumns(value))) {
       return value;

@@ -73,6 +73,13 @@ record InspectionHandler(QueryContext context, NameResolver names) {
     }
     if (includesUser) {
       signatures.putAll(context.factory().getFunctions().listSignatures(true));
+      context
+          .namespace()
+          .getPython()
+          .functions()
+          .forEach(
+              (name, function) ->
+                  signatures.put(name, List.of(name + "(...) -> " + function.resultType())));
     }
     return signatures;
   }

@@ -15,6 +15,7 @@ import io.lineal.planner.parser.PathTables;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Statement;
 import io.lineal.planner.session.CacheUsage;
+import io.lineal.planner.session.PythonState;
 import io.lineal.planner.session.SessionState;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -74,14 +75,20 @@ final class Namespace {
   private final JsonHashCheck jsonHashCheck = new JsonHashCheck();
 
   private final Consumer<String> readListener;
+  private final PythonState python;
 
   /** {@code readListener} gets the key of each table and view that a statement reads. */
   Namespace(Catalog catalog, SessionState session, Consumer<String> readListener) {
     this.catalog = catalog;
     this.names = new NameResolver(catalog.findMetastore(), session.currentNamespace());
     this.readListener = readListener;
+    this.python = session.python();
     this.caches = new CachedRelations(session.caches());
     session.temporaryViews().forEach((key, view) -> views.put(key, View.restoreView(key, view)));
+  }
+
+  PythonState getPython() {
+    return python;
   }
 
   CachedRelations getCaches() {

@@ -4,6 +4,7 @@ import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.PythonFunction;
 import io.lineal.planner.logical.Aggregation;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
@@ -35,7 +36,8 @@ final class RepeatableRows {
       needed.addAll(Expressions.getColumns(inputs));
       for (Call call : Expressions.findVolatileCalls(inputs)) {
         if (!SeededCalls.isSeeded(call) && !isDerived(call)) {
-          return call.function() + "()";
+          PythonFunction python = PythonFunction.findFunction(call);
+          return (python == null ? call.function() : python.name()) + "()";
         }
       }
       String origin = findOrderDependence(node, needed, observed == null);

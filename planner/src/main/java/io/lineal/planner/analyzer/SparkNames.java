@@ -2,6 +2,7 @@ package io.lineal.planner.analyzer;
 
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.plan.PythonFunction;
 import io.lineal.core.text.ValueFormatter;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
@@ -209,7 +210,11 @@ record SparkNames(Scope scope, SourceText source) {
               && arguments.getFirst() instanceof SqlIdentifier name
               && name.isStar();
       List<String> texts = countsRows ? List.of("1") : Lists.map(arguments, this::format);
-      String text = SparkCallNames.formatCall(call.name(), call.distinct(), texts);
+      PythonFunction python = PythonCalls.findInlineFunction(call);
+      String text =
+          python != null
+              ? PythonCalls.formatName(python, texts.subList(1, texts.size()))
+              : SparkCallNames.formatCall(call.name(), call.distinct(), texts);
       if (call.filter() != null) {
         text += " FILTER (WHERE " + format(call.filter()) + ")";
       }

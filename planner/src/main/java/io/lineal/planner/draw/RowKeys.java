@@ -146,6 +146,17 @@ final class RowKeys {
       case Aggregate aggregate -> addToAggregate(aggregate, computeKey(input, input.key()));
       case Explode explode ->
           addToCopies(explode, input, explode.withInputs(List.of(input.plan())), explode.index());
+      // The function forms new rows, which no other run need repeat.
+      case LogicalNode.PythonMap map -> {
+        Assignment index =
+            new Assignment(
+                createKeyColumn(),
+                factory.createCall("monotonically_increasing_id", List.of(), map.call().callId()));
+        yield createSource(
+            Plans.addColumns(map.withInputs(List.of(input.plan())), List.of(index)),
+            index.column(),
+            KeyOrigins.hashValues("python", shapes.getShapeId(map)));
+      }
       case Expand expand -> {
         ColumnReference index = createKeyColumn();
         Expand indexed =

@@ -8,6 +8,7 @@ import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.PythonFunction;
 import io.lineal.core.plan.SortKey;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.TableScan;
@@ -140,6 +141,12 @@ final class OperatorFormatter {
       case PlanNode.TaskIndex _ -> "TaskIndex";
       case PlanNode.Expand node ->
           "Expand " + formatList(node.projections(), OperatorFormatter::formatExpressions);
+      case PlanNode.PythonMap node ->
+          "PythonMap "
+              + formatExpression(node.call())
+              + (node.keyColumns().isEmpty()
+                  ? ""
+                  : " by " + formatList(node.keyColumns(), index -> "$" + index));
       case PlanNode.Explode node ->
           "Explode $" + node.arrayColumn() + (node.outer() ? " outer" : "");
     };
@@ -177,6 +184,10 @@ final class OperatorFormatter {
     return switch (expression) {
       case ColumnReference column -> "$" + column.index();
       case Literal literal -> formatLiteral(literal);
+      case Call call when call.function().equals(PythonFunction.CALL_NAME) ->
+          "python "
+              + PythonFunction.parseArguments(call.arguments()).name()
+              + formatExpressions(call.arguments().subList(1, call.arguments().size()));
       case Call call when call.function().endsWith("cast") ->
           call.function()
               + "("

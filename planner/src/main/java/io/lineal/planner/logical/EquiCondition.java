@@ -3,6 +3,7 @@ package io.lineal.planner.logical;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.PythonFunction;
 import io.lineal.planner.logical.LogicalNode.Join;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,7 +22,7 @@ public record EquiCondition(Expression left, Expression right, boolean nullSafe)
       Collection<ColumnReference> rightColumns) {
     boolean nullSafe = Expressions.isCall(condition, "<=>");
     if (!(nullSafe || Expressions.isCall(condition, "="))
-        || Expression.hasVolatileCall(condition)) {
+        || PythonFunction.hasImmovableCall(condition)) {
       return null;
     }
     List<Expression> operands = Expressions.getArguments(condition);

@@ -7,6 +7,7 @@ import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.table.Catalog;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -193,6 +194,19 @@ public sealed interface LogicalNode {
     public static final int MAX_PARTITION_COUNT = 1_000_000;
   }
 
+  /**
+   * Emits the rows that the Python function of {@code call} returns for whole rows.
+   *
+   * @param groupOrderings the order in each group; null if the function gets each task's rows
+   */
+  record PythonMap(
+      LogicalNode input,
+      List<ColumnReference> keys,
+      @Nullable List<Ordering> groupOrderings,
+      Call call,
+      List<ColumnReference> columns)
+      implements LogicalNode {}
+
   record BroadcastHint(LogicalNode input) implements LogicalNode {}
 
   default List<LogicalNode> getInputs() {
@@ -209,6 +223,7 @@ public sealed interface LogicalNode {
       case Limit node -> List.of(node.input());
       case Expand node -> List.of(node.input());
       case Explode node -> List.of(node.input());
+      case PythonMap node -> List.of(node.input());
       case Repartition node -> List.of(node.input());
       case BroadcastHint node -> List.of(node.input());
       case RowLookup node -> List.of(node.input());
@@ -221,7 +236,7 @@ public sealed interface LogicalNode {
     return switch (this) {
       case Project node -> Lists.map(node.assignments(), Assignment::column);
       case Aggregate node -> Lists.concat(node.keys(), getDefinedColumns());
-      case Union _ -> getDefinedColumns();
+      case Union _, PythonMap _ -> getDefinedColumns();
       case RowLookup node -> node.columns();
       case Exceptions node -> node.columns();
       case Join node when !node.kind().emitsRightColumns() ->
@@ -248,6 +263,7 @@ public sealed interface LogicalNode {
       case TopN node -> List.of(node.rowNumber());
       case Union node -> node.columns();
       case Expand node -> node.columns();
+      case PythonMap node -> node.columns();
       case Explode node -> List.of(node.index(), node.element());
       case Filter _, Sort _, Limit _, Repartition _, BroadcastHint _, Exceptions _ -> List.of();
     };
@@ -274,6 +290,10 @@ public sealed interface LogicalNode {
       case Union node -> Lists.flatMap(node.inputColumns(), columns -> columns);
       case Expand node -> Lists.flatMap(node.projections(), row -> row);
       case Explode node -> List.of(node.array());
+      case PythonMap node ->
+          Lists.concat(
+              Lists.<Expression>append(List.copyOf(node.keys()), node.call()),
+              Ordering.getColumns(Objects.requireNonNullElse(node.groupOrderings(), List.of())));
       case RowLookup node -> List.of(node.rowId());
       case Exceptions node -> node.criteria().getExpressions();
       case Repartition node -> List.copyOf(node.keys());
@@ -305,6 +325,8 @@ public sealed interface LogicalNode {
           new Repartition(input, node.keys(), node.partitionCount(), node.position());
       case Exceptions node ->
           new Exceptions(input, inputs.subList(1, inputs.size()), node.criteria(), node.columns());
+      case PythonMap node ->
+          new PythonMap(input, node.keys(), node.groupOrderings(), node.call(), node.columns());
       case BroadcastHint _ -> new BroadcastHint(input);
       case RowLookup node ->
           new RowLookup(input, node.rowId(), node.sourceRowId(), node.scan(), node.columns());

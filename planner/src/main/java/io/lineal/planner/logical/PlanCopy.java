@@ -124,6 +124,13 @@ public record PlanCopy(LogicalNode plan, Map<ColumnReference, ColumnReference> c
               node.outer(),
               column.apply(node.index()),
               column.apply(node.element()));
+      case LogicalNode.PythonMap node ->
+          new LogicalNode.PythonMap(
+              node.input(),
+              columns.apply(node.keys()),
+              node.groupOrderings() == null ? null : orderings.apply(node.groupOrderings()),
+              (Call) expression.apply(node.call()),
+              columns.apply(node.columns()));
       case Repartition node ->
           new Repartition(
               node.input(), columns.apply(node.keys()), node.partitionCount(), node.position());

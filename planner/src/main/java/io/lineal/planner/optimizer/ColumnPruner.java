@@ -67,7 +67,10 @@ final class ColumnPruner {
       return pruneNode(node.getInputs().getFirst(), required);
     }
     Set<ColumnReference> inputColumns = Expressions.getColumns(node.getExpressions());
-    if (!(node instanceof Project || node instanceof Aggregate || node instanceof Union)) {
+    if (!(node instanceof Project
+        || node instanceof Aggregate
+        || node instanceof Union
+        || node instanceof LogicalNode.PythonMap)) {
       inputColumns.addAll(required);
     }
     // A lookup reads columns anew that its input may also have.

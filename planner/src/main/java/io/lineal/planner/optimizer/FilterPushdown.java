@@ -75,6 +75,7 @@ record FilterPushdown(ExpressionFactory factory) {
           SharedRead _,
           Limit _,
           TopN _,
+          LogicalNode.PythonMap _,
           LogicalNode.RowLookup _,
           LogicalNode.Exceptions _ ->
           pushOnColumns(plan, Predicates.orderByCost(conjuncts), List.of());

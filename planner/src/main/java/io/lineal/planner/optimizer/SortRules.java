@@ -35,6 +35,8 @@ record SortRules(ColumnRegistry registry) {
       // A volatile call such as monotonically_increasing_id() observes the order too.
       case Project _, Filter _, Explode _, BroadcastHint _ ->
           plan.mapInputs(input -> rewritePlan(input, ordered || Plans.hasVolatileCall(plan)));
+      case LogicalNode.PythonMap map ->
+          plan.mapInputs(input -> rewritePlan(input, map.groupOrderings() == null));
       default -> plan.mapInputs(input -> rewritePlan(input, false));
     };
   }

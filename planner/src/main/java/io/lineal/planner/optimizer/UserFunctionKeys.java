@@ -2,6 +2,7 @@ package io.lineal.planner.optimizer;
 
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.PythonFunction;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.EquiCondition;
@@ -50,7 +51,7 @@ record UserFunctionKeys(ColumnRegistry registry) {
         && conjuncts.subList(0, index + 1).stream()
             .anyMatch(
                 conjunct ->
-                    Expressions.isVolatile(conjunct) && !Expression.hasVolatileCall(conjunct));
+                    Expressions.isVolatile(conjunct) && !PythonFunction.hasImmovableCall(conjunct));
   }
 
   private static boolean isJoinKey(LogicalNode plan, Expression conjunct) {
@@ -72,7 +73,7 @@ record UserFunctionKeys(ColumnRegistry registry) {
       List<Expression> guards = new ArrayList<>();
       for (int i = 0; i < index; i++) {
         Expression guard = conjuncts.get(i);
-        if (Expression.hasVolatileCall(guard)
+        if (PythonFunction.hasImmovableCall(guard)
             || !Expressions.usesOnly(guard, source.getColumns())) {
           continue;
         }

@@ -4,6 +4,7 @@ import io.lineal.core.plan.Settings;
 import io.lineal.core.table.ViewDefinition;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,8 @@ public record SessionState(
     Settings settings,
     @Nullable List<String> currentNamespace,
     Map<String, TemporaryView> temporaryViews,
-    CacheState caches) {
+    CacheState caches,
+    PythonState python) {
   /**
    * {@code tableKeys} are the names that denote tables in the view, even if a later view has one,
    * and {@code viewKeys} those that denote views. {@code replacedViews} has the earlier definitions
@@ -39,13 +41,14 @@ public record SessionState(
   public SessionState {
     currentNamespace = currentNamespace == null ? null : List.copyOf(currentNamespace);
     temporaryViews = Map.copyOf(temporaryViews);
+    python = Objects.requireNonNullElse(python, PythonState.EMPTY);
   }
 
   public SessionState(
       Settings settings,
       @Nullable List<String> currentNamespace,
       Map<String, TemporaryView> temporaryViews) {
-    this(settings, currentNamespace, temporaryViews, CacheState.EMPTY);
+    this(settings, currentNamespace, temporaryViews, CacheState.EMPTY, PythonState.EMPTY);
   }
 
   /** Creates the state before the first statement. */
@@ -54,10 +57,14 @@ public record SessionState(
   }
 
   public SessionState withSettings(Settings newSettings) {
-    return new SessionState(newSettings, currentNamespace, temporaryViews, caches);
+    return new SessionState(newSettings, currentNamespace, temporaryViews, caches, python);
   }
 
   public SessionState withCaches(CacheState newCaches) {
-    return new SessionState(settings, currentNamespace, temporaryViews, newCaches);
+    return new SessionState(settings, currentNamespace, temporaryViews, newCaches, python);
+  }
+
+  public SessionState withPython(PythonState newPython) {
+    return new SessionState(settings, currentNamespace, temporaryViews, caches, newPython);
   }
 }

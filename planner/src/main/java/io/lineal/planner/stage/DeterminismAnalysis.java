@@ -5,6 +5,7 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Origin;
 import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.PythonFunction;
 import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.functions.Functions;
@@ -40,9 +41,14 @@ record DeterminismAnalysis(SourceText source, ColumnRegistry registry, Functions
       SourcePosition position = Objects.requireNonNull(call.callId()).position();
       Determinism determinism =
           functions.resolveFunction(call.function(), call.arguments()).determinism();
+      PythonFunction python = PythonFunction.findFunction(call);
       origins.add(
           new Origin(
-              position.equals(SourcePosition.NONE) ? call.function() : source.getText(position),
+              python != null
+                  ? python.name() + "(...)"
+                  : position.equals(SourcePosition.NONE)
+                      ? call.function()
+                      : source.getText(position),
               position,
               determinism,
               stageId,
@@ -88,7 +94,7 @@ record DeterminismAnalysis(SourceText source, ColumnRegistry registry, Functions
                     registry.findPath(fragment.traits().inputColumns(), origin.position()))));
   }
 
-  private static List<Expression> collectExpressions(PlanNode node) {
+  static List<Expression> collectExpressions(PlanNode node) {
     return Lists.concat(
         Lists.flatMap(node.getInputs(), DeterminismAnalysis::collectExpressions),
         getExpressions(node));
@@ -98,6 +104,7 @@ record DeterminismAnalysis(SourceText source, ColumnRegistry registry, Functions
   static List<Expression> getExpressions(PlanNode plan) {
     return switch (plan) {
       case PlanNode.Filter node -> List.of(node.predicate());
+      case PlanNode.PythonMap node -> List.of(node.call());
       case PlanNode.Project node -> node.expressions();
       case PlanNode.Values node -> Lists.flatMap(node.rows(), row -> row);
       case PlanNode.Expand node -> Lists.flatMap(node.projections(), row -> row);

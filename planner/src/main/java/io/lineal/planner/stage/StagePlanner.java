@@ -131,6 +131,7 @@ public final class StagePlanner {
       case Union union -> planUnion(union);
       case Expand expand -> planExpand(expand, planFragment(expand.input(), preferredKeys));
       case Explode explode -> planExplode(explode, planFragment(explode.input(), preferredKeys));
+      case LogicalNode.PythonMap map -> new PythonMapPlanner(context).planMap(map);
       case Repartition repartition -> planRepartition(repartition);
       case BroadcastHint hint -> planFragment(hint.input(), preferredKeys);
     };

@@ -76,6 +76,7 @@ public final class Estimator {
       case Limit node ->
           resizeEstimate(node, input -> Math.min(input.rowCount(), (double) node.limit()));
       case Explode node -> resizeEstimate(node, input -> input.rowCount() * ARRAY_LENGTH);
+      case LogicalNode.PythonMap node -> resizeEstimate(node, Estimate::rowCount);
       case Window _, Sort _, Repartition _, BroadcastHint _ ->
           resizeEstimate(plan, Estimate::rowCount);
     };

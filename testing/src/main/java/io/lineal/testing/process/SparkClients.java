@@ -16,12 +16,7 @@ public final class SparkClients {
   private final LinealCommand command;
 
   public SparkClients(ProcessCluster cluster, Path clusterDirectory) {
-    python =
-        LinealCommand.DEFAULT
-            .startProgram(LinealCommand.HOME.resolve("bin/tools").toString(), List.of("pyspark"))
-            .waitForExit()
-            .getCheckedOutput()
-            .strip();
+    python = installPython();
     String token =
         Objects.requireNonNull(LocalCredentials.findCredentials(cluster.getUrl())).token();
     command =
@@ -37,6 +32,15 @@ public final class SparkClients {
                 "1",
                 "TZ",
                 "UTC"));
+  }
+
+  /** Returns an interpreter that has PySpark. */
+  public static String installPython() {
+    return LinealCommand.DEFAULT
+        .startProgram(LinealCommand.HOME.resolve("bin/tools").toString(), List.of("pyspark"))
+        .waitForExit()
+        .getCheckedOutput()
+        .strip();
   }
 
   /** Returns the program's output, or throws if it fails. */

@@ -1,4 +1,4 @@
-package io.lineal.connect.arrow;
+package io.lineal.execution.arrow;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -18,15 +18,17 @@ import org.apache.arrow.vector.types.pojo.FieldType;
 import org.apache.arrow.vector.types.pojo.Schema;
 
 /** Converts between SQL types and the Arrow types that Spark uses for them. */
-final class ArrowTypes {
+public final class ArrowTypes {
   private ArrowTypes() {}
 
-  static Schema createSchema(List<Field> fields) {
+  static Schema createSchema(List<Field> fields, String timeZone) {
     return new Schema(
-        fields.stream().map(field -> createField(field.name(), field.type(), true)).toList());
+        fields.stream()
+            .map(field -> createField(field.name(), field.type(), true, timeZone))
+            .toList());
   }
 
-  static List<Field> convertFields(List<org.apache.arrow.vector.types.pojo.Field> fields) {
+  public static List<Field> convertFields(List<org.apache.arrow.vector.types.pojo.Field> fields) {
     return fields.stream().map(field -> new Field(field.getName(), convertType(field))).toList();
   }
 
@@ -77,7 +79,7 @@ final class ArrowTypes {
   }
 
   private static org.apache.arrow.vector.types.pojo.Field createField(
-      String name, DataType type, boolean isNullable) {
+      String name, DataType type, boolean isNullable, String timeZone) {
     ArrowType arrowType =
         switch (type.kind()) {
           case NULL -> ArrowType.Null.INSTANCE;
@@ -90,7 +92,7 @@ final class ArrowTypes {
           case DOUBLE -> new ArrowType.FloatingPoint(FloatingPointPrecision.DOUBLE);
           case DECIMAL -> new ArrowType.Decimal(type.precision(), type.scale(), 128);
           case DATE -> new ArrowType.Date(DateUnit.DAY);
-          case TIMESTAMP -> new ArrowType.Timestamp(TimeUnit.MICROSECOND, "UTC");
+          case TIMESTAMP -> new ArrowType.Timestamp(TimeUnit.MICROSECOND, timeZone);
           case TIMESTAMP_NTZ -> new ArrowType.Timestamp(TimeUnit.MICROSECOND, null);
           case INTERVAL_DAY_TIME -> new ArrowType.Duration(TimeUnit.MICROSECOND);
           case INTERVAL_YEAR_MONTH -> new ArrowType.Interval(IntervalUnit.YEAR_MONTH);
@@ -110,9 +112,9 @@ final class ArrowTypes {
                       "entries",
                       FieldType.notNullable(ArrowType.Struct.INSTANCE),
                       List.of(
-                          createField("key", type.getKeyType(), false),
-                          createField("value", type.getValueType(), true))));
-          default -> createSchema(numberRepeatedNames(type.children())).getFields();
+                          createField("key", type.getKeyType(), false, timeZone),
+                          createField("value", type.getValueType(), true, timeZone))));
+          default -> createSchema(numberRepeatedNames(type.children()), timeZone).getFields();
         });
   }
 

@@ -1,4 +1,4 @@
-package io.lineal.connect.arrow;
+package io.lineal.execution.arrow;
 
 import io.lineal.core.column.ArrayColumn;
 import io.lineal.core.column.BytesColumn;
@@ -41,8 +41,13 @@ public final class ArrowWriter {
   private final List<ArrowBuf> buffers = new ArrayList<>();
 
   public ArrowWriter(List<Field> fields) {
+    this(fields, "UTC");
+  }
+
+  /** {@code timeZone} only labels the TIMESTAMP columns. */
+  public ArrowWriter(List<Field> fields, String timeZone) {
     this.fields = fields;
-    this.schema = ArrowTypes.createSchema(fields);
+    this.schema = ArrowTypes.createSchema(fields, timeZone);
   }
 
   public byte[] encodePage(Page page) {

@@ -1,0 +1,143 @@
+package io.lineal.core.plan;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.lineal.core.Serialization;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.type.DataType;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A pickled PySpark function. A call names {@link #CALL_NAME}, and has this record's JSON as its
+ * first argument, so that views and plans need no further state. Only workers read the code.
+ *
+ * @param evalType PySpark's {@code PythonEvalType}
+ * @param codeUri {@code DIRECTORY/DIGEST/NAME}; the functions of one directory share processes
+ * @param pythonVersion the major and minor version that pickled the code
+ * @param resultType a struct of the output columns for a function of whole rows
+ * @param isMovable false after {@code asNondeterministic}; see {@link #hasImmovableCall}
+ * @param argumentNames the keywords, empty for a positional argument; or the input's column names
+ * @param properties the Spark properties that affect conversions
+ */
+public record PythonFunction(
+    String name,
+    int evalType,
+    String codeUri,
+    String pythonVersion,
+    DataType resultType,
+    Determinism determinism,
+    boolean isMovable,
+    List<String> argumentNames,
+    Map<String, String> properties) {
+  public static final String CALL_NAME = "python:call";
+
+  /** Precedes the name in the message of a function's failure. */
+  public static final String FAILURE_PREFIX = "The Python function";
+
+  /** What one invocation of the function receives. */
+  public enum Kind {
+    /** The values of a row, or columns of them. It returns one value per row. */
+    SCALAR(100, 101, 200, 204, 250, 251),
+    /** The columns of a group, which the call has as one array of structs. */
+    AGGREGATE(202, 252),
+    /** The rows of a task. */
+    MAP(205, 207),
+    /** The rows of a group, or for a cogroup those of two inputs. */
+    GROUPED_MAP(201, 206, 209, 210, 215, 216);
+
+    private final Set<Integer> evalTypes;
+
+    Kind(Integer... evalTypes) {
+      this.evalTypes = Set.of(evalTypes);
+    }
+
+    public static @Nullable Kind findKind(int evalType) {
+      return Arrays.stream(values())
+          .filter(kind -> kind.evalTypes.contains(evalType))
+          .findFirst()
+          .orElse(null);
+    }
+  }
+
+  public PythonFunction {
+    Objects.requireNonNull(name, "name");
+    Objects.requireNonNull(codeUri, "codeUri");
+    Objects.requireNonNull(resultType, "resultType");
+    Objects.requireNonNull(determinism, "determinism");
+    Objects.requireNonNull(Kind.findKind(evalType), "evalType");
+    argumentNames = List.copyOf(argumentNames);
+    properties = new TreeMap<>(properties);
+  }
+
+  /** Returns null unless {@code expression} is the call of a Python function. */
+  public static @Nullable PythonFunction findFunction(Expression expression) {
+    return expression instanceof Expression.Call call && call.function().equals(CALL_NAME)
+        ? parseArguments(call.arguments())
+        : null;
+  }
+
+  /**
+   * Returns whether {@code expression} has a volatile call other than a movable function's. Like a
+   * deterministic user function, that can be a join key, and repeat a GROUP BY key.
+   */
+  public static boolean hasImmovableCall(Expression expression) {
+    if (!(expression instanceof Expression.Call call)) {
+      return false;
+    }
+    PythonFunction function = findFunction(call);
+    return (call.callId() != null && (function == null || !function.isMovable()))
+        || call.arguments().stream().anyMatch(PythonFunction::hasImmovableCall);
+  }
+
+  /** Returns the function of a call with {@code arguments}. */
+  public static PythonFunction parseArguments(List<Expression> arguments) {
+    return parseJson(
+        !arguments.isEmpty() && arguments.getFirst() instanceof Expression.Literal literal
+            ? Objects.requireNonNullElse(literal.value(), "")
+            : "");
+  }
+
+  public static PythonFunction parseJson(String json) {
+    try {
+      PythonFunction function = Serialization.JSON.readValue(json, PythonFunction.class);
+      if (function != null) {
+        return function;
+      }
+    } catch (JsonProcessingException _) {
+      // Only SQL that a user has written gets here.
+    }
+    throw new LinealException(
+        ErrorCode.SQL_INVALID, CALL_NAME + " is internal; define Python functions through PySpark");
+  }
+
+  public String formatJson() {
+    return Serialization.JSON.valueToTree(this).toString();
+  }
+
+  public Expression.Literal createLiteral() {
+    return new Expression.Literal(formatJson(), DataType.STRING);
+  }
+
+  public Kind findKind() {
+    return Objects.requireNonNull(Kind.findKind(evalType));
+  }
+
+  public PythonFunction withArgumentNames(List<String> names) {
+    return new PythonFunction(
+        name,
+        evalType,
+        codeUri,
+        pythonVersion,
+        resultType,
+        determinism,
+        isMovable,
+        names,
+        properties);
+  }
+}

@@ -1,0 +1,22 @@
+package io.lineal.planner.stage;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.PythonFunction;
+
+/** Finds whether a job runs Python code, which its request does not show as it shows jars. */
+public final class PythonUsage {
+  private PythonUsage() {}
+
+  public static boolean callsPython(JobPlan plan) {
+    return plan.stages().stream()
+        .flatMap(stage -> DeterminismAnalysis.collectExpressions(stage.root()).stream())
+        .anyMatch(PythonUsage::callsPython);
+  }
+
+  private static boolean callsPython(Expression expression) {
+    return expression instanceof Expression.Call call
+        && (call.function().equals(PythonFunction.CALL_NAME)
+            || call.arguments().stream().anyMatch(PythonUsage::callsPython));
+  }
+}
