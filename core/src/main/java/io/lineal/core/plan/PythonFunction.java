@@ -5,11 +5,9 @@ import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.type.DataType;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -43,25 +41,22 @@ public record PythonFunction(
   /** What one invocation of the function receives. */
   public enum Kind {
     /** The values of a row, or columns of them. It returns one value per row. */
-    SCALAR(100, 101, 200, 204, 250, 251),
+    SCALAR,
     /** The columns of a group, which the call has as one array of structs. */
-    AGGREGATE(202, 252),
+    AGGREGATE,
     /** The rows of a task. */
-    MAP(205, 207),
+    MAP,
     /** The rows of a group, or for a cogroup those of two inputs. */
-    GROUPED_MAP(201, 206, 209, 210, 215, 216);
-
-    private final Set<Integer> evalTypes;
-
-    Kind(Integer... evalTypes) {
-      this.evalTypes = Set.of(evalTypes);
-    }
+    GROUPED_MAP;
 
     public static @Nullable Kind findKind(int evalType) {
-      return Arrays.stream(values())
-          .filter(kind -> kind.evalTypes.contains(evalType))
-          .findFirst()
-          .orElse(null);
+      return switch (evalType) {
+        case 100, 101, 200, 204, 250, 251 -> SCALAR;
+        case 202, 252 -> AGGREGATE;
+        case 205, 207 -> MAP;
+        case 201, 206, 209, 210, 215, 216 -> GROUPED_MAP;
+        default -> null;
+      };
     }
   }
 

@@ -13,6 +13,7 @@ import io.lineal.planner.logical.Plans;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Syntax;
 import java.util.List;
+import java.util.Set;
 import java.util.StringJoiner;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +85,8 @@ final class PythonCalls {
       throw SqlErrors.createUnsupported(step.getNode(), "A Python function of correlated rows");
     }
     PythonFunction function = PythonFunction.parseJson(step.getString(1, 0));
-    if (function.findKind().compareTo(PythonFunction.Kind.MAP) < 0
+    if (!Set.of(PythonFunction.Kind.MAP, PythonFunction.Kind.GROUPED_MAP)
+            .contains(function.findKind())
         || function.determinism() == Determinism.DETERMINISTIC
         || function.resultType().kind() != TypeKind.STRUCT) {
       throw SqlErrors.createInvalid(
