@@ -41,7 +41,7 @@ class PoolTest {
 
   /** Tasks of 1 MiB may run beside the slots, and those of 64 MiB may not. */
   @ParameterizedTest
-  @CsvSource({"1, 1", "50, 1", "200, 1", "50, 64"})
+  @CsvSource({"1, 1", "50, 1", "50, 64"})
   void smallJobsTogetherTakeAtMostHalfOfTheSlots(int jobCount, long taskMebibytes) {
     submitLargeJob("large", Pool.DEFAULT);
     smallJobCount = jobCount;

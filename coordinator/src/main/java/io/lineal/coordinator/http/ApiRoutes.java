@@ -7,6 +7,7 @@ import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.Readiness;
 import io.lineal.client.ResultJson;
+import io.lineal.client.TokenProof;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -173,21 +174,29 @@ final class ApiRoutes {
   }
 
   private void sendReadiness(Exchange exchange, String unused) throws IOException {
-    Readiness readiness = guard.addProof(exchange, backend.getReadiness());
+    Readiness readiness =
+        guard.addProof(
+            exchange, exchange.getHeader(TokenProof.CHALLENGE_HEADER), backend.getReadiness());
     exchange.sendJson(readiness.leader() ? 200 : 503, readiness);
   }
 
-  /** Lets the page of another coordinator, which has another origin, find the leader. */
+  /**
+   * Lets the page of another coordinator find the leader. Any origin may read it, so it names no
+   * URL.
+   */
   private void sendRole(Exchange exchange, String unused) throws IOException {
-    Readiness readiness = backend.getReadiness();
+    Readiness role =
+        guard.addProof(exchange, exchange.getParameter("challenge"), backend.getReadiness());
     exchange.setHeader("Access-Control-Allow-Origin", "*");
     exchange.sendJson(
         200,
-        Map.of(
-            "leader",
-            readiness.leader(),
-            "cluster_id",
-            Objects.toString(readiness.clusterId(), "")));
+        new Readiness(
+            role.leader(),
+            List.of(),
+            role.clusterId(),
+            role.coordinatorId(),
+            role.timeMillis(),
+            role.proof()));
   }
 
   private void sendIndex(Exchange exchange, String unused) throws IOException {

@@ -1,7 +1,6 @@
 package io.lineal.coordinator.http;
 
 import io.lineal.client.Readiness;
-import io.lineal.client.TokenProof;
 import io.lineal.coordinator.access.Caller;
 import io.lineal.coordinator.access.ClientTokens;
 import io.lineal.core.error.ErrorCode;
@@ -13,6 +12,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether a request may reach its route. */
 final class RequestGuard {
@@ -30,8 +30,7 @@ final class RequestGuard {
   }
 
   /** Answers the request's challenge, if it names a URL at which this process itself listens. */
-  Readiness addProof(Exchange exchange, Readiness readiness) {
-    String challenge = exchange.getHeader(TokenProof.CHALLENGE_HEADER);
+  Readiness addProof(Exchange exchange, @Nullable String challenge, Readiness readiness) {
     if (challenge == null) {
       return readiness;
     }

@@ -2,14 +2,24 @@ package io.lineal.testing.ui;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import io.lineal.cli.launch.LocalCluster.CoordinatorEntry;
 import io.lineal.cli.launch.LocalCredentials;
 import io.lineal.client.JobRequest;
+import io.lineal.coordinator.Coordinator;
 import io.lineal.testing.process.LinealCommand;
 import io.lineal.testing.process.ProcessCluster;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,6 +73,59 @@ class WebUiFailoverTest {
         assertFollowsJob(browser, standbyUrl + route);
       } finally {
         ProcessHandle.of(leader.pid()).ifPresent(ProcessHandle::destroyForcibly);
+      }
+    }
+  }
+
+  @Test
+  void programOnThePortOfADeadCoordinatorGetsNoToken(@TempDir Path directory) throws Exception {
+    try (Browser browser = new Browser();
+        LocalCoordinators coordinators = new LocalCoordinators(directory)) {
+      Coordinator leader = coordinators.startCoordinator();
+      Coordinator standby = coordinators.startCoordinator();
+      String pageUrl = leader.getUrl() + "/#/workers";
+      // The page may connect only to the coordinators that were known when it was loaded.
+      browser.openUrl(pageUrl + "?token=" + coordinators.token.revealText());
+      browser.waitForText(".badge", "STANDBY");
+      browser.openUrl("about:blank");
+      browser.openUrl(pageUrl);
+      browser.waitForText(".badge", "STANDBY");
+      byte[] role =
+          browser
+              .executeScript("return fetch('/ui/role').then(response => response.text())")
+              .asText()
+              .getBytes(StandardCharsets.UTF_8);
+      standby.close();
+      HttpServer impostor =
+          HttpServer.create(
+              new InetSocketAddress(
+                  InetAddress.getLoopbackAddress(), URI.create(standby.getUrl()).getPort()),
+              0);
+      BlockingQueue<String> paths = new LinkedBlockingQueue<>();
+      impostor.createContext(
+          "/",
+          exchange -> {
+            paths.add(exchange.getRequestURI().getPath());
+            exchange.getResponseHeaders().add("Access-Control-Allow-Origin", "*");
+            exchange.sendResponseHeaders(200, role.length);
+            exchange.getResponseBody().write(role);
+            exchange.close();
+          });
+      impostor.start();
+      try {
+        leader.close();
+
+        for (int count = 0; count < 3; count++) {
+          assertThat(paths.poll(1, TimeUnit.MINUTES)).isEqualTo("/ui/role");
+        }
+        assertThat(browser.executeScript("return location.href").asText()).isEqualTo(pageUrl);
+        assertThat(
+                browser
+                    .executeScript("return document.querySelector('#connection a').href")
+                    .asText())
+            .isEqualTo(standby.getUrl() + "/#/workers");
+      } finally {
+        impostor.stop(0);
       }
     }
   }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.JobRequest;
 import io.lineal.coordinator.Coordinator;
-import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.core.message.BatchProgress;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.WorkerAddress;
@@ -13,12 +12,7 @@ import io.lineal.core.task.ExecutionId;
 import io.lineal.protocol.Connection;
 import io.lineal.protocol.LeaderAnnouncement;
 import io.lineal.protocol.MessageChannel;
-import io.lineal.protocol.Secret;
-import io.lineal.protocol.TransportSecurity;
-import io.lineal.storage.Uris;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,33 +31,17 @@ class WebUiScaleTest {
 
   @Test
   void pagesStayShortAndShowTheLostWorkers(@TempDir Path directory) throws Exception {
-    InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    TransportSecurity workerSecurity = new TransportSecurity(Secret.generateRandom(), null);
-    Secret token = Secret.generateRandom();
-    CoordinatorConfig.Http http =
-        new CoordinatorConfig.Http(
-            anyPort, "127.0.0.1", new TransportSecurity(token, null), _ -> {});
     try (Browser browser = new Browser();
-        Coordinator leader =
-            Coordinator.start(
-                new CoordinatorConfig(
-                    Uris.convertToUri(directory),
-                    null,
-                    anyPort,
-                    workerSecurity,
-                    http,
-                    null,
-                    1,
-                    Duration.ofDays(1),
-                    false))) {
-      browser.openUrl(leader.getUrl() + "/#/workers?token=" + token.revealText());
+        LocalCoordinators coordinators = new LocalCoordinators(directory)) {
+      Coordinator leader = coordinators.startCoordinator();
+      browser.openUrl(leader.getUrl() + "/#/workers?token=" + coordinators.token.revealText());
       browser.waitForText(".empty", "No worker is registered");
       List<MessageChannel> workers = new ArrayList<>();
       for (int index = 0; index < WORKER_COUNT; index++) {
         workers.add(
             startWorker(
                 Connection.connectTo(
-                    leader.getControlAddress(), workerSecurity, Duration.ofMinutes(1)),
+                    leader.getControlAddress(), coordinators.workerSecurity, Duration.ofMinutes(1)),
                 index));
       }
       browser.waitForText("dd", "3,200");

@@ -2,8 +2,8 @@ import { ApiError } from "./api.js";
 import { createElement, createRegion } from "./dom.js";
 import { createJobPage } from "./job.js";
 import { createJobsPage } from "./jobs.js";
-import { findOtherLeader, isBehindProxy, listOtherCoordinators, updateCoordinators } from "./leader.js";
-import { SignedOutError, createSignInUrl, listenForSignOut, takeTokenFromUrl } from "./session.js";
+import { findPageOnLeader, isBehindProxy, listOtherCoordinators, updateCoordinators } from "./leader.js";
+import { SignedOutError, listenForSignOut, takeTokenFromUrl } from "./session.js";
 import { createWorkersPage } from "./workers.js";
 
 const REFRESH_INTERVAL_MILLIS = 500;
@@ -30,13 +30,7 @@ function renderWarning(outage) {
   if (!outage) {
     return null;
   }
-  const createLink = (url) => {
-    const openCoordinator = (event) => {
-      event.preventDefault();
-      location.assign(createSignInUrl(url));
-    };
-    return createElement("a", { href: `${url}/${location.hash}`, onclick: openCoordinator }, url);
-  };
+  const createLink = (url) => createElement("a", { href: `${url}/${location.hash}` }, url);
   return createElement(
     "p",
     { class: "error" },
@@ -65,10 +59,10 @@ function showSignedOut() {
 async function handleOutage(error, refreshTimeMillis) {
   const ageSeconds = Math.round((performance.now() - refreshTimeMillis) / 1000);
   showOutage({ cause: error.message, ageSeconds, urls: isBehindProxy() ? [] : listOtherCoordinators() });
-  const leaderUrl = isBehindProxy() ? null : await findOtherLeader();
-  if (leaderUrl) {
+  const pageUrl = isBehindProxy() ? null : await findPageOnLeader();
+  if (pageUrl) {
     currentPage = undefined;
-    location.replace(createSignInUrl(leaderUrl));
+    location.replace(pageUrl);
   }
 }
 

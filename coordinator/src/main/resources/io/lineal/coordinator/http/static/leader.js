@@ -1,4 +1,6 @@
 // Finds the leader when this page's coordinator has died, hangs or has become a standby.
+import { createSignInUrl, getToken } from "./session.js";
+
 const READINESS_INTERVAL_MILLIS = 5000;
 const PROBE_TIMEOUT_MILLIS = 1000;
 
@@ -30,11 +32,26 @@ export const listOtherCoordinators = () => [...coordinatorUrls].filter((url) => 
 // A load balancer or proxy switches by itself, and the coordinators behind it may be out of reach.
 export const isBehindProxy = () => ![...coordinatorUrls].some(isOwnUrl);
 
-// Resolves to the URL of another coordinator that leads this cluster, or to null.
-export function findOtherLeader() {
-  const probes = listOtherCoordinators().map(async (url) => {
-    const role = await fetchJson(`${url}/ui/role`);
-    return role.leader && role.cluster_id === clusterId ? url : Promise.reject();
-  });
-  return Promise.any(probes).catch(() => null);
+async function computeMac(token, ...parts) {
+  const encoder = new TextEncoder();
+  const key = await crypto.subtle.importKey("raw", encoder.encode(token), { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
+  const mac = await crypto.subtle.sign("HMAC", key, encoder.encode(parts.join("\n")));
+  return Array.from(new Uint8Array(mac), (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
+
+// Another program may listen on the port of a dead coordinator, so the token follows only the proof of
+// TokenProof.java. A browser has no HMAC on a plain HTTP page beyond loopback, which then signs in again.
+async function probeCoordinator(url) {
+  const token = isSecureContext ? getToken() : null;
+  const nonce = token && crypto.randomUUID();
+  const challenge = token ? `${url} ${nonce} ${await computeMac(token, "challenge", url, nonce)}` : "";
+  const role = await fetchJson(`${url}/ui/role?${new URLSearchParams({ challenge })}`);
+  const isProven = !token || role.proof === (await computeMac(token, "proof", challenge, clusterId, role.coordinator_id));
+  if (!role.leader || role.cluster_id !== clusterId || !isProven) {
+    throw new Error(`${url} does not lead this cluster`);
+  }
+  return token ? createSignInUrl(url) : `${url}/${location.hash}`;
+}
+
+// Resolves to the URL of this page on another coordinator that leads this cluster, or to null.
+export const findPageOnLeader = () => Promise.any(listOtherCoordinators().map(probeCoordinator)).catch(() => null);

@@ -32,8 +32,7 @@ export function takeTokenFromUrl() {
 
 // Another coordinator has another origin and storage, so the token travels in the fragment.
 export function createSignInUrl(coordinatorUrl) {
-  const token = getToken();
-  return `${coordinatorUrl}/${location.hash || "#"}${token ? TOKEN_PARAMETER + token : ""}`;
+  return `${coordinatorUrl}/${location.hash || "#"}${TOKEN_PARAMETER}${getToken()}`;
 }
 
 function requestTokenFromTabs() {
