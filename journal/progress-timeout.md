@@ -32,6 +32,12 @@ Seed 108364373 had one worker, which was reserved for an isolated job. A reserva
 the repairs that those batches may need. That exception asked only whether the worker had a batch of the repair's job, which the repair's own batches
 satisfied. Two repairs therefore ran to their end, and both isolated jobs waited. The exception now needs a batch of a later stage.
 
+## A dead worker looks like a running one
+
+Seed 835015214 lost a job's only worker silently while other jobs held all slots. Until that worker was suspected, the job's time counted, although it then waited for a slot.
+Counting only while heartbeats are punctual would let a job on a saturated worker live forever. So beside another job, the time after the last message of the job's workers is left to a later review,
+which counts it if one of them answers, and drops it if the job waits.
+
 ## Tests
 
 `ProgressTimeoutTest`, `SlotSharingTest` and `CommitGroupTest` drive each case event by event, since a seed stops reaching its case when the scheduler changes.
