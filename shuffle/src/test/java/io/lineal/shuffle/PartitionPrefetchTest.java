@@ -203,6 +203,23 @@ class PartitionPrefetchTest {
   }
 
   @Test
+  void aPrefetchOnDiskThatIsFarBehindIsAbandonedBeforeTheSeal() throws Exception {
+    writeSegment(writer, new TaskRange(2, 5));
+    budget = new MemoryBudget(1 << 30);
+    prefetches = createPrefetches(owner);
+    CompletableFuture<PartitionPrefetch.Outcome> outcome = new CompletableFuture<>();
+
+    prefetches.startPrefetching(
+        new CoordinatorMessage.PrefetchPartitions(ShuffleFixture.STAGE, OWNED_PARTITIONS, 4L << 30),
+        PREFETCHED_COLUMNS,
+        outcome::complete);
+
+    assertThat(outcome.get(1, TimeUnit.MINUTES)).isEqualTo(PartitionPrefetch.Outcome.ABANDONED);
+    writeSegment(writer, new TaskRange(5, 6));
+    checkRows(ALL_TASKS, OWNED_PARTITIONS, PREFETCHED_COLUMNS);
+  }
+
+  @Test
   void picksUpASegmentThatIsRecomputedAfterItsLoss() throws InterruptedException {
     writeOtherSegments();
     loseWriter();

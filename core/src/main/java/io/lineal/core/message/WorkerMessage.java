@@ -126,7 +126,7 @@ public sealed interface WorkerMessage {
    */
   record PartitionsPrefetched(StageAttempt stage) implements WorkerMessage {}
 
-  /** The worker's disk is too small or too slow for the rest of its prefetch. */
+  /** The worker's disk is too small for the rest of its prefetch, or it cannot keep up. */
   record PrefetchAbandoned(StageAttempt stage) implements WorkerMessage {}
 
   /** The segment's copy in the store is complete and durable. */

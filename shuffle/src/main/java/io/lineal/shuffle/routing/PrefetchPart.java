@@ -17,10 +17,13 @@ public record PrefetchPart(
   }
 
   /**
-   * Returns whether a prefetch that lacks this share when its first batch starts should stop. Its
-   * links have no capacity to spare, so the batches would only idle until it has caught up.
+   * Returns whether a prefetch should stop, because its links or disks have no capacity to spare,
+   * so that batches would only idle until it has caught up. A producer's first wave can list half
+   * of its tasks at once, so a backlog shows nothing before two thirds are listed.
+   *
+   * @param missingShare the share of the producer's tasks that is listed and not yet fetched
    */
-  public static boolean isTooFarBehind(long estimatedBytes, double missingShare) {
-    return missingShare > 1.0 / 3 && missingShare * (double) estimatedBytes > MAX_AWAITED_BYTES;
+  public static boolean isTooFarBehind(long estimatedBytes, double listedShare, double missingShare) {
+    return listedShare > 2.0 / 3 && missingShare > 1.0 / 3 && missingShare * (double) estimatedBytes > MAX_AWAITED_BYTES;
   }
 }

@@ -108,6 +108,10 @@ public final class SegmentList {
     return byFirstTask.get(firstTask);
   }
 
+  public synchronized int countListedTasks() {
+    return listedTasks.cardinality();
+  }
+
   public synchronized boolean isSealed() {
     return taskCount > 0 && listedTasks.nextClearBit(0) >= taskCount;
   }

@@ -1,5 +1,8 @@
 package io.lineal.simulator.plan;
 
+import io.lineal.core.table.FileFormat;
+import io.lineal.core.table.FileList;
+import io.lineal.core.table.TableScan;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Origin;
@@ -87,6 +90,13 @@ public final class PlanBuilder {
     /** The first attempt's rows are wrong, which task 0 of the job's only output detects. */
     public Stage markRefuted() {
       root = new PlanNode.Speculation(NO_OPERATOR, NO_OPERATOR, List.of());
+      return this;
+    }
+
+    /** Makes the stage scan the clicks with row ids, so that a later such stage has its owners. */
+    public Stage addPairedScan() {
+      TableScan scan = new TableScan("clicks", "file:///tables/clicks", null, FileFormat.PARQUET, Map.of(), List.of(), Map.of(), FileList.EMPTY, List.of(), null, List.of(), null, null);
+      root = new PlanNode.Scan(scan, List.of());
       return this;
     }
 

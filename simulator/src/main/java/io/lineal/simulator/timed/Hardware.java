@@ -24,7 +24,7 @@ public record Hardware(
     static final Overheads ASSUMED = new Overheads(0.8e-3, 0);
   }
 
-  /** The disk of one worker. No read is served from the page cache. */
+  /** The disk of one worker. The page cache saves it reads, but no bytes. */
   public record Disk(double bytesPerSecond, double readsPerSecond) {
     public static final Disk LOCAL_SSD = new Disk(2e9, 400_000);
 

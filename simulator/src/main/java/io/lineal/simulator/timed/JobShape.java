@@ -53,7 +53,7 @@ public enum JobShape {
       7,
       new StageCost(4, 200e6, 0, 0, 0.15e6).withKind(StageKind.SAMPLE),
       new StageCost(0.07, 0, 0, 0.15e6, 1e3, 1).withKind(StageKind.BROADCAST),
-      new StageCost(88, 5360e6, 0, 0, 5580e6, 2),
+      new StageCost(88, 5360e6, 0, 0, 5580e6, 2).withKind(StageKind.PAIRED),
       new StageCost(0.2, 16e3, 0, 0, 130e3).withKind(StageKind.BROADCAST),
       new StageCost(6, 140e6, 0, 0, 128e6, 4),
       new StageCost(54, 0, 0, 5690e6, 600e6, 3, 4, 5),
@@ -61,10 +61,12 @@ public enum JobShape {
       new StageCost(13, 0, 0, 616e6, 177e6, 5, 7),
       new StageCost(5, 0, 0, 177e6, 135e6, 8),
       new StageCost(8, 0, 0, 645e6, 60e6, 7, 9),
-      new StageCost(262, 8340e6, 5360e6, 200e6, 10_730e6, 6, 10));
+      new StageCost(262, 8340e6, 5360e6, 200e6, 10_730e6, 6, 10).withKind(StageKind.PAIRED));
 
   enum StageKind {
     PARTITIONED,
+    /** The scan with row ids, or the lookup whose batches follow that scan's. */
+    PAIRED,
     /** It reads a sixteenth of the files, and writes one partition. */
     SAMPLE,
     /** It has one task, whose costs do not grow with the clicks. */
@@ -119,7 +121,7 @@ public enum JobShape {
 
     int getTaskCount(int partitionCount) {
       return switch (kind) {
-        case PARTITIONED -> partitionCount;
+        case PARTITIONED, PAIRED -> partitionCount;
         case SAMPLE -> Math.ceilDiv(partitionCount, 16);
         case BROADCAST -> 1;
       };
@@ -127,7 +129,7 @@ public enum JobShape {
 
     /** Returns the partitions of the stage's output. */
     int getPartitionCount(int partitionCount) {
-      return kind == StageKind.PARTITIONED ? partitionCount : 1;
+      return kind == StageKind.PARTITIONED || kind == StageKind.PAIRED ? partitionCount : 1;
     }
   }
 
@@ -183,6 +185,9 @@ public enum JobShape {
               .setTaskCount(cost.getTaskCount(taskCount))
               .setPartitionCount(cost.getPartitionCount(taskCount));
       cost.producerIds().forEach(id -> stage.addInput(new StageInput(id, isBroadcast(id), false)));
+      if (cost.kind() == StageKind.PAIRED) {
+        stage.addPairedScan();
+      }
     }
     builder.getStage(costs.size()).writeTable("attributed_clicks", 0);
     return builder;

@@ -1,5 +1,7 @@
 package io.lineal.simulator.timed;
 
+import org.jspecify.annotations.Nullable;
+import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.SegmentSource;
 import io.lineal.core.message.StageAttempt;
@@ -79,6 +81,8 @@ final class SharedSegmentLists {
     }
   }
 
+  private record Entry(@Nullable WorkerAddress worker, SegmentSource.Segment segment) {}
+
   /** The list of one stage attempt, with the summaries that were computed since its last change. */
   private static final class StageList {
     final SegmentList list = new SegmentList();
@@ -89,7 +93,30 @@ final class SharedSegmentLists {
 
     final Map<Integer, Sources> sourcesByIncrement = new HashMap<>();
     final Map<List<Integer>, Sources> sourcesByIncrementRange = new HashMap<>();
-    boolean sealed;
+    double listedShare;
+
+    /** By first task, the last entry. Workers at other versions get each change again. */
+    final Map<Integer, Entry> lastEntries = new HashMap<>();
+
+    CoordinatorMessage.UpdateSegments removeKnownEntries(CoordinatorMessage.UpdateSegments update) {
+      if (update.complete()) {
+        lastEntries.clear();
+      }
+      List<SegmentSource> sources = new ArrayList<>();
+      for (SegmentSource source : update.sources()) {
+        List<SegmentSource.Segment> segments = new ArrayList<>();
+        for (SegmentSource.Segment segment : source.segments()) {
+          Entry entry = new Entry(source.worker(), segment);
+          if (!entry.equals(lastEntries.put(segment.tasks().start(), entry))) {
+            segments.add(segment);
+          }
+        }
+        if (!segments.isEmpty()) {
+          sources.add(new SegmentSource(source.worker(), segments));
+        }
+      }
+      return new CoordinatorMessage.UpdateSegments(update.stage(), update.taskCount(), update.complete(), sources);
+    }
 
     void clearSummaries() {
       sourcesByIncrement.clear();
@@ -109,6 +136,7 @@ final class SharedSegmentLists {
       return;
     }
     StageList stage = lists.computeIfAbsent(update.stage(), _ -> new StageList());
+    update = stage.removeKnownEntries(update);
     if (movesSegments(update, stage)) {
       stage.clearSummaries();
     }
@@ -123,7 +151,7 @@ final class SharedSegmentLists {
     if (!increment.isEmpty()) {
       increment.forEach(tasks -> stage.listedTasks.set(tasks.start(), tasks.end()));
       stage.increments.add(increment);
-      stage.sealed = stage.listedTasks.cardinality() == update.taskCount();
+      stage.listedShare = (double) stage.listedTasks.cardinality() / update.taskCount();
     }
   }
 
@@ -150,7 +178,11 @@ final class SharedSegmentLists {
   }
 
   boolean isSealed(StageAttempt attempt) {
-    return getList(attempt).sealed;
+    return getListedShare(attempt) == 1;
+  }
+
+  double getListedShare(StageAttempt attempt) {
+    return getList(attempt).listedShare;
   }
 
   int getIncrementCount(StageAttempt attempt) {

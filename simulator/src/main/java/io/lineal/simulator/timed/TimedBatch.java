@@ -93,7 +93,7 @@ final class TimedBatch {
             routes.planFetch(
                 input,
                 isBroadcast(input) ? new TaskRange(0, 1) : run.getPartitions(),
-                sources.get().segmentCount()),
+                sources.get().segmentCount()).withSharedBlocks(cluster.pageCaches.sharesBlocks(run.batch(), input)),
             this::startComputation));
   }
 

@@ -47,6 +47,7 @@ public final class TimedCluster {
   final Hardware hardware;
   final SplittableRandom random;
   final TimedStore store;
+  final PageCaches pageCaches;
   double newReaderRequestCount;
   long peerRequestCount;
 
@@ -68,6 +69,7 @@ public final class TimedCluster {
     this.config = config;
     this.random = new SplittableRandom(seed);
     this.store = new TimedStore(loop, hardware, JobLayout.CHECKPOINT_PREFIX_COUNT);
+    this.pageCaches = new PageCaches(workload, hardware);
     this.leader = new TimedLeader(loop, config, this::executeCommands);
   }
 
@@ -242,7 +244,8 @@ public final class TimedCluster {
       }
       return;
     }
-    if (send.message() instanceof CoordinatorMessage.RunBatch) {
+    if (send.message() instanceof CoordinatorMessage.RunBatch run) {
+      pageCaches.recordAssignment(run.batch());
       batchCount++;
     }
     for (long connectionId : send.connectionIds()) {

@@ -38,7 +38,7 @@ final class TimedInput {
   private final StageAttempt attempt;
   private final Supplier<Sources> sourceList;
   private final double byteCount;
-  private final int hopCount;
+  private final TimedRoutes.Cost cost;
   private final Runnable listener;
   private final List<Transfer> transfers = new ArrayList<>();
   private final Transfer firstTransfer;
@@ -57,7 +57,7 @@ final class TimedInput {
     this.attempt = attempt;
     this.sourceList = sourceList;
     this.byteCount = byteCount;
-    this.hopCount = cost.hopCount();
+    this.cost = cost;
     this.listener = listener;
     this.sources = sourceList.get();
     cluster.newReaderRequestCount += TimedStore.REQUESTS_PER_SLICE * sources.store().segmentCount();
@@ -137,7 +137,7 @@ final class TimedInput {
     Transfer transfer = new Transfer(null, fromPeers.add(fromStore));
     Operation operation = transfer.operation;
     reader.addTransferFromPeers(
-        operation, hopCount * byteCount * fromPeers.share(), fromPeers.segmentCount());
+        operation, cost.hopCount() * byteCount * fromPeers.share(), countDiskReads(fromPeers));
     operation.addRequest(reader.ingress, byteCount * fromStore.share());
     cluster.store.addSliceReads(operation, byteCount * fromStore.share(), fromStore.segmentCount());
     return transfer;
@@ -149,7 +149,13 @@ final class TimedInput {
         new Transfer(source, part).operation,
         reader,
         byteCount * part.share(),
-        part.segmentCount());
+        countDiskReads(part));
+  }
+
+  private double countDiskReads(Part part) {
+    return cost.sharesBlocks()
+        ? Math.min(part.segmentCount(), byteCount * part.share() / PageCaches.BLOCK_BYTES)
+        : part.segmentCount();
   }
 
   private void finishTransfer(Transfer transfer) {

@@ -18,8 +18,7 @@ import java.util.function.Supplier;
 
 /**
  * An owner's prefetch of its partitions of one stage attempt, with a few fetches at a time, each
- * for some increments of the list. It is never abandoned, and a batch waits for it instead of
- * fetching the rest itself.
+ * for some increments of the list. A batch waits for it instead of fetching the rest itself.
  */
 final class TimedPrefetch {
   /** The share of the prefetch budget that full chunks may take. */
@@ -67,6 +66,15 @@ final class TimedPrefetch {
     return command.partitions().contains(partitions);
   }
 
+  /** Returns whether a prefetch on disk has just fallen so far behind that it gives up. */
+  boolean tryAbandon() {
+    if (!usesDisk || unfetchedShare > 0) {
+      return false;
+    }
+    stopIfBehind();
+    return unfetchedShare > 0;
+  }
+
   /** Precedes each batch. */
   void stopIfBehind() {
     int listedCount = cluster.segmentLists.getIncrementCount(command.stage());
@@ -76,9 +84,10 @@ final class TimedPrefetch {
           cluster.segmentLists.getSources(command.stage(), incrementCount, listedCount);
       missingShare += waiting.healthy().share() + waiting.store().share();
     }
+    double listedShare = cluster.segmentLists.getListedShare(command.stage());
     if (unfetchedShare == 0
-        && PrefetchPart.isTooFarBehind(command.estimatedBytes(), missingShare)) {
-      unfetchedShare = missingShare;
+        && PrefetchPart.isTooFarBehind(command.estimatedBytes(), listedShare, missingShare)) {
+      unfetchedShare = missingShare + 1 - listedShare;
       cancelTransfers();
       fetches.clear();
       idle = true;

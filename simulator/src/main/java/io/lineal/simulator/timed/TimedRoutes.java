@@ -14,9 +14,20 @@ import java.util.Set;
  * relay: it moves their bytes twice, and asks its column's sources once. No relay fails.
  */
 final class TimedRoutes {
-  /** {@code hopCount} is how often each byte crosses the network. */
-  record Cost(int requestCount, int hopCount) {
+  /**
+   * @param hopCount how often each byte crosses the network
+   * @param sharesBlocks whether the sources read whole blocks for several batches, and not each slice
+   */
+  record Cost(int requestCount, int hopCount, boolean sharesBlocks) {
     static final Cost NO_REQUESTS = new Cost(0, 1);
+
+    Cost(int requestCount, int hopCount) {
+      this(requestCount, hopCount, false);
+    }
+
+    Cost withSharedBlocks(boolean shared) {
+      return new Cost(requestCount, hopCount, shared);
+    }
   }
 
   private final TimedCluster cluster;

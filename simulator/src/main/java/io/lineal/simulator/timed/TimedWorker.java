@@ -19,7 +19,7 @@ import java.util.function.Predicate;
 
 /** A worker that models time and no data. */
 final class TimedWorker {
-  private static final long SLOT_MEMORY_BYTES = 4L << 30;
+  static final long SLOT_MEMORY_BYTES = 4L << 30;
 
   final long connectionId;
   final Machine machine;
@@ -88,7 +88,13 @@ final class TimedWorker {
   /** Readers follow the segment lists at this interval too. */
   private void sendHeartbeat(long intervalMillis) {
     List<BatchProgress> progress = new ArrayList<>();
-    prefetches.values().forEach(TimedPrefetch::updateSources);
+    prefetches.forEach(
+        (stage, prefetch) -> {
+          if (prefetch.tryAbandon()) {
+            sendMessage(new WorkerMessage.PrefetchAbandoned(stage));
+          }
+          var _ = prefetch.updateSources();
+        });
     List.copyOf(runningBatches.keySet()).forEach(this::updateSources);
     runningBatches.values().forEach(batch -> progress.add(batch.getProgress(intervalMillis)));
     sendMessage(new WorkerMessage.Heartbeat(0, Long.MAX_VALUE, 0, progress));

@@ -50,7 +50,7 @@ public record Workload(JobShape shape, double scale, int taskCount, double cpuFa
     return getOutputBytes(attempt) * partitions.getTaskCount() / getPartitionCount(attempt);
   }
 
-  private double getOutputBytes(StageAttempt attempt) {
+  double getOutputBytes(StageAttempt attempt) {
     return getStageCost(attempt.stageId()).outputBytes();
   }
 

@@ -116,6 +116,11 @@ final class PageStore implements AutoCloseable {
     return content.get() != null;
   }
 
+  /** Returns whether the whole prefetch is expected to stay in memory. */
+  boolean retainsChunks() {
+    return retainsChunks;
+  }
+
   boolean usesDisk() {
     return file.exists();
   }

@@ -35,7 +35,7 @@ public final class PartitionPrefetch implements AutoCloseable {
   public enum Outcome {
     /** The selection of every producer task is on this worker. */
     COMPLETE,
-    /** The disk cannot take the rest. */
+    /** The disk cannot take the rest, or not in time. */
     ABANDONED
   }
 
@@ -119,11 +119,12 @@ public final class PartitionPrefetch implements AutoCloseable {
     return route.getRelayCount() > 0;
   }
 
-  /** Precedes each batch that reads an owner's prefetch. */
+  /** Precedes each batch that reads an owner's prefetch, and each request of one on disk. */
   synchronized void stopIfBehind() {
     applyChanges();
-    double missingShare = 1 - (double) presentTasks.cardinality() / segmentList.getAllTasks().end();
-    behind |= PrefetchPart.isTooFarBehind(estimatedBytes, missingShare);
+    double taskCount = segmentList.getAllTasks().end();
+    double listedShare = segmentList.countListedTasks() / taskCount;
+    behind |= PrefetchPart.isTooFarBehind(estimatedBytes, listedShare, listedShare - presentTasks.cardinality() / taskCount);
   }
 
   /**
@@ -173,11 +174,15 @@ public final class PartitionPrefetch implements AutoCloseable {
         }
         for (WorkerAddress peer : listReadyPeers(getMinRequestBytes(sealed))) {
           environment.throttle().awaitCapacity();
+          // A second write and read of each byte pay only if they overlap the producer stage.
+          if (!cache.pages.retainsChunks()) {
+            stopIfBehind();
+          }
           requestIfReady(peer, getMinRequestBytes(sealed));
         }
         Thread.sleep(POLL_INTERVAL);
       }
-      if (refusal != null && refusal != PageStore.Refusal.NO_MEMORY) {
+      if ((behind && !cache.pages.retainsChunks()) || (refusal != null && refusal != PageStore.Refusal.NO_MEMORY)) {
         listener.accept(Outcome.ABANDONED);
       }
     } catch (InterruptedException e) {
