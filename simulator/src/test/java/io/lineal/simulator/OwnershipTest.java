@@ -130,6 +130,8 @@ class OwnershipTest {
     List<Assignment> earlier = List.copyOf(cluster.assignments);
 
     cluster.disconnectWorker(3);
+    // The next tick finds the repair too large for all readers to start during it.
+    cluster.advanceTime(250);
     Assignment repair = cluster.findAssignment(next -> next.getStageId() == 1).orElseThrow();
     completeBatches(next -> next.getStageId() == 1 && !next.equals(repair), TASK_BYTES);
     completeBatches(earlier::contains, TASK_BYTES);

@@ -90,6 +90,8 @@ final class BatchFailures {
     }
     if (code == ErrorCode.SEGMENT_UNAVAILABLE
         && (!replicas.areInputsReadable(run) || replicas.isAnyInputBeingVerified(run))) {
+      // A retry that started during the repair could fail again at once, without end.
+      replicas.stopAwaitingRepairs(run);
       run.claims.returnToOwner(execution);
       return;
     }

@@ -227,6 +227,7 @@ public final class Leader {
   }
 
   private void handleTick() {
+    replicaReconciler.reviewRepairs();
     timers.runDueActions();
     lifecycle.checkStateSize();
     membership.checkTimeouts();

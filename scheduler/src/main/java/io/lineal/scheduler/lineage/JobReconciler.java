@@ -175,7 +175,7 @@ public final class JobReconciler {
         job.isAwaitingAdoption()
             || (job.isAwaitingRegistrations() && replicas.getStage(run).hasUnreadableSegments());
     if (active && !awaitingWorkers && (run.stage.findTarget() == null || job.isMountConfirmed())) {
-      boolean runnable = replicas.areInputsReadable(run) && !replicas.isWaitingForRestores(run);
+      boolean runnable = replicas.mayStartReaders(run) && !replicas.isWaitingForRestores(run);
       (runnable ? job.runnableStages : job.blockedStages).add(run);
     }
   }

@@ -97,9 +97,31 @@ public final class ReplicaMap {
   }
 
   public boolean areInputsReadable(StageRun run) {
+    return areAllProducers(run, this::isReadable);
+  }
+
+  /** Returns whether each input is readable, or lacks only segments for which readers wait. */
+  public boolean mayStartReaders(StageRun run) {
+    return areAllProducers(
+        run,
+        producer ->
+            isReadable(producer)
+                || (producer.attempt.isSealed() && getStage(producer).isRepairAwaited()));
+  }
+
+  public void stopAwaitingRepairs(StageRun reader) {
+    for (StageAttempt input : reader.attempt.getInputs()) {
+      StageRun producer = reader.job.findRun(input.stageId());
+      if (producer != null && getStage(producer).isRepairAwaited()) {
+        getStage(producer).stopAwaitingRepair();
+      }
+    }
+  }
+
+  private static boolean areAllProducers(StageRun run, Predicate<StageRun> condition) {
     for (StageAttempt input : run.attempt.getInputs()) {
       StageRun producer = run.job.findRun(input.stageId());
-      if (producer == null || !isReadable(producer)) {
+      if (producer == null || !condition.test(producer)) {
         return false;
       }
     }
@@ -119,13 +141,16 @@ public final class ReplicaMap {
     }
     return count > MAX_DIRECT_READ_COUNT
         || isAnyInputBeingVerified(run)
-        || (isAnyInputBeingRestored(run)
+        || (isAnyInput(run, StageReplicas::isBeingRestored)
             && run.claims.pending.getCount() > MAX_EARLY_READER_SHARE * run.attempt.getTaskCount());
   }
 
-  /** Returns whether the readers of an input wait for its restores, by the leader's decision. */
-  boolean isAnyInputBeingRestored(StageRun run) {
-    return isAnyInput(run, StageReplicas::isBeingRestored);
+  /**
+   * Returns whether the readers of an input wait for its restores or its repair, by the leader's
+   * decision.
+   */
+  boolean isAnyInputAwaited(StageRun run) {
+    return isAnyInput(run, input -> input.isBeingRestored() || input.isRepairAwaited());
   }
 
   public boolean isAnyInputBeingVerified(StageRun run) {

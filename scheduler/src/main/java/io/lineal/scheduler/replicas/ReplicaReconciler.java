@@ -35,6 +35,7 @@ public final class ReplicaReconciler {
   private final CheckpointScopes scopes;
   private final UploadRelays relays;
   private final Restores restores;
+  private final AwaitedRepairs awaitedRepairs;
 
   public ReplicaReconciler(
       SchedulerConfig config,
@@ -46,6 +47,7 @@ public final class ReplicaReconciler {
       PeerCopies peerCopies,
       CheckpointScopes scopes) {
     this.restores = new Restores(config, timers, workers, jobs, replicas, peerCopies);
+    this.awaitedRepairs = new AwaitedRepairs(workers, jobs, replicas);
     this.timers = timers;
     this.workers = workers;
     this.jobs = jobs;
@@ -201,6 +203,10 @@ public final class ReplicaReconciler {
         || peerCopies.isInFlight(segment.id())
         || ((holders.size() > 1 || CheckpointTargets.choosePeers(run))
             && peerCopies.tryStartCopy(run, segment.id(), holder, holders));
+  }
+
+  public void reviewRepairs() {
+    awaitedRepairs.reviewRepairs();
   }
 
   public void restoreSegments() {

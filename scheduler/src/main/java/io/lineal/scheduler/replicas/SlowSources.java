@@ -97,6 +97,9 @@ public final class SlowSources {
         detector.observeTransfer(source);
       }
       if (isBeingReplaced(producer, source)) {
+        if (replicas.getStage(producer).isRepairAwaited()) {
+          continue;
+        }
         // Repairs of repairs would otherwise find every slot taken by a batch that waits for them.
         consumer.claims.postponeExecution(execution);
         return;
@@ -167,7 +170,7 @@ public final class SlowSources {
     for (JobRun job : jobs.getJobs()) {
       for (StageRun run : job.getRuns()) {
         sampleReadRate(run);
-        if (isBlocked(run) && !replicas.isAnyInputBeingRestored(run)) {
+        if (isBlocked(run) && !replicas.isAnyInputAwaited(run)) {
           long sinceMillis = previous.getOrDefault(run, timers.getNowMillis());
           if (timers.getNowMillis() - sinceMillis < detector.getLeaseMillis()) {
             blockedSinceMillis.put(run, sinceMillis);

@@ -10,6 +10,7 @@ import io.lineal.scheduler.state.AttemptState;
 import io.lineal.scheduler.state.Segment;
 import io.lineal.scheduler.workers.Worker;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -75,6 +76,12 @@ public final class StageReplicas {
    */
   private final Map<BatchId, Worker> awaitedHolders = new LinkedHashMap<>();
 
+  /** By first task, the last holder of each unreadable segment, for {@link AwaitedRepairs}. */
+  private final Map<Integer, Worker> formerHolders = new HashMap<>();
+
+  /** Whether readers have stopped waiting for the current repair. */
+  private boolean repairDelayed;
+
   StageReplicas(Timers timers, ReplicaMap map, StageRun run) {
     this.map = map;
     this.job = run.job;
@@ -128,6 +135,9 @@ public final class StageReplicas {
       return awaitedHolders.get(segment.id());
     }
     Worker holder = findHolder(segment);
+    if (holder == null && mayListFormerHolders()) {
+      return formerHolders.get(segment.getTasks().start());
+    }
     boolean replaceable = segment.checkpointed() || withheldSegments.contains(segment.id());
     return holder != null && replaceable && !isPrompt(segment, holder) ? null : holder;
   }
@@ -198,16 +208,20 @@ public final class StageReplicas {
     TaskRange whole = replaced.getTasks();
     unreadableSegments.remove(whole.start());
     lostSegments.remove(whole.start());
+    Worker formerHolder = formerHolders.remove(whole.start());
     if (whole.start() < tasks.start()) {
-      addRemainder(whole.start());
+      addRemainder(whole.start(), formerHolder);
     }
     if (tasks.end() < whole.end()) {
-      addRemainder(tasks.end());
+      addRemainder(tasks.end(), formerHolder);
     }
     job.markChanged();
   }
 
-  private void addRemainder(int firstTask) {
+  private void addRemainder(int firstTask, @Nullable Worker formerHolder) {
+    if (formerHolder != null) {
+      formerHolders.put(firstTask, formerHolder);
+    }
     unreadableSegments.add(firstTask);
     lostSegments.add(firstTask);
     publisher.markChanged(firstTask, true);
@@ -227,6 +241,12 @@ public final class StageReplicas {
       storeOnlySegments.remove(segment.id());
     }
     TaskRange tasks = segment.getTasks();
+    if (!unreadable) {
+      formerHolders.remove(tasks.start());
+    } else if (recomputable && holder != null) {
+      formerHolders.put(tasks.start(), holder);
+    }
+    repairDelayed &= !unreadableSegments.isEmpty();
     if (lost ? lostSegments.add(tasks.start()) : lostSegments.remove(tasks.start())) {
       job.markChanged();
     }
@@ -270,6 +290,26 @@ public final class StageReplicas {
 
   public boolean hasUnreadableSegments() {
     return !unreadableSegments.isEmpty();
+  }
+
+  /** Returns whether readers run during the repair, and wait for its segments. */
+  boolean isRepairAwaited() {
+    return mayListFormerHolders() && formerHolders.size() == unreadableSegments.size();
+  }
+
+  boolean mayListFormerHolders() {
+    return !repairDelayed && !formerHolders.isEmpty();
+  }
+
+  Collection<Worker> getFormerHolders() {
+    return formerHolders.values();
+  }
+
+  /** Lists the lost segments without a holder, so that their readers free their slots. */
+  void stopAwaitingRepair() {
+    repairDelayed = true;
+    lostSegments.forEach(firstTask -> publisher.markChanged(firstTask, true));
+    job.markChanged();
   }
 
   /** Returns the first lost segment, or null. */

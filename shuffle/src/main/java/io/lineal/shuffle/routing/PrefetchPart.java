@@ -23,7 +23,10 @@ public record PrefetchPart(
    *
    * @param missingShare the share of the producer's tasks that is listed and not yet fetched
    */
-  public static boolean isTooFarBehind(long estimatedBytes, double listedShare, double missingShare) {
-    return listedShare > 2.0 / 3 && missingShare > 1.0 / 3 && missingShare * (double) estimatedBytes > MAX_AWAITED_BYTES;
+  public static boolean isTooFarBehind(
+      long estimatedBytes, double listedShare, double missingShare) {
+    return listedShare > 2.0 / 3
+        && missingShare > 1.0 / 3
+        && missingShare * (double) estimatedBytes > MAX_AWAITED_BYTES;
   }
 }

@@ -1,8 +1,5 @@
 package io.lineal.simulator.plan;
 
-import io.lineal.core.table.FileFormat;
-import io.lineal.core.table.FileList;
-import io.lineal.core.table.TableScan;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Origin;
@@ -13,7 +10,10 @@ import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.plan.StageInput;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
+import io.lineal.core.table.FileFormat;
+import io.lineal.core.table.FileList;
 import io.lineal.core.table.TableLayout;
+import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -95,7 +95,21 @@ public final class PlanBuilder {
 
     /** Makes the stage scan the clicks with row ids, so that a later such stage has its owners. */
     public Stage addPairedScan() {
-      TableScan scan = new TableScan("clicks", "file:///tables/clicks", null, FileFormat.PARQUET, Map.of(), List.of(), Map.of(), FileList.EMPTY, List.of(), null, List.of(), null, null);
+      TableScan scan =
+          new TableScan(
+              "clicks",
+              "file:///tables/clicks",
+              null,
+              FileFormat.PARQUET,
+              Map.of(),
+              List.of(),
+              Map.of(),
+              FileList.EMPTY,
+              List.of(),
+              null,
+              List.of(),
+              null,
+              null);
       root = new PlanNode.Scan(scan, List.of());
       return this;
     }

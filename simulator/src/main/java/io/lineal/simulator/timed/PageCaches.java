@@ -1,11 +1,12 @@
 package io.lineal.simulator.timed;
 
 import io.lineal.core.message.BatchId;
+import io.lineal.core.message.StageAttempt;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import io.lineal.core.message.StageAttempt;
+
 /**
  * Decides which fetches cost their sources one disk read per block, and not one per segment: those
  * of a small shuffle, and those whose batch continues the partitions of the previous one. The
@@ -24,7 +25,11 @@ final class PageCaches {
 
   PageCaches(Workload workload, Hardware hardware) {
     this.workload = workload;
-    this.cachedBytes = CACHED_HEAP_SHARE * TimedWorker.SLOT_MEMORY_BYTES * hardware.slotCount() * hardware.workerCount();
+    this.cachedBytes =
+        CACHED_HEAP_SHARE
+            * TimedWorker.SLOT_MEMORY_BYTES
+            * hardware.slotCount()
+            * hardware.workerCount();
   }
 
   void recordAssignment(BatchId batch) {

@@ -1,10 +1,9 @@
 package io.lineal.simulator.timed;
 
-import org.jspecify.annotations.Nullable;
-import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.SegmentSource;
 import io.lineal.core.message.StageAttempt;
+import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.task.TaskRange;
 import io.lineal.shuffle.routing.SegmentList;
 import io.lineal.shuffle.routing.SegmentLocation;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The segment lists as the leader has published them. All workers share one copy, which keeps the
@@ -115,7 +115,8 @@ final class SharedSegmentLists {
           sources.add(new SegmentSource(source.worker(), segments));
         }
       }
-      return new CoordinatorMessage.UpdateSegments(update.stage(), update.taskCount(), update.complete(), sources);
+      return new CoordinatorMessage.UpdateSegments(
+          update.stage(), update.taskCount(), update.complete(), sources);
     }
 
     void clearSummaries() {

@@ -90,10 +90,12 @@ final class TimedBatch {
             input,
             sources,
             cluster.workload.getInputBytes(run, input),
-            routes.planFetch(
-                input,
-                isBroadcast(input) ? new TaskRange(0, 1) : run.getPartitions(),
-                sources.get().segmentCount()).withSharedBlocks(cluster.pageCaches.sharesBlocks(run.batch(), input)),
+            routes
+                .planFetch(
+                    input,
+                    isBroadcast(input) ? new TaskRange(0, 1) : run.getPartitions(),
+                    sources.get().segmentCount())
+                .withSharedBlocks(cluster.pageCaches.sharesBlocks(run.batch(), input)),
             this::startComputation));
   }
 

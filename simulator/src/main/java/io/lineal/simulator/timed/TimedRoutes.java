@@ -16,7 +16,8 @@ import java.util.Set;
 final class TimedRoutes {
   /**
    * @param hopCount how often each byte crosses the network
-   * @param sharesBlocks whether the sources read whole blocks for several batches, and not each slice
+   * @param sharesBlocks whether the sources read whole blocks for several batches, and not each
+   *     slice
    */
   record Cost(int requestCount, int hopCount, boolean sharesBlocks) {
     static final Cost NO_REQUESTS = new Cost(0, 1);

@@ -124,7 +124,9 @@ public final class PartitionPrefetch implements AutoCloseable {
     applyChanges();
     double taskCount = segmentList.getAllTasks().end();
     double listedShare = segmentList.countListedTasks() / taskCount;
-    behind |= PrefetchPart.isTooFarBehind(estimatedBytes, listedShare, listedShare - presentTasks.cardinality() / taskCount);
+    behind |=
+        PrefetchPart.isTooFarBehind(
+            estimatedBytes, listedShare, listedShare - presentTasks.cardinality() / taskCount);
   }
 
   /**
@@ -182,7 +184,8 @@ public final class PartitionPrefetch implements AutoCloseable {
         }
         Thread.sleep(POLL_INTERVAL);
       }
-      if ((behind && !cache.pages.retainsChunks()) || (refusal != null && refusal != PageStore.Refusal.NO_MEMORY)) {
+      if ((behind && !cache.pages.retainsChunks())
+          || (refusal != null && refusal != PageStore.Refusal.NO_MEMORY)) {
         listener.accept(Outcome.ABANDONED);
       }
     } catch (InterruptedException e) {
