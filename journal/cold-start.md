@@ -94,6 +94,21 @@ an installation, which creates the caches, took 43 s instead of 25 s.
 The rewrite of picocli was then removed. It would have shipped a library whose bytecode its makers had not tested, for 0.11 s that did not reach the target.
 Without it, the command took a median of 0.69 s (a2d5a08) against 0.79 s (bf48dcc), in three alternating series of five runs on 16 idle cores.
 
+## The cache that was silently empty
+
+A profile of a fresh worker showed 1.5 CPU s of class loading. The cache's file had 0 bytes: its assembly had failed, but the training JVM exits with 0 all the same.
+JDK 25 archives no object above 256 KiB, and its table of method types grows to 32,768 slots at the 12,288th type. With 8-byte pointers that is 16 bytes too large.
+The training links 5,262 `invokedynamic` sites, and had just crossed the limit. The launcher now fails on an empty cache.
+
+One worker of 4 cores, 6.5 million clicks, two runs each on a loaded machine:
+
+| Option | Planning, s | First scan starts at, s | Verdict |
+| --- | --- | --- | --- |
+| No cache | 1.77, 2.19 | 2.79, 3.75 | |
+| Frequent collections during the assembly | | | Fails too: no thread removes stale types there |
+| `-XX:-AOTInvokeDynamicLinking` | 0.71, 0.89 | 1.27, 1.66 | Each lambda is generated again in each process |
+| **Compressed pointers, with objects aligned to 32 bytes** | 0.42, 0.51 | 0.99, 1.17 | Doubles the limit. Heaps of 128 GiB or more cannot use the cache; with the default alignment that would be 32 GiB |
+
 ## Not improved
 
 - Adding the HTTP client and server to the cache's training run changed the overhead of `run --coordinator` by less than the noise (0.83 and 0.94 s before, 0.78 and 0.99 s after). `lineal --version` alone takes 0.55 s on that machine.

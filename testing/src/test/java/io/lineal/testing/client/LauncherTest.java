@@ -144,9 +144,27 @@ class LauncherTest {
     return run.waitForExit().exitCode();
   }
 
-  /** A fake JDK records what the training run gets, because a real one takes a minute. */
   @Test
   void trainingOfTheStartUpCacheIgnoresTheConfiguration() throws IOException {
+    LinealCommand.Result result = trainWithFakeJdk("echo \"config=$LINEAL_CONFIG.\"; exit 1");
+
+    assertThat(result.errorOutput()).contains("config=.");
+  }
+
+  /** A JVM that cannot assemble its cache leaves an empty file, and exits with 0. */
+  @Test
+  void rejectsAnEmptyStartUpCache() throws IOException {
+    LinealCommand.Result result =
+        trainWithFakeJdk("for option; do [ -n \"${option##*.new}\" ] || : >\"${option#*=}\"; done");
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(directory.resolve("dist"))
+        .isDirectoryContaining("glob:**.aot.new")
+        .isDirectoryNotContaining("glob:**.aot");
+  }
+
+  /** Runs {@code script} as the {@code java} command, because a real training takes a minute. */
+  private LinealCommand.Result trainWithFakeJdk(String script) throws IOException {
     Path bin = Files.createDirectories(directory.resolve("bin"));
     Files.createDirectory(directory.resolve("dist"));
     Files.writeString(directory.resolve("release"), "JAVA_VERSION=\"25\"");
@@ -154,19 +172,15 @@ class LauncherTest {
       Files.copy(HOME.resolve("bin").resolve(name), bin.resolve(name));
     }
     for (String name : List.of("java", "javac")) {
-      Files.writeString(bin.resolve(name), "#!/bin/sh\necho \"config=$LINEAL_CONFIG.\"; exit 1");
+      Files.writeString(bin.resolve(name), "#!/bin/sh\n" + script);
       Files.setPosixFilePermissions(
           bin.resolve(name), PosixFilePermissions.fromString("rwx------"));
     }
     Map<String, String> environment =
         Map.of("JAVA_HOME", directory.toString(), "LINEAL_CONFIG", "user", "LINEAL_AOT", "on");
-
-    LinealCommand.Result result =
-        new LinealCommand(environment)
-            .startProgram(bin.resolve("lineal").toString(), List.of("--version"))
-            .waitForExit();
-
-    assertThat(result.errorOutput()).contains("config=.");
+    return new LinealCommand(environment)
+        .startProgram(bin.resolve("lineal").toString(), List.of("--version"))
+        .waitForExit();
   }
 
   @Test
