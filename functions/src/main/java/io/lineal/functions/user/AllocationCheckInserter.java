@@ -221,6 +221,7 @@ final class AllocationCheckInserter implements CodeTransform {
       case BOOLEAN, BYTE -> 1;
       case CHAR, SHORT -> 2;
       case INT, FLOAT -> 4;
+      case REFERENCE -> AllocationChecks.REFERENCE_BYTES;
       default -> 8;
     };
   }

@@ -1,5 +1,6 @@
 package io.lineal.functions.user;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.ThreadMXBean;
 import io.lineal.core.Heap;
 import java.lang.management.ManagementFactory;
@@ -18,7 +19,14 @@ public final class AllocationChecks {
 
   private static final int POLLS_PER_SAMPLE = 32;
   private static final int ARRAY_HEADER_BYTES = 16;
-  private static final int REFERENCE_BYTES = 8;
+
+  static final int REFERENCE_BYTES =
+      Boolean.parseBoolean(
+              ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                  .getVMOption("UseCompressedOops")
+                  .getValue())
+          ? Integer.BYTES
+          : Long.BYTES;
 
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final ThreadLocal<ThreadState> STATE = ThreadLocal.withInitial(ThreadState::new);

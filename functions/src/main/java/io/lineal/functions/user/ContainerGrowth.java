@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * zero.
  */
 final class ContainerGrowth {
-  private static final long REFERENCE_BYTES = 8;
+  private static final long REFERENCE_BYTES = AllocationChecks.REFERENCE_BYTES;
 
   private static final @Nullable VarHandle STREAM_ARRAY =
       findField(ByteArrayOutputStream.class, "buf", byte[].class);

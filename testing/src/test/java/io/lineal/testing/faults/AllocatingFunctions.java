@@ -42,7 +42,7 @@ public final class AllocatingFunctions {
       case "soft_cache" -> fillSoftCache(byteCount);
       case "pinned_soft_cache" -> fillSoftCacheBesidePinnedValue(byteCount);
       case "presized_output_stream" -> fillPresizedOutputStream((int) byteCount);
-      case "presized_list" -> fillPresizedList((int) (byteCount / 8));
+      case "presized_list" -> fillPresizedList((int) (byteCount / Integer.BYTES));
       default -> throw new IllegalArgumentException(method);
     };
   }
