@@ -80,6 +80,23 @@ class AwaitedRepairTest {
   }
 
   @Test
+  void aShortRepairRunsOnNoNewWorker() {
+    cluster.advanceTime(60_000);
+    long newWorkerId = cluster.addWorker();
+    cluster.pauseWorker(newWorkerId);
+    cluster.advanceTime(1000);
+    loseWorkers(0);
+    cluster.resumeWorker(newWorkerId);
+    cluster.advanceTime(250);
+    cluster.completeBatches(next -> next.workerId() == newWorkerId);
+
+    cluster.disconnectWorker(1);
+
+    assertThat(cluster.getWorkerStates().getLast()).isEqualTo("ACTIVE");
+    assertThat(listRepairs()).isNotEmpty().noneMatch(next -> next.workerId() == newWorkerId);
+  }
+
+  @Test
   void readersFreeTheirSlotsForAnotherJob() {
     loseWorkers(1);
     cluster.advanceTime(11_000);

@@ -33,6 +33,9 @@ public final class Dispatcher {
   /** A review of a stage's owners visits every worker, so larger clusters have fewer. */
   private static final int REVIEWED_WORKERS_PER_MILLI = 20;
 
+  /** What a new process on one core adds to its first batch. See journal/large-job-losses.md. */
+  private static final double CODE_LOADING_MILLIS = 2000;
+
   private final IdAllocator ids;
   private final Timers timers;
   private final WorkerPool workers;
@@ -259,9 +262,22 @@ public final class Dispatcher {
       // Other jobs hold the faster workers.
       return permitted;
     }
+    boolean avoidsNewWorkers = run.attempt.isSealed() && endsSoonerWithoutNewWorkers(run);
     Predicate<Worker> fast =
-        permitted.and(worker -> !workers.isSlow(worker) || finishesInTime(run, worker));
+        permitted.and(
+            worker ->
+                !(avoidsNewWorkers && workers.isWarmingUp(worker))
+                    && (!workers.isSlow(worker) || finishesInTime(run, worker)));
     return workers.findLeastLoadedWorker(fast) == null ? permitted : fast;
+  }
+
+  /**
+   * Replacements are idle when a repair begins, and would each end it late by their first batch.
+   */
+  private boolean endsSoonerWithoutNewWorkers(StageRun repair) {
+    int newSlotCount = workers.countWarmingUpSlots();
+    return repair.estimatePendingMillis() * newSlotCount
+        < CODE_LOADING_MILLIS * (workers.getPlanningSlotCount() - newSlotCount);
   }
 
   private boolean finishesInTime(StageRun run, Worker worker) {

@@ -1,10 +1,14 @@
 package io.lineal.scheduler.policy;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * The least delay on which the leader acts. It grows when several workers are late, as on saturated
- * machines, and decays to its configured value. One late worker is a fault, and does not raise it.
+ * machines, and decays to its configured value. A few late workers are faults, and do not raise it.
  */
 public final class ReactionTime {
+  private static final int MAX_FAULTY_COUNT = 40;
 
   private record Peak(String workerId, double gapMillis, long timeMillis) {
     double getDecayedMillis(long nowMillis) {
@@ -15,9 +19,8 @@ public final class ReactionTime {
   private final long minMillis;
   private final long maxMillis;
 
-  // The longest recent gap, and the longest of any other worker.
-  private Peak longest = new Peak("", 0, 0);
-  private Peak secondLongest = longest;
+  /** The longest recent gaps, of different workers, in an order that their decay preserves. */
+  private final List<Peak> peaks = new ArrayList<>();
 
   public ReactionTime(long minMillis, long maxMillis) {
     this.minMillis = minMillis;
@@ -30,16 +33,24 @@ public final class ReactionTime {
       return;
     }
     Peak peak = new Peak(workerId, (double) Math.min(gapMillis, maxMillis), nowMillis);
-    boolean otherWorker = !workerId.equals(longest.workerId());
-    if (peak.gapMillis() > longest.getDecayedMillis(nowMillis)) {
-      secondLongest = otherWorker ? longest : secondLongest;
-      longest = peak;
-    } else if (otherWorker && peak.gapMillis() > secondLongest.getDecayedMillis(nowMillis)) {
-      secondLongest = peak;
+    int index = 0;
+    while (index < peaks.size()
+        && peaks.get(index).getDecayedMillis(nowMillis) >= peak.gapMillis()) {
+      if (peaks.get(index++).workerId().equals(workerId)) {
+        return;
+      }
+    }
+    peaks.removeIf(other -> other.workerId().equals(workerId));
+    peaks.add(index, peak);
+    if (peaks.size() > MAX_FAULTY_COUNT + 1) {
+      peaks.removeLast();
     }
   }
 
-  public long getMillis(long nowMillis) {
-    return Math.clamp((long) (2 * secondLongest.getDecayedMillis(nowMillis)), minMillis, maxMillis);
+  /** Returns twice the longest gap, without those of the {@code faultyCount} latest workers. */
+  public long getMillis(long nowMillis, int faultyCount) {
+    int index = Math.min(faultyCount, MAX_FAULTY_COUNT);
+    double gapMillis = index < peaks.size() ? peaks.get(index).getDecayedMillis(nowMillis) : 0;
+    return Math.clamp((long) (2 * gapMillis), minMillis, maxMillis);
   }
 }

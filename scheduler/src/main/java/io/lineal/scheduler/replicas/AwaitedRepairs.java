@@ -29,7 +29,7 @@ final class AwaitedRepairs {
         if (stage.mayListFormerHolders()
             && (jobs.getCount() > 1
                 || !stage.isRepairAwaited()
-                || !runsWholeRepair(run)
+                || !hasEnoughSlots(run)
                 || hasServingFormerHolder(stage))) {
           stage.stopAwaitingRepair();
         }
@@ -37,8 +37,10 @@ final class AwaitedRepairs {
     }
   }
 
-  private static boolean runsWholeRepair(StageRun run) {
-    return run.claims.pending.getCount() == 0
+  /** The tasks that are still pending take over the slots of those that run. */
+  private static boolean hasEnoughSlots(StageRun run) {
+    return !run.claims.getClaims().isEmpty()
+        && 2 * run.claims.pending.getCount() <= run.getMissingTaskCount()
         && run.claims.getClaims().stream()
             .allMatch(
                 claim ->

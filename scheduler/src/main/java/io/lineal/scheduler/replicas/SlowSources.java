@@ -116,7 +116,7 @@ public final class SlowSources {
           execution.getWorker(),
           (double) config.heartbeatIntervalMillis()
               / wait.sourceCount()
-              / Math.max(1, consumer.claims.getClaims().size()));
+              / Math.clamp(consumer.claims.getClaims().size(), 1, workers.getPlanningSlotCount()));
     }
   }
 

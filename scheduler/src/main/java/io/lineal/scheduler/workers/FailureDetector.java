@@ -15,10 +15,17 @@ import java.util.function.LongSupplier;
  * passed.
  */
 public final class FailureDetector {
+  /** One late worker among this many is a fault, and no sign of a saturated cluster. */
+  private static final int WORKERS_PER_FAULT = 50;
 
   private final SchedulerConfig config;
   private final LongSupplier clock;
+
+  /** On a large cluster, leaves out new processes, which are late while they load their code. */
   private final ReactionTime reactionTime;
+
+  /** Follows any two late workers, for the lease. */
+  private final ReactionTime longestReactionTime;
 
   // Each map is ordered by time, so that a tick visits only the entries that have expired.
   private final Map<Worker, Long> lastMessageMillis = new LinkedHashMap<>();
@@ -30,6 +37,8 @@ public final class FailureDetector {
     this.config = config;
     this.clock = clock;
     this.reactionTime = new ReactionTime(config.reactionMillis(), config.lossTimeoutMillis() / 2);
+    this.longestReactionTime =
+        new ReactionTime(config.reactionMillis(), config.lossTimeoutMillis() / 2);
   }
 
   /** Restarts all timeouts after a pause of the leader, whose workers were not silent. */
@@ -49,7 +58,10 @@ public final class FailureDetector {
     lastMessageMillis.put(worker, nowMillis);
     long gapMillis =
         previousMillis == null ? 0 : nowMillis - Math.max(previousMillis, resumeTimeMillis);
-    reactionTime.observeGap(worker.getId(), gapMillis, nowMillis);
+    longestReactionTime.observeGap(worker.getId(), gapMillis, nowMillis);
+    if (nowMillis >= worker.warmUpEndMillis || lastMessageMillis.size() < WORKERS_PER_FAULT) {
+      reactionTime.observeGap(worker.getId(), gapMillis, nowMillis);
+    }
     return gapMillis;
   }
 
@@ -84,7 +96,8 @@ public final class FailureDetector {
   }
 
   private long getReactionMillis() {
-    return reactionTime.getMillis(clock.getAsLong());
+    return reactionTime.getMillis(
+        clock.getAsLong(), Math.max(1, lastMessageMillis.size() / WORKERS_PER_FAULT));
   }
 
   public BreakEvenRule getRule() {
@@ -93,7 +106,8 @@ public final class FailureDetector {
 
   /** A false loss costs a rollback, so the lease grows twice as fast as the reaction time. */
   public long getLeaseMillis() {
-    return config.lossTimeoutMillis() + 2 * (getReactionMillis() - config.reactionMillis());
+    return config.lossTimeoutMillis()
+        + 2 * (longestReactionTime.getMillis(clock.getAsLong(), 1) - config.reactionMillis());
   }
 
   /**

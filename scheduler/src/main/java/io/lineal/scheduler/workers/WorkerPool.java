@@ -338,6 +338,13 @@ public final class WorkerPool {
     return clock.getAsLong() < worker.warmUpEndMillis;
   }
 
+  public int countWarmingUpSlots() {
+    return connectedWorkers.values().stream()
+        .filter(this::isWarmingUp)
+        .mapToInt(Worker::getSlotCount)
+        .sum();
+  }
+
   /** An idle slow worker is not measured, so its slowdown decays until it is tried again. */
   public void decaySlowdowns(long intervalMillis) {
     double decay = Decay.computeWeight((double) intervalMillis);
