@@ -62,7 +62,9 @@ final class TransientColumns {
       }
       case PlanNode.Speculation _ -> node.getInputs().forEach(input -> addNode(input, columns));
       case PlanNode.DuplicateCheck check -> {
-        addNode(check.input(), columns);
+        Set<Integer> inputColumns = new HashSet<>(columns);
+        check.digest().forEach(word -> removeRetainedColumns(word, inputColumns));
+        addNode(check.input(), inputColumns);
         addNode(check.pairs(), Set.of());
       }
       default -> node.getInputs().forEach(input -> addNode(input, Set.of()));

@@ -1,5 +1,6 @@
 package io.lineal.execution.aggregate;
 
+import java.util.stream.Stream;
 import io.lineal.core.Heap;
 import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.LongColumn;
@@ -35,7 +36,8 @@ public final class FirstRowMarkOperator implements Operator {
   private final BatchResources resources;
   private final Operator input;
   private final PlanNode.FirstRowMark node;
-  private final List<DataType> keyTypes;
+  private final List<Integer> allKeyColumns;
+ private final List<DataType> keyTypes;
   private final KeyLookup lookup;
   private final MemoryReservation reservation;
   private KeyTable table;
@@ -51,12 +53,13 @@ public final class FirstRowMarkOperator implements Operator {
     this.resources = resources;
     this.input = input;
     this.node = node;
-    keyTypes = Columns.selectTypes(node.input().outputTypes(), node.keyColumns());
+    allKeyColumns = Stream.concat(node.keyColumns().stream(), node.dependentColumns().stream()).distinct().toList();
+    keyTypes = Columns.selectTypes(node.input().outputTypes(), allKeyColumns);
     lookup = new KeyLookup(keyTypes);
     reservation = resources.createReservation();
     table = new KeyTable(keyTypes);
-    filter = new RepeatFilter(keyTypes);
-  }
+ filter = createFilter();
+}
 
   @Override
   public PageSource openTask(int taskIndex) {
@@ -76,7 +79,7 @@ public final class FirstRowMarkOperator implements Operator {
       }
     }
     filter.reset(rowCount);
-    heldPages.forEach(page -> filter.addRows(selectKeys(page)));
+    heldPages.forEach(page -> filter.addRows(page.selectColumns(node.keyColumns())));
     Deque<GroupedPage> groupedPages = new ArrayDeque<>();
     for (Page page : heldPages) {
       groupedPages.add(groupRepeatedRows(page));
@@ -118,11 +121,10 @@ public final class FirstRowMarkOperator implements Operator {
 
   private GroupedPage groupRepeatedRows(Page page) {
     selectedRows = Columns.ensureLength(selectedRows, page.rowCount());
-    Page keys = selectKeys(page);
-    int count = filter.selectRepeatedRows(keys, selectedRows);
+    int count = filter.selectRepeatedRows(page.selectColumns(node.keyColumns()), selectedRows);
     return addGroups(
         page,
-        ColumnViews.selectRows(keys, selectedRows, count),
+        ColumnViews.selectRows(selectKeys(page), selectedRows, count),
         Heap.copyArray(selectedRows, count));
   }
 
@@ -162,8 +164,12 @@ public final class FirstRowMarkOperator implements Operator {
     return page.appendColumns(new LongColumn(page.rowCount(), marks, null));
   }
 
+  private RepeatFilter createFilter() {
+    return new RepeatFilter(Columns.selectTypes(node.input().outputTypes(), node.keyColumns()));
+  }
+
   private Page selectKeys(Page page) {
-    return page.selectColumns(node.keyColumns());
+    return page.selectColumns(allKeyColumns);
   }
 
   private long[] getRowIds(Page page) {
@@ -181,7 +187,7 @@ public final class FirstRowMarkOperator implements Operator {
       table.clear();
     } else {
       table = new KeyTable(keyTypes);
-      filter = new RepeatFilter(keyTypes);
+      filter = createFilter();
       leastRowIds = new long[0];
       leastRanks = new long[0];
     }

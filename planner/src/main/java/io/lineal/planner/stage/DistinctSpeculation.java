@@ -1,5 +1,6 @@
 package io.lineal.planner.stage;
 
+import java.util.function.Function;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PlanNode;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param omittedColumns of the scan in {@code rows}
  */
-record DistinctSpeculation(TableRows rows, List<ColumnReference> omittedColumns) {
+record DistinctSpeculation(TableRows rows, List<ColumnReference> omittedColumns, ShortDigest digest) {
   /** A UUID has 36 bytes, and is likely to be what tells rows apart. */
   private static final int MIN_OMITTED_WIDTH = 64;
 
@@ -59,7 +60,7 @@ record DistinctSpeculation(TableRows rows, List<ColumnReference> omittedColumns)
     return mode != PlannerSettings.SpeculationMode.NEVER
             && !omitted.isEmpty()
             && (isForced || keyCount >= table.rowCount() * table.rowCount())
-        ? new DistinctSpeculation(rows, omitted)
+        ? new DistinctSpeculation(rows, omitted, ShortDigest.create(node, table))
         : null;
   }
 
@@ -86,12 +87,33 @@ record DistinctSpeculation(TableRows rows, List<ColumnReference> omittedColumns)
     return new PlanNode.Speculation(optimistic, exact, exact.outputTypes());
   }
 
+  /** Returns {@code keys}, the input of the shuffle, with a short digest in the first attempt. */
+  Fragment shortenDigest(Fragment keys) {
+    PlanNode exact = selectScan(keys.root(), PlanNode.Speculation::exact);
+    PlanNode optimistic = digest.shortenWords(selectScan(keys.root(), PlanNode.Speculation::optimistic), keys.columns());
+    return keys.withRoot(new PlanNode.Speculation(optimistic, exact, exact.outputTypes()), keys.columns());
+  }
+
+  /** Returns the values, over the columns of the first scan, in which two merged rows can differ. */
+  List<Expression> listUncomparedValues() {
+    return Lists.removeDuplicates(Lists.concat(omittedColumns, Lists.map(digest.hiddenKeys(), rows::expandColumns)));
+  }
+
+  /** The scan of a very long chain of operators is in an earlier stage. */
+  private static PlanNode selectScan(PlanNode plan, Function<PlanNode.Speculation, PlanNode> selector) {
+    return switch (plan) {
+      case PlanNode.Speculation node -> selector.apply(node);
+      case PlanNode.Filter node -> new PlanNode.Filter(selectScan(node.input(), selector), node.predicate(), node.outputTypes());
+      case PlanNode.Project node -> new PlanNode.Project(selectScan(node.input(), selector), node.expressions(), node.outputTypes());
+      default -> plan;
+    };
+  }
+
   /** Checks {@code input}, which are rows of {@code second}, another scan of the table. */
   PlanNode addCheck(Scan second, PlanNode input, PlanNode pairs) {
     List<Expression> values =
         Lists.map(
-            omittedColumns,
-            column -> Fragment.bindExpression(rows.bindToScan(column, second), second.columns()));
+            listUncomparedValues(), value -> Fragment.bindExpression(rows.bindToScan(value, second), second.columns()));
     return new PlanNode.DuplicateCheck(
         input, pairs, Expressions.createDigest(values), input.outputTypes());
   }

@@ -21,7 +21,7 @@ record ExceptionIds(TableRows rows, Fragment ids, @Nullable DistinctSpeculation 
     return rows.extendScan(
         second,
         Lists.concat(
-            rows.conjuncts(), speculation == null ? List.of() : speculation.omittedColumns()),
+            rows.conjuncts(), speculation == null ? List.of() : speculation.listUncomparedValues()),
         registry);
   }
 

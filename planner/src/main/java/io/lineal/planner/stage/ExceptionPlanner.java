@@ -50,10 +50,12 @@ final class ExceptionPlanner {
    * Returns the exceptions, in which {@code duplicateId} is NULL, and the dropped duplicates, in
    * which it is their row id.
    *
-   * @param listsSurvivors whether each dropped duplicate is emitted again, under its survivor's id
+   * @param speculation if not null, each dropped duplicate is emitted again, under its survivor's id
    */
-  Fragment findExceptions(ColumnReference duplicateId, boolean listsSurvivors) {
-    Fragment rows = markSurvivors(shuffleKeys(context.planInput(node.input(), List.of())));
+  Fragment findExceptions(ColumnReference duplicateId, @Nullable DistinctSpeculation speculation) {
+    Fragment keys = context.planInput(node.input(), List.of());
+    Fragment rows = speculation == null ? markSurvivors(shuffleKeys(keys), List.of())
+       : markSurvivors(shuffleKeys(speculation.shortenDigest(keys)), speculation.digest().shuffledKeys());
     for (Expression condition : criteria.conditions()) {
       addMark(Expressions.createPredicate("<=>", condition, Expressions.TRUE), List.of(condition));
     }
@@ -67,7 +69,7 @@ final class ExceptionPlanner {
     }
     Fragment found = rows.addFilter(Expressions.combineDisjuncts(marks)).addStep("find exceptions");
     Expression droppedId = Expressions.createIf(Expressions.createPredicate("not", isKept), rowId);
-    if (!listsSurvivors) {
+    if (speculation == null) {
       return found.addProject(
           Lists.append(
               Assignment.createIdentities(node.columns()), new Assignment(duplicateId, droppedId)));
@@ -160,7 +162,7 @@ final class ExceptionPlanner {
             size);
   }
 
-  private Fragment markSurvivors(Fragment input) {
+  private Fragment markSurvivors(Fragment input, List<ColumnReference> shuffledKeys) {
     List<ColumnReference> keys = criteria.duplicateKeys();
     if (keys.isEmpty()) {
       return input.addColumns(List.of(new Assignment(isKept, Expressions.TRUE)));
@@ -172,7 +174,7 @@ final class ExceptionPlanner {
             new PlanNode.FirstRowMark(
                 input.root(),
                 input.getIndexes(keys),
-                input.getIndexes(List.copyOf(Expressions.getColumns(criteria.partitionKeys()))),
+                input.getIndexes(List.copyOf(Expressions.getColumns(Lists.concat(criteria.partitionKeys(), shuffledKeys)))),
                 Fragment.getIndex(criteria.survivorOrder(), input.columns()),
                 Fragment.getIndex(rowId, input.columns()),
                 Fragment.getTypes(columns)),

@@ -126,7 +126,7 @@ final class ScanPlanner {
     }
     ColumnReference duplicateId = context.registry().createAlias(rowId);
     Fragment found =
-        new ExceptionPlanner(context, node).findExceptions(duplicateId, speculation != null);
+        new ExceptionPlanner(context, node).findExceptions(duplicateId, speculation);
     Fragment stored =
         shuffleByRowId(context, found, rowId, getScan(rowId), context.estimateSize(node));
     exceptionsByRowId.put(

@@ -1,5 +1,11 @@
 package io.lineal.testing.sql;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.lineal.core.Serialization;
+import java.util.Set;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -101,6 +107,33 @@ class DistinctSpeculationTest {
 
     assertThat(plan.stages().stream().anyMatch(stage -> stage.root().containsSpeculation()))
         .isEqualTo(speculates);
+  }
+
+  /** The plan's digest is cut to one bit, and only unshuffled narrow columns tell the rows apart. */
+  @ParameterizedTest
+  @ValueSource(strings = {"id, ts", "id + ts AS total"})
+  void collisionOfTheShortDigestOnlyRefutesTheSpeculation(String columns) throws IOException {
+    warehouse.runJob("INSERT OVERWRITE clicks SELECT id, ts, k, repeat('x', 99) FROM clicks, range(2) r(copy)");
+    JobPlan plan =
+        PlanRunner.planQuery(
+            "SELECT * FROM (SELECT DISTINCT %s, k, url FROM clicks) u LEFT JOIN (SELECT 3 k, 1 n) USING (k)".formatted(columns),
+            PlanRunner.createCatalog(directory.resolve("warehouse")),
+            Map.of("scan.late_materialization", "exceptions", "distinct.speculation", "always"));
+    JsonNode tree = Serialization.JSON.valueToTree(plan);
+    assertThat(shortenDigests(tree)).isOne();
+
+    List<List<Object>> rows = PlanRunner.runPlan(Serialization.JSON.treeToValue(tree, JobPlan.class), directory);
+
+    assertThat(rows).hasSize(20_000);
+    assertThat(Set.copyOf(rows)).hasSize(20_000);
+  }
+
+  private static int shortenDigests(JsonNode node) {
+    if (node.path("function").asText().equals("shiftrightunsigned")) {
+      ((ObjectNode) node.get("arguments").get(1)).put("value", "63");
+      return 1;
+    }
+    return node.valueStream().mapToInt(DistinctSpeculationTest::shortenDigests).sum();
   }
 
   @Test
