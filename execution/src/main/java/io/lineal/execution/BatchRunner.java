@@ -1,12 +1,14 @@
 package io.lineal.execution;
 
 import io.lineal.core.column.FloatNormalizer;
+import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.task.BatchContext;
 import io.lineal.core.task.PageSink;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
+import io.lineal.execution.fusion.TaskGroups;
 import io.lineal.execution.key.FingerprintHasher;
 import io.lineal.execution.output.Partitioner;
 import io.lineal.execution.output.PrefixBuckets;
@@ -15,6 +17,7 @@ import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.Operator;
 import io.lineal.execution.runtime.PageSource;
+import java.util.Arrays;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +29,21 @@ final class BatchRunner {
   private final PageSink sink;
   private final @Nullable Partitioner partitioner;
   private final boolean isStoreLimiting;
+
+  /** Null if the operators run once per task. */
+  private final @Nullable TaskGroups groups;
+
+  private final int groupSize;
   private int[] partitions = new int[0];
 
   BatchRunner(
       BatchContext context,
       BatchResources resources,
       OperatorFactory factory,
-      @Nullable Partitioner partitioner) {
+      @Nullable Partitioner partitioner,
+      @Nullable TaskGroups groups) {
+    this.groups = groups;
+    groupSize = groups == null ? 1 : groups.size();
     this.resources = resources;
     this.factory = factory;
     this.partitioner = partitioner;
@@ -47,14 +58,15 @@ final class BatchRunner {
    * @param clustersRows whether the sink writes files, whose rows may have any order
    */
   TaskResults runTasks(PlanNode root, FingerprintHasher hasher, boolean clustersRows) {
-    Operator operator = normalizeNans(factory.createOperator(root), root);
+    Operator operator = createFingerprintedOperator(root);
     PrefixBuckets buckets = clustersRows ? createBuckets(root) : null;
     TaskFingerprints fingerprints = new TaskFingerprints(hasher, tasks, 0);
-    for (int taskIndex = tasks.start(); taskIndex < tasks.end(); taskIndex++) {
+    for (int taskIndex = tasks.start(); taskIndex < tasks.end(); taskIndex += groupSize) {
       PageSource pages = openTask(operator, taskIndex);
-      for (Page page = pages.nextPage(); page != null; page = pages.nextPage()) {
+      for (Page rows = pages.nextPage(); rows != null; rows = pages.nextPage()) {
+        Page page = removeTaskColumn(rows);
         int[] pagePartitions = assignPartitions(taskIndex, page);
-        fingerprints.addPage(taskIndex, page, pagePartitions);
+        addFingerprints(fingerprints, taskIndex, rows, pagePartitions);
         if (buckets == null) {
           sink.addPage(page, pagePartitions);
         } else {
@@ -79,21 +91,23 @@ final class BatchRunner {
   TaskResults runPartialTasks(PlanNode root, FingerprintHasher hasher, boolean mergeTasks) {
     long seed = partitioner == null ? 0 : partitioner.getConfigurationHash();
     TaskFingerprints fingerprints = new TaskFingerprints(hasher, tasks, seed);
-    Operator input = normalizeNans(factory.createInput(root), root.getInputs().getFirst());
+    Operator input = createFingerprintedOperator(root.getInputs().getFirst());
     IntFunction<PageSource> openFingerprinted =
         taskIndex ->
             openTask(input, taskIndex)
                 .transformPages(
                     page -> {
-                      fingerprints.addPage(taskIndex, page, null);
-                      return page;
+                      addFingerprints(fingerprints, taskIndex, page, null);
+                      return removeTaskColumn(page);
                     });
     int tasksPerRun = mergeTasks ? tasks.getTaskCount() : 1;
     Operator partial =
         factory.createPartial(
             root,
             firstTask ->
-                PageSource.concatenate(tasksPerRun, i -> openFingerprinted.apply(firstTask + i)));
+                PageSource.concatenate(
+                    Math.ceilDiv(tasksPerRun, groupSize),
+                    i -> openFingerprinted.apply(firstTask + i * groupSize)));
     for (int taskIndex = tasks.start(); taskIndex < tasks.end(); taskIndex += tasksPerRun) {
       PageSource pages = partial.openTask(taskIndex);
       for (Page page = pages.nextPage(); page != null; page = pages.nextPage()) {
@@ -108,9 +122,27 @@ final class BatchRunner {
    * Java does not specify the bits of a computed NaN, and sorts treat all NaNs as one value. So
    * only the canonical NaN reaches a fingerprint, another stage or a file.
    */
-  private static Operator normalizeNans(Operator operator, PlanNode node) {
+  private Operator createFingerprintedOperator(PlanNode original) {
+    PlanNode node = groups == null ? original : groups.plan().getRoot();
+    Operator operator = factory.createOperator(node);
     FloatNormalizer normalizer = FloatNormalizer.createForNans(node.outputTypes());
     return taskIndex -> operator.openTask(taskIndex).transformPages(normalizer::normalizePage);
+  }
+
+  private Page removeTaskColumn(Page page) {
+    return groups == null
+        ? page
+        : new Page(page.rowCount(), Arrays.copyOf(page.columns(), page.columns().length - 1));
+  }
+
+  private void addFingerprints(
+      TaskFingerprints fingerprints, int taskIndex, Page page, int @Nullable [] pagePartitions) {
+    if (groups == null) {
+      fingerprints.addPage(taskIndex, page, pagePartitions);
+    } else {
+      LongColumn taskIndexes = (LongColumn) page.getColumn(page.columns().length - 1).flatten();
+      fingerprints.addRows(taskIndexes.values(), removeTaskColumn(page), pagePartitions);
+    }
   }
 
   /** Without memory, the buckets cluster each page alone. */
@@ -123,7 +155,9 @@ final class BatchRunner {
   }
 
   private PageSource openTask(Operator operator, int taskIndex) {
-    sink.beginTask();
+    for (int i = 0; i < Math.min(groupSize, tasks.end() - taskIndex); i++) {
+      sink.beginTask();
+    }
     resources.checkCancelled();
     resources.deleteSpillFiles();
     resources.setTaskIndex(taskIndex);

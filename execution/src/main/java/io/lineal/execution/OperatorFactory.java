@@ -7,6 +7,7 @@ import io.lineal.execution.aggregate.AggregateOperator;
 import io.lineal.execution.aggregate.AggregateTable;
 import io.lineal.execution.aggregate.DistinctOperator;
 import io.lineal.execution.aggregate.FirstRowMarkOperator;
+import io.lineal.execution.fusion.TaskGroups;
 import io.lineal.execution.join.BroadcastTables;
 import io.lineal.execution.join.JoinOperator;
 import io.lineal.execution.join.RowLookupOperator;
@@ -58,6 +59,7 @@ final class OperatorFactory {
   private final BroadcastTables broadcastTables;
   private final BypassPolicy bypassPolicy;
   private final TransientColumns transientColumns;
+  private final @Nullable TaskGroups groups;
   private final ScanPruning scanPruning = new ScanPruning();
   private final Deque<TaskBuffer> enclosingBuffers = new ArrayDeque<>();
 
@@ -73,7 +75,9 @@ final class OperatorFactory {
       int taskCount,
       BroadcastTables broadcastTables,
       BypassPolicy bypassPolicy,
-      TransientColumns transientColumns) {
+      TransientColumns transientColumns,
+      @Nullable TaskGroups groups) {
+    this.groups = groups;
     this.transientColumns = transientColumns;
     this.resources = resources;
     this.python = python;
@@ -209,7 +213,10 @@ final class OperatorFactory {
   }
 
   private Operator createShuffleRead(PlanNode.ShuffleRead node) {
-    Operator input = resources.createLeaf(context -> context.openShuffle(node));
+    Operator input =
+        resources.createLeaf(
+            context ->
+                groups == null ? context.openShuffle(node) : groups.openShuffle(context, node));
     return subpartitionScope == null
         ? input
         : subpartitionScope.leafFactory().createLeaf(node, input);

@@ -10,6 +10,8 @@ import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.task.BatchContext;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskResults;
+import io.lineal.execution.fusion.FusedPlan;
+import io.lineal.execution.fusion.TaskGroups;
 import io.lineal.execution.join.BroadcastTables;
 import io.lineal.execution.key.FingerprintHasher;
 import io.lineal.execution.key.RowHasher;
@@ -42,6 +44,7 @@ public final class StageExecutor implements AutoCloseable {
   private final @Nullable Partitioning partitioning;
   private final boolean fingerprintsInput;
   private final BroadcastTables broadcastTables;
+  private final @Nullable FusedPlan fusedPlan;
   private final BypassPolicy bypassPolicy = new BypassPolicy();
   private final SharedValue<RangeBounds> rangeBounds = new SharedValue<>();
   private final SharedValue<FrequentKeys> frequentKeys = new SharedValue<>();
@@ -61,6 +64,11 @@ public final class StageExecutor implements AutoCloseable {
         OperatorFactory.isPartial(stage.root())
             && !(partitioning instanceof Partitioning.RoundRobin);
     broadcastTables = new BroadcastTables(broadcastBudget);
+    fusedPlan =
+        isPartitionedByValue()
+                || (partitioning instanceof Partitioning.ByRowId && !fingerprintsInput)
+            ? FusedPlan.createPlan(getFingerprintedNode(), broadcastTables)
+            : null;
   }
 
   /**
@@ -79,6 +87,7 @@ public final class StageExecutor implements AutoCloseable {
     try (python;
         BatchResources resources = new BatchResources(context, functions, environment)) {
       FingerprintHasher hasher = createFingerprintHasher();
+      TaskGroups groups = fusedPlan == null ? null : TaskGroups.createGroups(fusedPlan, context);
       BatchRunner runner =
           new BatchRunner(
               context,
@@ -89,8 +98,8 @@ public final class StageExecutor implements AutoCloseable {
                   stage.taskCount(),
                   broadcastTables,
                   bypassPolicy,
-                  new TransientColumns(stage.root(), context.getSink().retainsPages())),
-              createPartitioner(resources, hasher));
+new TransientColumns(stage.root(), context.getSink().retainsPages()), groups),
+createPartitioner(resources, hasher), groups);
       TaskResults results = runTasks(runner, hasher, context);
       python.finishCalls();
       return results;
@@ -106,11 +115,7 @@ public final class StageExecutor implements AutoCloseable {
               && !context.getSink().retainsPages()
               && PrefixClustering.appliesTo(stage.root(), id -> job.getStage(id).output()));
     }
-    boolean mergeTasks =
-        partitioning instanceof Partitioning.Hash
-            || partitioning instanceof Partitioning.LaterHash
-            || partitioning instanceof Partitioning.KeyRange;
-    return runner.runPartialTasks(stage.root(), hasher, mergeTasks);
+    return runner.runPartialTasks(stage.root(), hasher, isPartitionedByValue());
   }
 
   /** Releases the broadcast hash tables. */
@@ -119,12 +124,23 @@ public final class StageExecutor implements AutoCloseable {
     broadcastTables.close();
   }
 
+  /** Returns whether a row's partition is independent of its task. */
+  private boolean isPartitionedByValue() {
+    return partitioning instanceof Partitioning.Hash
+        || partitioning instanceof Partitioning.LaterHash
+        || partitioning instanceof Partitioning.KeyRange;
+  }
+
+  private PlanNode getFingerprintedNode() {
+    return fingerprintsInput ? stage.root().getInputs().getFirst() : stage.root();
+  }
+
   private FingerprintHasher createFingerprintHasher() {
     // A table's files are durable, so they are never recomputed and compared.
     if (stage.output() instanceof StageOutput.TableWrite) {
       return new FingerprintHasher(List.of());
     }
-    PlanNode fingerprinted = fingerprintsInput ? stage.root().getInputs().getFirst() : stage.root();
+    PlanNode fingerprinted = getFingerprintedNode();
     return stage.determinism() == Determinism.DETERMINISTIC
         ? new FingerprintHasher(fingerprinted.outputTypes())
         : FingerprintHasher.createUnrepeatable(fingerprinted.outputTypes());

@@ -104,6 +104,13 @@ class RelayTest {
   }
 
   @Test
+  void aGroupOfTasksCanSpanTwoRows() {
+    startRelays(ROWS);
+
+    checkGroups(BOTH_ROWS, COLUMNS);
+  }
+
+  @Test
   void anOwnerPrefetchesThroughItsRow() throws InterruptedException {
     startRelays(ROWS);
     checkRows(BOTH_ROWS, COLUMNS);
@@ -191,6 +198,15 @@ class RelayTest {
       for (int partition = partitions.start(); partition < partitions.end(); partition++) {
         assertThat(fixture.readRows(input, partition, columns)).isEqualTo(expected.get(partition));
       }
+    }
+  }
+
+  private void checkGroups(TaskRange partitions, List<Integer> columns) {
+    Map<Integer, Map<List<Object>, Integer>> expected = fixture.getExpectedRowsByPartition(columns);
+    expected.keySet().removeIf(task -> task < partitions.start() || task >= partitions.end());
+    try (ShuffleInput input =
+        fixture.openInput(nodes.getLast(), ALL_TASKS, partitions, columns, prefetches.getLast())) {
+      assertThat(fixture.readGroups(input, partitions, 7, columns)).isEqualTo(expected);
     }
   }
 }

@@ -1,6 +1,9 @@
 package io.lineal.shuffle;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lineal.core.column.JavaValues;
+import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
@@ -162,6 +165,27 @@ final class ShuffleFixture implements AutoCloseable {
     for (Page page = input.readPage(task); page != null; page = input.readPage(task)) {
       for (int row = 0; row < page.rowCount(); row++) {
         counts.merge(getValues(selectedTypes, page, row), 1, Integer::sum);
+      }
+    }
+    return counts;
+  }
+
+  /** Reads {@code tasks} in groups, and returns how often each row occurs in each of them. */
+  Map<Integer, Map<List<Object>, Integer>> readGroups(
+      ShuffleInput input, TaskRange tasks, int groupSize, List<Integer> columns) {
+    List<DataType> selectedTypes = selectValues(types, columns);
+    Map<Integer, Map<List<Object>, Integer>> counts = new HashMap<>();
+    for (int start = tasks.start(); start < tasks.end(); start += groupSize) {
+      TaskRange group = new TaskRange(start, Math.min(start + groupSize, tasks.end()));
+      for (Page page = input.readTasks(group); page != null; page = input.readTasks(group)) {
+        long[] partitions = ((LongColumn) page.getColumn(columns.size())).values();
+        for (int row = 0; row < page.rowCount(); row++) {
+          int task = (int) partitions[row];
+          assertThat(group.contains(new TaskRange(task, task + 1))).isTrue();
+          counts
+              .computeIfAbsent(task, _ -> new HashMap<>())
+              .merge(getValues(selectedTypes, page, row), 1, Integer::sum);
+        }
       }
     }
     return counts;

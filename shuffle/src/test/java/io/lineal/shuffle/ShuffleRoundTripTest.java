@@ -416,7 +416,16 @@ class ShuffleRoundTripTest {
       try (ShuffleInput input =
           fixture.openInput(
               reader, fixture.segmentList.getAllTasks(), new TaskRange(start, end), columns)) {
-        for (int task = start; task < end; task++) {
+        int groupedEnd = random.nextInt(start, end + 1);
+        var grouped =
+            fixture.readGroups(
+                input, new TaskRange(start, groupedEnd), 1 + random.nextInt(40), columns);
+        for (int task = start; task < groupedEnd; task++) {
+          assertThat(Objects.equals(grouped.get(task), expected.get(task)))
+              .as("rows of grouped partition %d", task)
+              .isTrue();
+        }
+        for (int task = groupedEnd; task < end; task++) {
           switch (random.nextInt(10)) {
             case 0 -> {}
             case 1 -> input.readPage(task);

@@ -15,6 +15,7 @@ import io.lineal.core.task.BatchContext;
 import io.lineal.core.task.Cancellation;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.PageSink;
+import io.lineal.core.task.ShuffleSize;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
@@ -292,6 +293,11 @@ final class BatchExecution {
     @Override
     public TaskInput openShuffle(PlanNode.ShuffleRead read) {
       return inputs.openShuffle(read);
+    }
+
+    @Override
+    public @Nullable ShuffleSize awaitShuffleSize() {
+      return inputs.awaitShuffleSize();
     }
 
     @Override

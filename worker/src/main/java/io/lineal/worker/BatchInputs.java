@@ -12,6 +12,7 @@ import io.lineal.core.plan.PlanScans;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.task.MalformedCounts;
+import io.lineal.core.task.ShuffleSize;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
@@ -102,6 +103,13 @@ final class BatchInputs implements AutoCloseable {
   TaskInput openShuffle(PlanNode.ShuffleRead read) {
     ExchangeSource input = prefetched.remove(read);
     return new CountingInput(input != null ? input : startShuffleRead(read));
+  }
+
+  @Nullable ShuffleSize awaitShuffleSize() {
+    return prefetched.values().stream()
+        .map(ExchangeSource::awaitSize)
+        .reduce(ShuffleSize::add)
+        .orElse(null);
   }
 
   TaskInput openBroadcast(PlanNode.BroadcastRead read) {
@@ -229,7 +237,16 @@ final class BatchInputs implements AutoCloseable {
     @Override
     public @Nullable Page readPage(int taskIndex) {
       cancellationCheck.run();
-      Page page = input.readPage(taskIndex);
+      return countRows(input.readPage(taskIndex));
+    }
+
+    @Override
+    public @Nullable Page readTasks(TaskRange tasks) {
+      cancellationCheck.run();
+      return countRows(input.readTasks(tasks));
+    }
+
+    private @Nullable Page countRows(@Nullable Page page) {
       rowCount.lazySet(rowCount.getPlain() + (page == null ? 0 : page.rowCount()));
       return page;
     }

@@ -152,8 +152,10 @@ public sealed interface PlanNode {
   /**
    * Appends a BIGINT: among the rows with equal keys, the id of the least by order and then id.
    *
-   * @param keyColumns alone decide which rows may have a duplicate, so they should be cheap and selective
-   * @param dependentColumns further keys that rarely tell those rows apart, like the source of a digest
+   * @param keyColumns alone decide which rows may have a duplicate, so they should be cheap and
+   *     selective
+   * @param dependentColumns further keys that rarely tell those rows apart, like the source of a
+   *     digest
    */
   record FirstRowMark(
       PlanNode input,

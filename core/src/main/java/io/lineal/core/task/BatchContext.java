@@ -3,6 +3,7 @@ package io.lineal.core.task;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.table.TableScan;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** What a worker supplies to the operators of one batch, which runs on one thread. */
 public interface BatchContext {
@@ -25,6 +26,14 @@ public interface BatchContext {
   TaskInput openScan(TableScan scan);
 
   TaskInput openShuffle(PlanNode.ShuffleRead read);
+
+  /**
+   * Waits for all shuffle inputs, none of which may be open, and returns their total size. Returns
+   * null if they do not support {@link TaskInput#readTasks}.
+   */
+  default @Nullable ShuffleSize awaitShuffleSize() {
+    return null;
+  }
 
   /** Returns all rows of the producer as task 0. */
   TaskInput openBroadcast(PlanNode.BroadcastRead read);

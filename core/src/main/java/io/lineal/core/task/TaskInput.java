@@ -15,6 +15,14 @@ public interface TaskInput extends AutoCloseable {
   @Nullable Page readPage(int taskIndex);
 
   /**
+   * Like {@link #readPage} for several partitions of a shuffle, whose rows come in any order. A
+   * further BIGINT column has each row's task.
+   */
+  default @Nullable Page readTasks(TaskRange tasks) {
+    throw new UnsupportedOperationException("Only a shuffle input can read several tasks at once");
+  }
+
+  /**
    * Lets a scan skip rows for which {@code predicate}, an expression over the table's schema, is
    * not true. Called before the first page. It changes neither a row's task nor its id.
    */

@@ -1,6 +1,5 @@
 package io.lineal.execution.aggregate;
 
-import java.util.stream.Stream;
 import io.lineal.core.Heap;
 import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.LongColumn;
@@ -22,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Evaluates a {@link PlanNode.FirstRowMark}. It holds the input pages until it has seen all ids,
@@ -37,7 +37,7 @@ public final class FirstRowMarkOperator implements Operator {
   private final Operator input;
   private final PlanNode.FirstRowMark node;
   private final List<Integer> allKeyColumns;
- private final List<DataType> keyTypes;
+  private final List<DataType> keyTypes;
   private final KeyLookup lookup;
   private final MemoryReservation reservation;
   private KeyTable table;
@@ -53,13 +53,16 @@ public final class FirstRowMarkOperator implements Operator {
     this.resources = resources;
     this.input = input;
     this.node = node;
-    allKeyColumns = Stream.concat(node.keyColumns().stream(), node.dependentColumns().stream()).distinct().toList();
+    allKeyColumns =
+        Stream.concat(node.keyColumns().stream(), node.dependentColumns().stream())
+            .distinct()
+            .toList();
     keyTypes = Columns.selectTypes(node.input().outputTypes(), allKeyColumns);
     lookup = new KeyLookup(keyTypes);
     reservation = resources.createReservation();
     table = new KeyTable(keyTypes);
- filter = createFilter();
-}
+    filter = createFilter();
+  }
 
   @Override
   public PageSource openTask(int taskIndex) {

@@ -33,6 +33,11 @@ public final class BroadcastTables implements AutoCloseable {
     return getEntry(node).getValue(() -> buildTable(node, openBuild.get())).orElse(null);
   }
 
+  /** Makes {@code equivalent}, which builds the same table, use that of {@code node}. */
+  public synchronized void shareTable(PlanNode.Join node, PlanNode.Join equivalent) {
+    tables.put(equivalent, getEntry(node));
+  }
+
   @Override
   public synchronized void close() {
     isClosed = true;

@@ -35,19 +35,33 @@ public final class TaskFingerprints {
    * @param partitions null if the rows have none, or if their values and the seed determine it
    */
   public void addPage(int taskIndex, Page page, int @Nullable [] partitions) {
-    long[] hashes = hasher.hashRows(page);
-    int rowCount = page.rowCount();
-    if (partitions != null) {
-      for (int i = 0; i < rowCount; i++) {
-        hashes[i] = Hashes.combine(hashes[i], partitions[i]);
-      }
-    }
+    long[] hashes = hashRows(page, partitions);
     long sum = 0;
-    for (int i = 0; i < rowCount; i++) {
+    for (int i = 0; i < page.rowCount(); i++) {
       sum += Hashes.mix(hashes[i] ^ seed);
     }
     fingerprints[taskIndex - firstTask] += sum;
-    rowCounts[taskIndex - firstTask] += rowCount;
+    rowCounts[taskIndex - firstTask] += page.rowCount();
+  }
+
+  /** Like {@link #addPage}, with a task index for each row. */
+  public void addRows(long[] taskIndexes, Page page, int @Nullable [] partitions) {
+    long[] hashes = hashRows(page, partitions);
+    for (int i = 0; i < page.rowCount(); i++) {
+      int task = (int) taskIndexes[i] - firstTask;
+      fingerprints[task] += Hashes.mix(hashes[i] ^ seed);
+      rowCounts[task]++;
+    }
+  }
+
+  private long[] hashRows(Page page, int @Nullable [] partitions) {
+    long[] hashes = hasher.hashRows(page);
+    if (partitions != null) {
+      for (int i = 0; i < page.rowCount(); i++) {
+        hashes[i] = Hashes.combine(hashes[i], partitions[i]);
+      }
+    }
+    return hashes;
   }
 
   public TaskResults getResults(HashSum duplicateSum) {

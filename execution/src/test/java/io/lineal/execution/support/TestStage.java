@@ -2,7 +2,9 @@ package io.lineal.execution.support;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.JavaValues;
+import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.JobPlan;
@@ -15,6 +17,7 @@ import io.lineal.core.table.TableScan;
 import io.lineal.core.task.BatchContext;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.PageSink;
+import io.lineal.core.task.ShuffleSize;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
@@ -48,6 +51,8 @@ public final class TestStage {
   private final AtomicInteger pageReadCount = new AtomicInteger();
   private long budgetBytes = UNLIMITED_BYTES;
   private int taskCount = 1;
+  private long taskBytes;
+  private int fusedPageCount;
   private Partitioning partitioning;
   private Determinism determinism = Determinism.DETERMINISTIC;
   private boolean writesFiles;
@@ -96,6 +101,16 @@ public final class TestStage {
   public TestStage setCancellationCheck(Runnable check) {
     onCancellationCheck = check;
     return this;
+  }
+
+  /** Reports this size of each task's shuffle input, so that small tasks are fused. */
+  public TestStage setTaskBytes(long byteCount) {
+    taskBytes = byteCount;
+    return this;
+  }
+
+  public int getFusedPageCount() {
+    return fusedPageCount;
   }
 
   public int getBroadcastOpenCount() {
@@ -235,6 +250,11 @@ public final class TestStage {
     }
 
     @Override
+    public ShuffleSize awaitShuffleSize() {
+      return taskBytes == 0 ? null : new ShuffleSize(taskBytes * tasks.getTaskCount(), 1);
+    }
+
+    @Override
     public TaskInput openBroadcast(PlanNode.BroadcastRead read) {
       broadcastOpenCount.incrementAndGet();
       return openInput(read.stageId());
@@ -290,6 +310,21 @@ public final class TestStage {
           }
           pageReadCount.incrementAndGet();
           return iterators.get(taskIndex).next();
+        }
+
+        /** The tasks take turns. */
+        @Override
+        public Page readTasks(TaskRange group) {
+          for (int i = 0; i < group.getTaskCount(); i++) {
+            int task = group.start() + (fusedPageCount + i) % group.getTaskCount();
+            Page page = readPage(task);
+            if (page != null) {
+              fusedPageCount++;
+              return page.appendColumns(
+                  new ConstantColumn(page.rowCount(), new LongColumn(1, new long[] {task}, null)));
+            }
+          }
+          return null;
         }
 
         @Override

@@ -108,7 +108,11 @@ final class OperatorFormatter {
       case PlanNode.RowLookup node -> "RowLookup by $" + node.rowIdColumn();
       case PlanNode.ExceptionMerge node -> "ExceptionMerge by $" + node.rowIdColumn();
       case PlanNode.FirstRowMark node ->
-          "FirstRowMark by %s and %s order $%d".formatted(formatColumns(node.keyColumns()), formatColumns(node.dependentColumns()), node.orderColumn());
+          "FirstRowMark by %s and %s order $%d"
+              .formatted(
+                  formatColumns(node.keyColumns()),
+                  formatColumns(node.dependentColumns()),
+                  node.orderColumn());
       case PlanNode.Speculation _ ->
           "Speculation: the first input, or the second once that is refuted";
       case PlanNode.DuplicateCheck _ -> "DuplicateCheck";

@@ -1,6 +1,5 @@
 package io.lineal.planner.stage;
 
-import java.util.function.Function;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PlanNode;
@@ -16,6 +15,7 @@ import io.lineal.planner.statistics.Estimate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param omittedColumns of the scan in {@code rows}
  */
-record DistinctSpeculation(TableRows rows, List<ColumnReference> omittedColumns, ShortDigest digest) {
+record DistinctSpeculation(
+    TableRows rows, List<ColumnReference> omittedColumns, ShortDigest digest) {
   /** A UUID has 36 bytes, and is likely to be what tells rows apart. */
   private static final int MIN_OMITTED_WIDTH = 64;
 
@@ -90,21 +91,32 @@ record DistinctSpeculation(TableRows rows, List<ColumnReference> omittedColumns,
   /** Returns {@code keys}, the input of the shuffle, with a short digest in the first attempt. */
   Fragment shortenDigest(Fragment keys) {
     PlanNode exact = selectScan(keys.root(), PlanNode.Speculation::exact);
-    PlanNode optimistic = digest.shortenWords(selectScan(keys.root(), PlanNode.Speculation::optimistic), keys.columns());
-    return keys.withRoot(new PlanNode.Speculation(optimistic, exact, exact.outputTypes()), keys.columns());
+    PlanNode optimistic =
+        digest.shortenWords(
+            selectScan(keys.root(), PlanNode.Speculation::optimistic), keys.columns());
+    return keys.withRoot(
+        new PlanNode.Speculation(optimistic, exact, exact.outputTypes()), keys.columns());
   }
 
-  /** Returns the values, over the columns of the first scan, in which two merged rows can differ. */
+  /**
+   * Returns the values, over the columns of the first scan, in which two merged rows can differ.
+   */
   List<Expression> listUncomparedValues() {
-    return Lists.removeDuplicates(Lists.concat(omittedColumns, Lists.map(digest.hiddenKeys(), rows::expandColumns)));
+    return Lists.removeDuplicates(
+        Lists.concat(omittedColumns, Lists.map(digest.hiddenKeys(), rows::expandColumns)));
   }
 
   /** The scan of a very long chain of operators is in an earlier stage. */
-  private static PlanNode selectScan(PlanNode plan, Function<PlanNode.Speculation, PlanNode> selector) {
+  private static PlanNode selectScan(
+      PlanNode plan, Function<PlanNode.Speculation, PlanNode> selector) {
     return switch (plan) {
       case PlanNode.Speculation node -> selector.apply(node);
-      case PlanNode.Filter node -> new PlanNode.Filter(selectScan(node.input(), selector), node.predicate(), node.outputTypes());
-      case PlanNode.Project node -> new PlanNode.Project(selectScan(node.input(), selector), node.expressions(), node.outputTypes());
+      case PlanNode.Filter node ->
+          new PlanNode.Filter(
+              selectScan(node.input(), selector), node.predicate(), node.outputTypes());
+      case PlanNode.Project node ->
+          new PlanNode.Project(
+              selectScan(node.input(), selector), node.expressions(), node.outputTypes());
       default -> plan;
     };
   }
@@ -113,7 +125,8 @@ record DistinctSpeculation(TableRows rows, List<ColumnReference> omittedColumns,
   PlanNode addCheck(Scan second, PlanNode input, PlanNode pairs) {
     List<Expression> values =
         Lists.map(
-            listUncomparedValues(), value -> Fragment.bindExpression(rows.bindToScan(value, second), second.columns()));
+            listUncomparedValues(),
+            value -> Fragment.bindExpression(rows.bindToScan(value, second), second.columns()));
     return new PlanNode.DuplicateCheck(
         input, pairs, Expressions.createDigest(values), input.outputTypes());
   }

@@ -50,12 +50,16 @@ final class ExceptionPlanner {
    * Returns the exceptions, in which {@code duplicateId} is NULL, and the dropped duplicates, in
    * which it is their row id.
    *
-   * @param speculation if not null, each dropped duplicate is emitted again, under its survivor's id
+   * @param speculation if not null, each dropped duplicate is emitted again, under its survivor's
+   *     id
    */
   Fragment findExceptions(ColumnReference duplicateId, @Nullable DistinctSpeculation speculation) {
     Fragment keys = context.planInput(node.input(), List.of());
-    Fragment rows = speculation == null ? markSurvivors(shuffleKeys(keys), List.of())
-       : markSurvivors(shuffleKeys(speculation.shortenDigest(keys)), speculation.digest().shuffledKeys());
+    Fragment rows =
+        speculation == null
+            ? markSurvivors(shuffleKeys(keys), List.of())
+            : markSurvivors(
+                shuffleKeys(speculation.shortenDigest(keys)), speculation.digest().shuffledKeys());
     for (Expression condition : criteria.conditions()) {
       addMark(Expressions.createPredicate("<=>", condition, Expressions.TRUE), List.of(condition));
     }
@@ -174,7 +178,10 @@ final class ExceptionPlanner {
             new PlanNode.FirstRowMark(
                 input.root(),
                 input.getIndexes(keys),
-                input.getIndexes(List.copyOf(Expressions.getColumns(Lists.concat(criteria.partitionKeys(), shuffledKeys)))),
+                input.getIndexes(
+                    List.copyOf(
+                        Expressions.getColumns(
+                            Lists.concat(criteria.partitionKeys(), shuffledKeys)))),
                 Fragment.getIndex(criteria.survivorOrder(), input.columns()),
                 Fragment.getIndex(rowId, input.columns()),
                 Fragment.getTypes(columns)),

@@ -1,17 +1,17 @@
 package io.lineal.planner.stage;
 
-import java.util.ArrayList;
-import io.lineal.core.type.DataType;
-import io.lineal.planner.statistics.Estimate;
-import io.lineal.planner.logical.ExceptionCriteria;
 import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.type.DataType;
+import io.lineal.planner.logical.ExceptionCriteria;
 import io.lineal.planner.logical.Expressions;
-import java.util.List;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
-import io.lineal.core.plan.PlanNode;
+import io.lineal.planner.statistics.Estimate;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
-import io.lineal.core.plan.Expression.ColumnReference;
 
 /**
  * The digest of a deduplication whose result a lookup verifies. The keys that are shuffled anyway
@@ -22,7 +22,11 @@ import io.lineal.core.plan.Expression.ColumnReference;
  * @param shuffledKeys the digested keys that the shuffle has too
  * @param hiddenKeys the other digested keys, which the lookup must compare
  */
-record ShortDigest(List<ColumnReference> words, List<ColumnReference> shuffledKeys, List<ColumnReference> hiddenKeys, int bitCount) {
+record ShortDigest(
+    List<ColumnReference> words,
+    List<ColumnReference> shuffledKeys,
+    List<ColumnReference> hiddenKeys,
+    int bitCount) {
   /** A collision restarts one job in 2^16, if the estimated number of pairs is right. */
   private static final int SAFETY_BITS = 16;
 
@@ -31,13 +35,15 @@ record ShortDigest(List<ColumnReference> words, List<ColumnReference> shuffledKe
 
   static ShortDigest create(LogicalNode.Exceptions node, Estimate table) {
     ExceptionCriteria criteria = node.criteria();
-    List<ColumnReference> digested = Lists.filter(criteria.speculableKeys(), key -> !criteria.duplicateKeys().contains(key));
+    List<ColumnReference> digested =
+        Lists.filter(criteria.speculableKeys(), key -> !criteria.duplicateKeys().contains(key));
     List<ColumnReference> shuffled = Lists.filter(digested, node.input().getColumns()::contains);
     // One value of a partition key can have most rows, so those keys are not counted.
     Set<ColumnReference> partitionColumns = Expressions.getColumns(criteria.partitionKeys());
     double valueCount = 1;
     for (ColumnReference key : shuffled) {
-      if (!partitionColumns.contains(key) && criteria.rows().expandColumns(key) instanceof ColumnReference column) {
+      if (!partitionColumns.contains(key)
+          && criteria.rows().expandColumns(key) instanceof ColumnReference column) {
         valueCount *= Math.max(1, table.getColumn(column).domainSize());
       }
     }
@@ -57,15 +63,23 @@ record ShortDigest(List<ColumnReference> words, List<ColumnReference> shuffledKe
     PlanNode.Project project =
         root instanceof PlanNode.Project existing
             ? existing
-            : new PlanNode.Project(root, Lists.map(columns, column -> Fragment.bindExpression(column, columns)), root.outputTypes());
+            : new PlanNode.Project(
+                root,
+                Lists.map(columns, column -> Fragment.bindExpression(column, columns)),
+                root.outputTypes());
     List<Expression> values = new ArrayList<>(project.expressions());
     for (int word = 0; word < words.size(); word++) {
       int index = Fragment.getIndex(words.get(word), columns);
       int wordBitCount = Math.min(bitCount - word * BITS_PER_WORD, BITS_PER_WORD);
-      values.set(index,
+      values.set(
+          index,
           wordBitCount <= 0
               ? Expressions.createBigint(0)
-              : Expressions.createCall("shiftrightunsigned", DataType.BIGINT, values.get(index), Expressions.createInt(Long.SIZE - wordBitCount)));
+              : Expressions.createCall(
+                  "shiftrightunsigned",
+                  DataType.BIGINT,
+                  values.get(index),
+                  Expressions.createInt(Long.SIZE - wordBitCount)));
     }
     return new PlanNode.Project(project.input(), values, root.outputTypes());
   }

@@ -2,7 +2,9 @@ package io.lineal.shuffle.api;
 
 import io.lineal.core.column.Page;
 import io.lineal.core.message.BatchProgress;
+import io.lineal.core.task.ShuffleSize;
 import io.lineal.core.task.TaskInput;
+import io.lineal.core.task.TaskRange;
 import io.lineal.shuffle.transport.fetch.ShuffleInput;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +29,16 @@ public final class ExchangeSource implements TaskInput {
   @Override
   public @Nullable Page readPage(int taskIndex) {
     return input.readPage(taskIndex);
+  }
+
+  @Override
+  public @Nullable Page readTasks(TaskRange tasks) {
+    return input.readTasks(tasks);
+  }
+
+  /** Waits like the first read. */
+  public ShuffleSize awaitSize() {
+    return input.awaitSize();
   }
 
   /** Bounds {@link #getRetainedBytes}. It must precede the first read. */

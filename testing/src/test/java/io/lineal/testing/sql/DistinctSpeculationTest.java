@@ -1,16 +1,13 @@
 package io.lineal.testing.sql;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.lineal.core.Serialization;
-import java.util.Set;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobStatus;
+import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
@@ -23,7 +20,9 @@ import io.lineal.testing.tables.LinealWarehouse;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.PartitionSpec;
@@ -33,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** DISTINCT gives the exact rows, whether or not the wide column tells some of them apart. */
 class DistinctSpeculationTest {
@@ -109,20 +109,25 @@ class DistinctSpeculationTest {
         .isEqualTo(speculates);
   }
 
-  /** The plan's digest is cut to one bit, and only unshuffled narrow columns tell the rows apart. */
+  /**
+   * The plan's digest is cut to one bit, and only unshuffled narrow columns tell the rows apart.
+   */
   @ParameterizedTest
   @ValueSource(strings = {"id, ts", "id + ts AS total"})
   void collisionOfTheShortDigestOnlyRefutesTheSpeculation(String columns) throws IOException {
-    warehouse.runJob("INSERT OVERWRITE clicks SELECT id, ts, k, repeat('x', 99) FROM clicks, range(2) r(copy)");
+    warehouse.runJob(
+        "INSERT OVERWRITE clicks SELECT id, ts, k, repeat('x', 99) FROM clicks, range(2) r(copy)");
     JobPlan plan =
         PlanRunner.planQuery(
-            "SELECT * FROM (SELECT DISTINCT %s, k, url FROM clicks) u LEFT JOIN (SELECT 3 k, 1 n) USING (k)".formatted(columns),
+            "SELECT * FROM (SELECT DISTINCT %s, k, url FROM clicks) u LEFT JOIN (SELECT 3 k, 1 n) USING (k)"
+                .formatted(columns),
             PlanRunner.createCatalog(directory.resolve("warehouse")),
             Map.of("scan.late_materialization", "exceptions", "distinct.speculation", "always"));
     JsonNode tree = Serialization.JSON.valueToTree(plan);
     assertThat(shortenDigests(tree)).isOne();
 
-    List<List<Object>> rows = PlanRunner.runPlan(Serialization.JSON.treeToValue(tree, JobPlan.class), directory);
+    List<List<Object>> rows =
+        PlanRunner.runPlan(Serialization.JSON.treeToValue(tree, JobPlan.class), directory);
 
     assertThat(rows).hasSize(20_000);
     assertThat(Set.copyOf(rows)).hasSize(20_000);

@@ -2,7 +2,9 @@ package io.lineal.testing.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.JavaValues;
+import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.JobPlan;
@@ -17,6 +19,7 @@ import io.lineal.core.task.BatchContext;
 import io.lineal.core.task.HashSum;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.PageSink;
+import io.lineal.core.task.ShuffleSize;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
@@ -259,6 +262,18 @@ final class PlanRunner {
       }
 
       @Override
+      public Page readTasks(TaskRange tasks) {
+        for (int task = tasks.start(); task < tasks.end(); task++) {
+          Page page = readPage(task);
+          if (page != null) {
+            return page.appendColumns(
+                new ConstantColumn(page.rowCount(), new LongColumn(1, new long[] {task}, null)));
+          }
+        }
+        return null;
+      }
+
+      @Override
       public void close() {}
     };
   }
@@ -345,6 +360,13 @@ final class PlanRunner {
                       .getOrDefault(read.stageId(), partitionsByStage.get(read.stageId()))
                       .get(task),
                   read.columns()));
+    }
+
+    /** The size makes a batch fuse none, a few or all of its tasks. */
+    @Override
+    public ShuffleSize awaitShuffleSize() {
+      long taskBytes = Math.min(memoryBytes / 16, 1 << 20) >> random.nextInt(7);
+      return new ShuffleSize(taskBytes * tasks.getTaskCount(), 256);
     }
 
     @Override

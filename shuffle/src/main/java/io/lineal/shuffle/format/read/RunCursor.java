@@ -4,11 +4,13 @@ import io.lineal.core.codec.ByteReader;
 import io.lineal.core.codec.Frames;
 import io.lineal.core.codec.PackedLongReader;
 import io.lineal.core.codec.Prefetcher;
+import io.lineal.core.column.Page;
 import io.lineal.shuffle.format.PageFrames;
 import io.lineal.shuffle.format.encoding.ColumnDecoder;
 import io.lineal.shuffle.format.memory.ByteRange;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A position in one slice: a page, an entry of its partition directory, and a row of that entry.
@@ -55,11 +57,6 @@ final class RunCursor {
     return partition;
   }
 
-  /** Returns the number of rows of the current partition that remain in the current page. */
-  int getAvailableRowCount() {
-    return availableRowCount;
-  }
-
   long getBytesPerRow() {
     return bytesPerRow;
   }
@@ -87,10 +84,32 @@ final class RunCursor {
     }
   }
 
-  /** Advances past rows that the decoders have read. */
-  void consumeRows(int rowCount) {
-    passedRowCount += rowCount;
-    availableRowCount -= rowCount;
+  /**
+   * Advances within the current page past rows before {@code endPartition}, for an output page that
+   * has {@code offset} rows so far, and returns their count. Once the decoders have read them,
+   * {@link #finishRows} must follow.
+   *
+   * @param rowPartitions receives the partition of each row, from {@code offset}
+   */
+  int takeRows(int endPartition, int offset, long @Nullable [] rowPartitions) {
+    int row = offset;
+    while (partition < endPartition && availableRowCount > 0 && row < Page.TARGET_ROW_COUNT) {
+      int count = Math.min(availableRowCount, Page.TARGET_ROW_COUNT - row);
+      for (int i = 0; rowPartitions != null && i < count; i++) {
+        rowPartitions[row + i] = partition;
+      }
+      row += count;
+      availableRowCount -= count;
+      if (availableRowCount == 0 && remainingEntryCount > 0) {
+        readEntry();
+      }
+    }
+    passedRowCount += row - offset;
+    return row - offset;
+  }
+
+  /** Opens the next page if the current one has no more rows. */
+  void finishRows() {
     if (availableRowCount == 0) {
       advanceEntry();
     }
@@ -128,6 +147,10 @@ final class RunCursor {
       }
       openPage(loadNextFrame());
     }
+    readEntry();
+  }
+
+  private void readEntry() {
     remainingEntryCount--;
     partition = (int) partitions.readLong();
     availableRowCount = (int) rowCounts.readLong();

@@ -3,6 +3,7 @@ package io.lineal.shuffle.format.read;
 import io.lineal.core.Heap;
 import io.lineal.core.codec.Prefetcher;
 import io.lineal.core.column.Column;
+import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.type.DataType;
 import io.lineal.shuffle.format.encoding.ColumnDecoder;
@@ -11,7 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Assembles pages of one partition from the rows that each slice has of it. */
+/** Assembles pages of some partitions from the rows that each slice has of them. */
 public final class SliceMerger {
   /** Bounds output pages of wide rows, and the pages that are resumed for one of them. */
   private static final int MAX_PAGE_BYTES = 1 << 20;
@@ -25,6 +26,7 @@ public final class SliceMerger {
   private final RowSelection selection;
   private final Prefetcher prefetcher = new Prefetcher();
   private final long memoryLimitBytes;
+  private long[] rowPartitions = new long[0];
   private int nextRun;
   private long retainedBytes;
 
@@ -58,7 +60,23 @@ public final class SliceMerger {
    * discarded.
    */
   public @Nullable Page readPage(int start, int end) {
-    selectRows(start, end);
+    return readRows(start, end, null);
+  }
+
+  /** Like {@link #readPage}, with a further BIGINT column that has each row's partition. */
+  public @Nullable Page readPartitions(int start, int end) {
+    if (rowPartitions.length == 0) {
+      rowPartitions = new long[Page.TARGET_ROW_COUNT];
+    }
+    Page page = readRows(start, end, rowPartitions);
+    return page == null
+        ? null
+        : page.appendColumns(
+            new LongColumn(page.rowCount(), Arrays.copyOf(rowPartitions, page.rowCount()), null));
+  }
+
+  private @Nullable Page readRows(int start, int end, long @Nullable [] partitions) {
+    selectRows(start, end, partitions);
     if (selection.getSize() == 0) {
       return null;
     }
@@ -72,7 +90,7 @@ public final class SliceMerger {
     }
     for (int i = 0; i < selection.getSize(); i++) {
       int run = selection.getRun(i);
-      cursors[run].consumeRows(selection.getRowCount(i));
+      cursors[run].finishRows();
       recordPosition(run);
     }
     return new Page(selection.getTotalRowCount(), columns);
@@ -92,7 +110,7 @@ public final class SliceMerger {
   }
 
   /** Visits each run at most once, continuing where the previous page stopped. */
-  private void selectRows(int start, int end) {
+  private void selectRows(int start, int end, long @Nullable [] partitions) {
     selection.clearRows();
     long byteCount = 0;
     int run = nextRun;
@@ -107,10 +125,7 @@ public final class SliceMerger {
         retainedBytes -= openBytes;
         cursors[run].resumePage();
         byteCount += cursors[run].getRetainedBytes() - openBytes;
-        int rowCount =
-            Math.min(
-                cursors[run].getAvailableRowCount(),
-                Page.TARGET_ROW_COUNT - selection.getTotalRowCount());
+        int rowCount = cursors[run].takeRows(end, selection.getTotalRowCount(), partitions);
         selection.addRows(run, rowCount);
         byteCount += rowCount * cursors[run].getBytesPerRow();
         if (selection.getTotalRowCount() == Page.TARGET_ROW_COUNT || byteCount >= MAX_PAGE_BYTES) {

@@ -57,6 +57,10 @@ final class FetchState {
     return segments.stream().flatMap(segment -> segment.slices().stream()).toList();
   }
 
+  long countSlices() {
+    return fetched.stream().mapToLong(segment -> segment.slices().size()).sum();
+  }
+
   /** Returns the time from the start of the read to the arrival of its latest segment. */
   long getElapsedNanos() {
     return lastArrivalNanos - startNanos;

@@ -83,6 +83,10 @@ final class SegmentFetcher {
     return state.collectSlices();
   }
 
+  long countSlices() {
+    return state.countSlices();
+  }
+
   long getCheckpointReadCount() {
     return checkpointReadCount.get();
   }

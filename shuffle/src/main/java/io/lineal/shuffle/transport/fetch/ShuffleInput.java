@@ -2,6 +2,7 @@ package io.lineal.shuffle.transport.fetch;
 
 import io.lineal.core.column.Page;
 import io.lineal.core.message.BatchProgress;
+import io.lineal.core.task.ShuffleSize;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
@@ -84,6 +85,38 @@ public final class ShuffleInput implements TaskInput {
 
   @Override
   public @Nullable Page readPage(int taskIndex) {
+    SliceMerger current = openPart(taskIndex);
+    Page page =
+        request.isBroadcast()
+            ? current.readPage(0, Selection.ALL_PARTITIONS.end())
+            : current.readPage(taskIndex, taskIndex + 1);
+    return page == null ? null : page.selectColumns(outputColumns);
+  }
+
+  @Override
+  public @Nullable Page readTasks(TaskRange tasks) {
+    for (int start = tasks.start(); start < tasks.end(); ) {
+      SliceMerger current = openPart(start);
+      // The pages of a part can have rows of its neighbors too.
+      TaskRange part = parts.get(partIndex).partitions();
+      Page page =
+          current.readPartitions(Math.max(start, part.start()), Math.min(tasks.end(), part.end()));
+      if (page != null) {
+        return page.selectColumns(outputColumns)
+            .appendColumns(page.getColumn(fetchedColumns.size()));
+      }
+      start = part.end();
+    }
+    return null;
+  }
+
+  /** Waits until every producer task is covered. */
+  public ShuffleSize awaitSize() {
+    group.awaitSteps(cancellationCheck);
+    return new ShuffleSize(buffer.getFetchedBytes(), fetchers.getFirst().countSlices());
+  }
+
+  private SliceMerger openPart(int taskIndex) {
     while (partIndex + 1 < parts.size() && taskIndex >= parts.get(partIndex).partitions().end()) {
       partIndex++;
       merger = null;
@@ -91,11 +124,7 @@ public final class ShuffleInput implements TaskInput {
     if (merger == null) {
       merger = awaitSlices();
     }
-    Page page =
-        request.isBroadcast()
-            ? merger.readPage(0, Selection.ALL_PARTITIONS.end())
-            : merger.readPage(taskIndex, taskIndex + 1);
-    return page == null ? null : page.selectColumns(outputColumns);
+    return merger;
   }
 
   /** Bounds {@link #getRetainedBytes}. It must precede the first read. */
