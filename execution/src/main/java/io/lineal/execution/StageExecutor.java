@@ -98,8 +98,10 @@ public final class StageExecutor implements AutoCloseable {
                   stage.taskCount(),
                   broadcastTables,
                   bypassPolicy,
-new TransientColumns(stage.root(), context.getSink().retainsPages()), groups),
-createPartitioner(resources, hasher), groups);
+                  new TransientColumns(stage.root(), context.getSink().retainsPages()),
+                  groups),
+              createPartitioner(resources, hasher),
+              groups);
       TaskResults results = runTasks(runner, hasher, context);
       python.finishCalls();
       return results;

@@ -11,6 +11,8 @@ public final class PackedLongReader {
   private int width;
   private long base;
   private long multiplier;
+  private long highMask;
+  private int gapWidth;
 
   /** Returns all {@code count} values at the position of {@code input}. */
   public static long[] readAll(ByteReader input, int count) {
@@ -26,6 +28,12 @@ public final class PackedLongReader {
    */
   public void openValues(ByteReader input, int count) {
     int header = input.readByte();
+    highMask = 0;
+    if (header == PackedLongWriter.GAP_HEADER) {
+      highMask = -1L << input.readByte();
+      gapWidth = input.readByte();
+      header = input.readByte();
+    }
     width = header & ~PackedLongWriter.MULTIPLIER_FLAG;
     long zigZagBase = width == Long.SIZE ? 0 : input.readVarLong();
     base = (zigZagBase >>> 1) ^ -(zigZagBase & 1);
@@ -58,7 +66,7 @@ public final class PackedLongReader {
   public long readLong() {
     long word = LittleEndian.getLong(bytes, (int) (bitPosition >>> 3)) >>> (bitPosition & 7);
     bitPosition += width;
-    return base + (word & getMask()) * multiplier;
+    return insertGap(base + (word & getMask()) * multiplier);
   }
 
   public void readLongs(long[] target, int offset, int count) {
@@ -66,7 +74,7 @@ public final class PackedLongReader {
       Arrays.fill(target, offset, offset + count, base);
     } else if (width == Long.SIZE) {
       readPlain(target, offset, count);
-    } else if (width <= PackedLongWriter.MAX_PAIRED_WIDTH) {
+    } else if (width <= PackedLongWriter.MAX_PAIRED_WIDTH && highMask == 0) {
       readPairs(target, offset, count);
     } else {
       readCodes(target, offset, count);
@@ -104,10 +112,14 @@ public final class PackedLongReader {
     long mask = getMask();
     for (int i = offset; i < offset + count; i++) {
       long word = LittleEndian.getLong(source, (int) (position >>> 3)) >>> (position & 7);
-      target[i] = base + (word & mask) * multiplier;
+      target[i] = insertGap(base + (word & mask) * multiplier);
       position += width;
     }
     bitPosition = position;
+  }
+
+  private long insertGap(long value) {
+    return ((value & highMask) << gapWidth) | (value & ~highMask);
   }
 
   private long getMask() {

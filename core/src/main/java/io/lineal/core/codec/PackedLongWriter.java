@@ -3,7 +3,8 @@ package io.lineal.core.codec;
 /**
  * Stores each value as {@code base + multiplier * code}, with codes of one bit width. Width 0 is a
  * constant. The multiplier serves values with fewer digits than their type, such as milliseconds in
- * a timestamp. {@link PackedLongReader} decodes any subrange without reading the rest.
+ * a timestamp. Values of two fields, such as row ids, first lose the zero bits between those.
+ * {@link PackedLongReader} decodes any subrange without reading the rest.
  */
 public final class PackedLongWriter {
   /**
@@ -16,17 +17,65 @@ public final class PackedLongWriter {
 
   static final int MULTIPLIER_FLAG = 0x80;
 
+  /** Precedes the start and the width of a gap, and then the values without it. */
+  static final int GAP_HEADER = Long.SIZE + 1;
+
+  /** A narrower gap, or one in narrower values, does not repay its header and its search. */
+  private static final int MIN_GAP_WIDTH = 8;
+
+  private static final int MIN_WIDTH_WITH_GAP = 32;
+
+  /** Adjacent bits that are zero in every value. */
+  private record Gap(int start, int width) {
+    static final Gap NONE = new Gap(0, 0);
+
+    /** Returns the widest gap between two set bits of {@code bits}. */
+    static Gap findWidest(long bits) {
+      Gap widest = NONE;
+      for (long rest = bits; (rest & (rest - 1)) != 0; rest &= rest - 1) {
+        int start = Long.numberOfTrailingZeros(rest) + 1;
+        int width = Long.numberOfTrailingZeros(rest & (rest - 1)) - start;
+        widest = width > widest.width ? new Gap(start, width) : widest;
+      }
+      return widest;
+    }
+
+    /** Keeps the order of values that are not negative. */
+    long removeFrom(long value) {
+      long lowMask = (1L << start) - 1;
+      return ((value & ~lowMask) >>> width) | (value & lowMask);
+    }
+  }
+
   private PackedLongWriter() {}
 
   /** Writes {@code values[start .. end)}. */
   public static void writeLongs(long[] values, int start, int end, ByteWriter output) {
     long min = start < end ? values[start] : 0;
     long max = min;
+    long setBits = 0;
     for (int i = start; i < end; i++) {
       min = Math.min(min, values[i]);
       max = Math.max(max, values[i]);
+      setBits |= values[i];
     }
     long range = max - min;
+    boolean mayHaveGap =
+        min >= 0
+            && getBitWidth(range) > MIN_WIDTH_WITH_GAP
+            && getBitWidth(setBits) - Long.bitCount(setBits) >= MIN_GAP_WIDTH;
+    Gap gap = mayHaveGap ? Gap.findWidest(setBits) : Gap.NONE;
+    if (gap.width >= MIN_GAP_WIDTH) {
+      long base = gap.removeFrom(min);
+      int width = getBitWidth(gap.removeFrom(max) - base);
+      output.writeByte(GAP_HEADER);
+      output.writeByte(gap.start);
+      output.writeByte(gap.width);
+      output.writeByte(width);
+      output.writeVarLong(base << 1);
+      writeCodes(values, start, end, gap, base, 1, width, output);
+      return;
+    }
     if (getBitWidth(range) > MAX_PACKED_WIDTH) {
       output.writeByte(Long.SIZE);
       writePlain(values, start, end, output);
@@ -42,7 +91,7 @@ public final class PackedLongWriter {
     if (width > 0 && width <= MAX_PAIRED_WIDTH && multiplier == 1) {
       writePairs(values, start, end, min, width, output);
     } else if (width > 0) {
-      writeCodes(values, start, end, min, multiplier, width, output);
+      writeCodes(values, start, end, Gap.NONE, min, multiplier, width, output);
     }
   }
 
@@ -127,7 +176,14 @@ public final class PackedLongWriter {
   }
 
   private static void writeCodes(
-      long[] values, int start, int end, long min, long multiplier, int width, ByteWriter output) {
+      long[] values,
+      int start,
+      int end,
+      Gap gap,
+      long min,
+      long multiplier,
+      int width,
+      ByteWriter output) {
     int shift = Long.numberOfTrailingZeros(multiplier);
     long inverse = computeInverse(multiplier >>> shift);
     int length = getPackedLength(end - start, width);
@@ -136,7 +192,7 @@ public final class PackedLongWriter {
     long pending = 0;
     int pendingBits = 0;
     for (int i = start; i < end; i++) {
-      pending |= (((values[i] - min) * inverse) >>> shift) << pendingBits;
+      pending |= (((gap.removeFrom(values[i]) - min) * inverse) >>> shift) << pendingBits;
       pendingBits += width;
       LittleEndian.putLong(target, position, pending);
       position += pendingBits >>> 3;

@@ -312,7 +312,7 @@ public final class TestStage {
           return iterators.get(taskIndex).next();
         }
 
-        /** The tasks take turns. */
+        // The tasks take turns.
         @Override
         public Page readTasks(TaskRange group) {
           for (int i = 0; i < group.getTaskCount(); i++) {
