@@ -5,6 +5,7 @@ import concurrent.futures
 import contextlib
 import datetime
 import gc
+import itertools
 import json
 import os
 import pathlib
@@ -219,6 +220,8 @@ class ResultTest(SessionTest):
         self.assert_rows(self.spark.range(2).select(F.udf(print_text)("id")), [("0",), ("1",)])
         with self.assertRaisesRegex(errors.PythonException, r"(?s)test_python.py.*in divide_by.*ZeroDivisionError: division by zero"):
             self.spark.range(2).select(F.udf(divide_by)("id")).collect()
+        with self.assertRaisesRegex(errors.PythonException, "KeyError: 'x{5000}'"):
+            self.spark.range(2).select(F.udf(lambda _: {}["x" * 5000])("id")).collect()
         with self.assertRaisesRegex(errors.PythonException, "StopIteration"):
             self.spark.range(2).select(F.udf(lambda _: next(iter([])))("id")).collect()
 
@@ -268,6 +271,32 @@ class EvaluationTest(SessionTest):
                 log.write_text("")
                 frame.collect()
                 self.assertEqual(sorted(map(int, log.read_text().split())), list(range(50)), (names, index))
+
+    def test_a_second_scan_repeats_no_call(self):
+        log = self.directory / "calls"
+
+        def record_call(value):
+            with open(log, "a") as file:
+                file.write(f"{value}\n")
+            return value
+
+        path = str(self.directory / "rows")
+        self.spark.range(300).select("id", F.expr("repeat(string(id), 100) AS text")).write.parquet(path)
+        rows = self.spark.read.parquet(path).distinct()
+        others = self.spark.range(100).select(F.col("id").alias("key"), F.lit(1).alias("match"))
+        self.set_property("spark.lineal.join.broadcast_threshold", 0)
+        for names, mode in itertools.product(["", "record_call"], ["always", "exceptions"]):
+            self.set_property("spark.lineal.python.deterministic", names)
+            self.set_property("spark.lineal.scan.late_materialization", mode)
+            call = F.udf(record_call, "long")("id")
+            for key, call_count in [(call, 300), (F.when(rows.id < 50, call).otherwise(rows.id), 50)]:
+                log.write_text("")
+                joined = rows.withColumn("key", key).join(others, "key", "left").collect()
+                self.assertEqual(sorted((row.id, row.key, row.match) for row in joined), [(i, i, 1 if i < 100 else None) for i in range(300)])
+                self.assertEqual(sorted(log.read_text().split()), sorted(map(str, range(call_count))), (names, mode))
+
+    def test_a_small_input_uses_all_slots(self):
+        self.assertEqual(self.spark.range(20000).mapInArrow(lambda batches: [next(batches).slice(0, 1)], "id long").count(), 2)
 
     def test_a_condition_guards_a_call(self):
         rows = self.spark.range(3)

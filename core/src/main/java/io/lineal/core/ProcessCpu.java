@@ -12,6 +12,11 @@ public final class ProcessCpu {
 
   private ProcessCpu() {}
 
+  /** Counts the time of a child process as this process's. */
+  public static synchronized void addChildNanos(long nanos) {
+    takenNanos -= nanos;
+  }
+
   /** Returns the CPU time since the last call of any caller. */
   public static synchronized long takeNanos() {
     long nanos = Math.max(0, SYSTEM.getProcessCpuTime() - takenNanos);

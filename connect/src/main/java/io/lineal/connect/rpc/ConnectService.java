@@ -25,6 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.apache.spark.connect.proto.FetchErrorDetailsRequest;
 import org.apache.spark.connect.proto.AddArtifactsRequest;
 import org.apache.spark.connect.proto.AddArtifactsResponse;
 import org.apache.spark.connect.proto.AnalyzePlanRequest;
@@ -78,6 +79,7 @@ record ConnectService(SessionStore sessions, Operations operations, Executor exe
         "ArtifactStatus",
         ArtifactStatusesRequest.getDefaultInstance(),
         this::findArtifacts);
+    addUnary(service, "FetchErrorDetails", FetchErrorDetailsRequest.getDefaultInstance(), RpcErrors::fetchDetails);
     service.addMethod(
         describeMethod(
             "AddArtifacts",

@@ -1,7 +1,10 @@
 package io.lineal.connect.rpc;
 
+import java.util.UUID;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.cache.Cache;import com.google.common.cache.CacheBuilder;import org.apache.spark.connect.proto.FetchErrorDetailsRequest;import org.apache.spark.connect.proto.FetchErrorDetailsResponse;
 import com.google.protobuf.Any;
 import com.google.rpc.ErrorInfo;
 import io.grpc.Metadata;
@@ -32,6 +35,11 @@ final class RpcErrors {
   private static final String ANALYSIS_EXCEPTION = "org.apache.spark.sql.AnalysisException";
   private static final String RUNTIME_EXCEPTION = "org.apache.spark.SparkRuntimeException";
   private static final String SPARK_EXCEPTION = "org.apache.spark.SparkException";
+
+  private static final int MAX_FETCHED_LENGTH = 16_000;
+
+  /** By a random id. PySpark fetches one at once, and otherwise keeps the abbreviation. */
+  private static final Cache<String, String> LONG_MESSAGES = CacheBuilder.newBuilder().maximumSize(100).build();
 
   private record SparkError(String className, String condition) {}
 
@@ -70,6 +78,15 @@ final class RpcErrors {
     };
   }
 
+  static FetchErrorDetailsResponse fetchDetails(FetchErrorDetailsRequest request) {
+    var response = FetchErrorDetailsResponse.newBuilder().setSessionId(request.getSessionId());
+    String message = LONG_MESSAGES.getIfPresent(request.getErrorId());
+    if (message != null) {
+      response.setRootErrorIdx(0).addErrors(FetchErrorDetailsResponse.Error.newBuilder().setMessage(message).addErrorTypeHierarchy(SPARK_EXCEPTION));
+    }
+    return response.build();
+  }
+
   private static SparkError classifyCode(ErrorCode code) {
     return switch (code) {
       case SQL_SYNTAX ->
@@ -92,7 +109,8 @@ final class RpcErrors {
   }
 
   private static StatusRuntimeException createStatus(SparkError error, @Nullable String problem) {
-    String message = abbreviateMessage("[" + error.condition() + "] " + problem);
+    String fullMessage = ("[" + error.condition() + "] " + problem).strip();
+    String message = abbreviateMessage(fullMessage);
     ErrorInfo.Builder info =
         ErrorInfo.newBuilder()
             .setReason(error.className())
@@ -101,6 +119,11 @@ final class RpcErrors {
     // Given a condition, the JVM client would replace the message by Spark's template for it.
     if (TokenCheck.isPythonClient()) {
       info.putMetadata("errorClass", error.condition());
+    }
+    if (!message.equals(fullMessage) && TokenCheck.isPythonClient()) {
+      String errorId = UUID.randomUUID().toString();
+      LONG_MESSAGES.put(errorId, fullMessage.substring(0, Math.min(fullMessage.length(), MAX_FETCHED_LENGTH)));
+      info.putMetadata("errorId", errorId);
     }
     Metadata trailers = new Metadata();
     trailers.put(

@@ -97,6 +97,7 @@ public final class PythonBatch implements PythonEvaluator, AutoCloseable {
   /** Ends the functions' generators, which may still fail, and frees the processes for reuse. */
   public void finishCalls() {
     finishActions.forEach(Runnable::run);
+ leases.forEach(lease -> lease.process().reportCpuTime());
     leases.forEach(lease -> PythonPool.INSTANCE.releaseProcess(lease.process(), lease.scope()));
     leases.clear();
   }

@@ -1,5 +1,8 @@
 package io.lineal.execution.python;
 
+import java.time.Duration;
+import io.lineal.core.ProcessCpu;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.core.Heap;
@@ -67,6 +70,7 @@ final class PythonProcess {
   private final Process process;
   private final DataOutputStream output;
   private final DataInputStream input;
+  private long reportedCpuNanos;
   private volatile long runnerPid;
   private volatile @Nullable RuntimeException killCause;
 
@@ -163,6 +167,15 @@ final class PythonProcess {
     return new LinealException(
         ErrorCode.USER_FUNCTION_FAILED,
         "%s '%s' %s".formatted(PythonFunction.FAILURE_PREFIX, functionName, problem));
+  }
+
+  /** Adds the CPU time since the last call to that of the worker's jobs. */
+  void reportCpuTime() {
+    long nanos = runnerPid == 0 ? 0 : ProcessHandle.of(runnerPid).flatMap(runner -> runner.info().totalCpuDuration()).orElse(Duration.ZERO).toNanos();
+    if (nanos > reportedCpuNanos) {
+      ProcessCpu.addChildNanos(nanos - reportedCpuNanos);
+      reportedCpuNanos = nanos;
+    }
   }
 
   boolean isUsable() {

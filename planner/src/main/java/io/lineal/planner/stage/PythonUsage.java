@@ -1,5 +1,7 @@
 package io.lineal.planner.stage;
 
+import io.lineal.core.plan.PlanNode;
+
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.PythonFunction;
@@ -9,9 +11,11 @@ public final class PythonUsage {
   private PythonUsage() {}
 
   public static boolean callsPython(JobPlan plan) {
-    return plan.stages().stream()
-        .flatMap(stage -> DeterminismAnalysis.collectExpressions(stage.root()).stream())
-        .anyMatch(PythonUsage::callsPython);
+    return plan.stages().stream().anyMatch(stage -> callsPython(stage.root()));
+  }
+
+  static boolean callsPython(PlanNode root) {
+    return DeterminismAnalysis.collectExpressions(root).stream().anyMatch(PythonUsage::callsPython);
   }
 
   private static boolean callsPython(Expression expression) {

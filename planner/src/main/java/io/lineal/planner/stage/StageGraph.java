@@ -217,6 +217,11 @@ final class StageGraph {
   List<StagePlan> createStages(DeterminismAnalysis analysis) {
     int maxTaskCount = sizing.computeShuffleLimit(sourceBytes);
     drafts.forEach(draft -> draft.fragment().taskCount().limitShuffleEstimate(maxTaskCount));
+    for (Fragment fragment : Lists.map(drafts, Draft::fragment)) {
+      if (PythonUsage.callsPython(fragment.root())) {
+        fragment.taskCount().raiseEstimate(sizing.countForPython(fragment.traits().inputBytes()));
+      }
+    }
     List<StagePlan> stages = new ArrayList<>();
     for (Draft draft : drafts) {
       Fragment fragment = draft.fragment();

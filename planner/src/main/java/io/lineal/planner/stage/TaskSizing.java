@@ -9,6 +9,7 @@ record TaskSizing(int slotCount) {
   private static final int TASKS_PER_SLOT = 4;
   private static final int MAX_TRUSTED_GROWTH = 2;
   private static final double MIN_BYTES_PER_TASK = 1 << 20;
+  private static final double MIN_PYTHON_BYTES_PER_TASK = 32 << 10;
   private static final double MAX_INPUT_BYTES_PER_TASK = 16 << 20;
 
   /** A hash table of this size stays in the CPU cache. */
@@ -24,6 +25,11 @@ record TaskSizing(int slotCount) {
   int countForParallelism(double byteCount) {
     return limitCount(
         Math.min((double) slotCount * TASKS_PER_SLOT, byteCount / MIN_BYTES_PER_TASK));
+  }
+
+  /** Python takes far longer per byte, but each further slot may have to start a process. */
+  int countForPython(double byteCount) {
+    return Math.min(slotCount, limitCount(byteCount / MIN_PYTHON_BYTES_PER_TASK));
   }
 
   /** Returns the task count for rows that an operator holds in a hash table or sorts. */
