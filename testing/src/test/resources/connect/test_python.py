@@ -17,6 +17,7 @@ import tempfile
 import time
 import unittest
 import uuid
+import zipfile
 from decimal import Decimal
 from typing import Iterator, Tuple
 
@@ -126,6 +127,7 @@ class ResultTest(SessionTest):
         rows = self.spark.range(4)
         selected = rows.select(F.udf(subtract, "long")(b="id", a=F.lit(10)), function("id"))
         self.assertEqual(selected.columns, ["subtract(b => id, a => 10)", "Minus_Of(id)"])
+        self.assertEqual(self.spark.sql("SELECT minus_of(1)").columns, ["Minus_Of(1)"])
         self.assert_rows(selected, [(10 - i, i) for i in range(4)])
         selected.toDF("x", "y").createOrReplaceTempView("differences")
         query = "SELECT minus_of(y % 2, 1), sum(x) FROM differences WHERE minus_of(x, 0) > 7 GROUP BY minus_of(y % 2, 1)"
@@ -133,6 +135,32 @@ class ResultTest(SessionTest):
         self.assert_rows(rows.groupBy(function(F.col("id") % 2)).count(), [(0, 2), (1, 2)])
         self.assert_rows(rows.orderBy(function(F.lit(0), "id")).limit(1), [(3,)])
         self.assert_rows(rows.select(F.explode(F.udf(lambda n: list(range(n)), "array<int>")("id"))).distinct(), [(0,), (1,), (2,)])
+
+    def test_foreach(self):
+        log = self.directory / "rows"
+
+        def record_rows(rows):
+            with open(log, "a") as file:
+                file.write("".join(f"{row.id} " for row in rows))
+
+        self.spark.range(3).foreach(lambda row: record_rows([row]))
+        self.spark.range(3, 5).foreachPartition(record_rows)
+        self.assertEqual(sorted(log.read_text().split()), list("01234"))
+
+    def test_uploaded_modules(self):
+        def add_values(_):
+            import single_module
+            from zipped_package import values
+
+            return single_module.VALUE + values.VALUE
+
+        (self.directory / "single_module.py").write_text("VALUE = 'a'")
+        with zipfile.ZipFile(self.directory / "package.zip", "w") as archive:
+            archive.writestr("zipped_package/__init__.py", "")
+            archive.writestr("zipped_package/values.py", "VALUE = 'b'")
+        self.spark.addArtifacts(*map(str, self.directory.iterdir()), pyfile=True)
+        self.assert_rows(self.spark.range(1).select(F.udf(lambda _: __import__("zipped_package").__name__)("id")), [("zipped_package",)])
+        self.assert_rows(self.spark.range(1).select(F.udf(add_values)("id")), [("ab",)])
 
     def test_iterators(self):
         @F.pandas_udf("long")
@@ -160,6 +188,8 @@ class ResultTest(SessionTest):
         self.assert_rows(rows.repartition(1).mapInPandas(count_rows, "n long"), [(20000,)])
         mapped = rows.mapInArrow(repeat_rows, rows.schema).mapInPandas(lambda batches: (b[b.id < 9] for b in batches), "key long, id long")
         self.assert_rows(mapped.where("id > 6"), [(1, 7), (1, 7), (2, 8), (2, 8)])
+        add_index = lambda batches: (pa.RecordBatch.from_pandas(batch.to_pandas().query("id in (1, 2, 4)")) for batch in batches)
+        self.assert_rows(rows.select("id").mapInArrow(add_index, "id long"), [(1,), (2,), (4,)])
         self.assertEqual(len(rows.mapInArrow(repeat_rows, rows.schema).limit(3).collect()), 3)
         self.assertAlmostEqual(rows.mapInPandas(lambda batches: batches, rows.schema).sample(0.5).count(), 10000, delta=600)
         self.set_property("spark.sql.execution.arrow.maxRecordsPerBatch", 100)

@@ -197,7 +197,7 @@ class SqlTest(unittest.TestCase):
         content = os.urandom(100000)
         upload_hash = self.spark.client.cache_artifact(content)
         self.assertTrue(self.spark.client._artifact_manager.is_cached_artifact(upload_hash))
-        self.assertRaisesRegex(errors.AnalysisException, "not supported", self.spark.addArtifact, __file__, pyfile=True)
+        self.assertRaisesRegex(errors.AnalysisException, "not supported", self.spark.addArtifact, __file__, file=True)
 
     def test_refuses_a_wrong_token_and_a_stopped_session(self):
         for suffix in ["", "token=" + "0" * 64]:

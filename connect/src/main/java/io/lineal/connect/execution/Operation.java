@@ -142,7 +142,7 @@ final class Operation implements QueryRunner {
 
   @Override
   public String storeCode(byte[] code) {
-    return session.store().writeCode(session, code);
+    return session.store().writeCode(session, "function.pickle", code);
   }
 
   @Override

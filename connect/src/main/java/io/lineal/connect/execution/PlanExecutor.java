@@ -110,7 +110,8 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
             "'%s' is the name of a built-in function; register another name"
                 .formatted(function.name()));
       }
-      operation.session.updateOnce(operation.getId(), record -> record.addPythonFunction(function));
+      operation.session.updateOnce(
+          operation.getId(), record -> record.updatePython(python -> python.addFunction(function)));
       return new Rows(ArrowRows.EMPTY);
     }
     String sql = translator.translateCommand(command);

@@ -7,13 +7,17 @@ import io.lineal.connect.session.SessionStore;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.spark.connect.proto.AddArtifactsRequest;
 import org.apache.spark.connect.proto.AddArtifactsResponse;
 import org.jspecify.annotations.Nullable;
 
-/** Receives the parts of large local data, each of which is named by its SHA-256. */
+/** Receives Python modules, and the parts of large local data, which are named by their SHA-256. */
 final class ArtifactUpload implements StreamObserver<AddArtifactsRequest> {
   static final String NAME_PREFIX = "cache/";
+  private static final Pattern MODULE_NAME =
+      Pattern.compile("pyfiles/(\\w[\\w.-]{0,200}\\.(py|zip|egg|jar))");
   private static final long MAX_ARTIFACT_BYTES = 32 << 20;
 
   private final SessionStore sessions;
@@ -85,10 +89,11 @@ final class ArtifactUpload implements StreamObserver<AddArtifactsRequest> {
 
   private void beginArtifact(String newName, long chunkCount) {
     checkComplete();
-    if (!newName.startsWith(NAME_PREFIX)) {
+    if (!newName.startsWith(NAME_PREFIX) && !MODULE_NAME.matcher(newName).matches()) {
       throw new LinealException(
           ErrorCode.SQL_UNSUPPORTED,
-          "The artifact '%s' is not supported; only local data can be uploaded".formatted(newName));
+          "The artifact '%s' is not supported; only local data can be uploaded, and with pyfile=True a file whose name has letters, digits, _, - and ."
+              .formatted(newName));
     }
     name = newName;
     missingChunkCount = chunkCount;
@@ -101,14 +106,21 @@ final class ArtifactUpload implements StreamObserver<AddArtifactsRequest> {
           "has an unannounced chunk, or over %d MiB".formatted(MAX_ARTIFACT_BYTES >> 20));
     }
     if (missingChunkCount == 0) {
-      if (!name.equals(
-          NAME_PREFIX
-              + sessions.writeArtifact(Objects.requireNonNull(session), content.toByteArray()))) {
-        throw createError("does not match its SHA-256");
-      }
+      storeArtifact(Objects.requireNonNull(session));
       response.addArtifacts(
           AddArtifactsResponse.ArtifactSummary.newBuilder().setName(name).setIsCrcSuccessful(true));
       content = ByteString.EMPTY;
+    }
+  }
+
+  private void storeArtifact(Session owner) {
+    Matcher module = MODULE_NAME.matcher(name);
+    if (module.matches()) {
+      String uri = sessions.writeCode(owner, module.group(1), content.toByteArray());
+      owner.updateRecord(
+          record -> record.updatePython(python -> python.addModule(module.group(1), uri)));
+    } else if (!name.equals(NAME_PREFIX + sessions.writeArtifact(owner, content.toByteArray()))) {
+      throw createError("does not match its SHA-256");
     }
   }
 

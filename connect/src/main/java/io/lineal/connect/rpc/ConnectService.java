@@ -25,7 +25,6 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.apache.spark.connect.proto.FetchErrorDetailsRequest;
 import org.apache.spark.connect.proto.AddArtifactsRequest;
 import org.apache.spark.connect.proto.AddArtifactsResponse;
 import org.apache.spark.connect.proto.AnalyzePlanRequest;
@@ -36,6 +35,7 @@ import org.apache.spark.connect.proto.ConfigRequest;
 import org.apache.spark.connect.proto.ConfigResponse;
 import org.apache.spark.connect.proto.ExecutePlanRequest;
 import org.apache.spark.connect.proto.ExecutePlanResponse;
+import org.apache.spark.connect.proto.FetchErrorDetailsRequest;
 import org.apache.spark.connect.proto.InterruptRequest;
 import org.apache.spark.connect.proto.InterruptResponse;
 import org.apache.spark.connect.proto.ReattachExecuteRequest;
@@ -79,7 +79,11 @@ record ConnectService(SessionStore sessions, Operations operations, Executor exe
         "ArtifactStatus",
         ArtifactStatusesRequest.getDefaultInstance(),
         this::findArtifacts);
-    addUnary(service, "FetchErrorDetails", FetchErrorDetailsRequest.getDefaultInstance(), RpcErrors::fetchDetails);
+    addUnary(
+        service,
+        "FetchErrorDetails",
+        FetchErrorDetailsRequest.getDefaultInstance(),
+        RpcErrors::fetchDetails);
     service.addMethod(
         describeMethod(
             "AddArtifacts",

@@ -1,10 +1,9 @@
 package io.lineal.connect.rpc;
 
-import java.util.UUID;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.cache.Cache;import com.google.common.cache.CacheBuilder;import org.apache.spark.connect.proto.FetchErrorDetailsRequest;import org.apache.spark.connect.proto.FetchErrorDetailsResponse;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.Any;
 import com.google.rpc.ErrorInfo;
 import io.grpc.Metadata;
@@ -16,6 +15,9 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.PythonFunction;
 import java.util.Set;
+import java.util.UUID;
+import org.apache.spark.connect.proto.FetchErrorDetailsRequest;
+import org.apache.spark.connect.proto.FetchErrorDetailsResponse;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a failure to the status from which a client builds Spark's exception, or retries. */
@@ -39,7 +41,8 @@ final class RpcErrors {
   private static final int MAX_FETCHED_LENGTH = 16_000;
 
   /** By a random id. PySpark fetches one at once, and otherwise keeps the abbreviation. */
-  private static final Cache<String, String> LONG_MESSAGES = CacheBuilder.newBuilder().maximumSize(100).build();
+  private static final Cache<String, String> LONG_MESSAGES =
+      CacheBuilder.newBuilder().maximumSize(100).build();
 
   private record SparkError(String className, String condition) {}
 
@@ -82,7 +85,12 @@ final class RpcErrors {
     var response = FetchErrorDetailsResponse.newBuilder().setSessionId(request.getSessionId());
     String message = LONG_MESSAGES.getIfPresent(request.getErrorId());
     if (message != null) {
-      response.setRootErrorIdx(0).addErrors(FetchErrorDetailsResponse.Error.newBuilder().setMessage(message).addErrorTypeHierarchy(SPARK_EXCEPTION));
+      response
+          .setRootErrorIdx(0)
+          .addErrors(
+              FetchErrorDetailsResponse.Error.newBuilder()
+                  .setMessage(message)
+                  .addErrorTypeHierarchy(SPARK_EXCEPTION));
     }
     return response.build();
   }
@@ -122,7 +130,8 @@ final class RpcErrors {
     }
     if (!message.equals(fullMessage) && TokenCheck.isPythonClient()) {
       String errorId = UUID.randomUUID().toString();
-      LONG_MESSAGES.put(errorId, fullMessage.substring(0, Math.min(fullMessage.length(), MAX_FETCHED_LENGTH)));
+      LONG_MESSAGES.put(
+          errorId, fullMessage.substring(0, Math.min(fullMessage.length(), MAX_FETCHED_LENGTH)));
       info.putMetadata("errorId", errorId);
     }
     Metadata trailers = new Metadata();

@@ -4,7 +4,6 @@ import io.lineal.client.JobRequest;
 import io.lineal.coordinator.access.Caller;
 import io.lineal.core.Digests;
 import io.lineal.planner.session.CacheState;
-import io.lineal.planner.session.PythonState;
 import io.lineal.planner.session.SessionState;
 import io.lineal.table.files.Globs;
 import java.util.HashMap;
@@ -76,8 +75,7 @@ public record Session(SessionStore store, String id, String key, String serverId
             });
     return record
         .sqlState()
-        .withPython(
-            new PythonState(record.sqlState().python().functions(), store.getCodeDirectory(this)))
+        .withPython(record.sqlState().python().withCodeDirectory(store.getCodeDirectory(this)))
         .withCaches(
             new CacheState(
                 Digests.computeDigest(request.warehouse() + " " + new TreeMap<>(request.tables())),

@@ -1,8 +1,8 @@
 package io.lineal.connect.session;
 
-import io.lineal.core.plan.PythonFunction;
 import io.lineal.core.plan.Settings;
 import io.lineal.planner.session.CacheUsage;
+import io.lineal.planner.session.PythonState;
 import io.lineal.planner.session.SessionState;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -83,11 +84,11 @@ public record SessionRecord(
             });
   }
 
-  public SessionRecord addPythonFunction(PythonFunction function) {
+  public SessionRecord updatePython(UnaryOperator<PythonState> change) {
     return new SessionRecord(
         serverId,
         properties,
-        sqlState.withPython(sqlState.python().addFunction(function)),
+        sqlState.withPython(change.apply(sqlState.python())),
         caches,
         retiredCacheIds,
         operationIds);

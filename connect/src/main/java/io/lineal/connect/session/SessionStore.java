@@ -167,11 +167,10 @@ public final class SessionStore {
     return Uris.resolveUri(directoryUri, session.key() + "/code");
   }
 
-  /** Stores a pickled function in the layout of {@code PinnedObjects}, and returns its URI. */
-  public String writeCode(Session session, byte[] code) {
+  /** Stores Python code in the layout of {@code PinnedObjects}, and returns its URI. */
+  public String writeCode(Session session, String fileName, byte[] code) {
     String uri =
-        Uris.resolveUri(
-            getCodeDirectory(session), Digests.computeDigest(code) + "/function.pickle");
+        Uris.resolveUri(getCodeDirectory(session), Digests.computeDigest(code) + "/" + fileName);
     return callLocked(
         session.key(),
         () -> {

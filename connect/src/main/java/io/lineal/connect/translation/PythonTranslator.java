@@ -64,7 +64,8 @@ final class PythonTranslator {
         Lists.map(
             function.getArgumentsList(),
             argument -> argument.getNamedArgumentExpression().getKey()),
-        properties);
+        properties,
+        List.of());
   }
 
   /** PySpark flags every function as deterministic, so only the absence of the flag counts. */
@@ -94,7 +95,14 @@ final class PythonTranslator {
                       ? argument.getNamedArgumentExpression().getValue()
                       : argument));
     }
-    return Names.quoteName(PythonFunction.CALL_NAME) + "(" + String.join(", ", arguments) + ")";
+    String call =
+        Names.quoteName(PythonFunction.CALL_NAME) + "(" + String.join(", ", arguments) + ")";
+    // DataFrame.foreach discards its results, whose struct without fields no result file can hold.
+    return function.getFunctionName().equals("foreach_func")
+            && function.getPythonUdf().getOutputType().hasStruct()
+            && function.getPythonUdf().getOutputType().getStruct().getFieldsCount() == 0
+        ? "(" + call + " IS NULL)"
+        : call;
   }
 
   Step translateMap(MapPartitions map) {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param isMovable false after {@code asNondeterministic}; see {@link #hasImmovableCall}
  * @param argumentNames the keywords, empty for a positional argument; or the input's column names
  * @param properties the Spark properties that affect conversions
+ * @param moduleUris the files that the session has added to the import path; the analyzer sets them
  */
 public record PythonFunction(
     String name,
@@ -32,7 +33,8 @@ public record PythonFunction(
     Determinism determinism,
     boolean isMovable,
     List<String> argumentNames,
-    Map<String, String> properties) {
+    Map<String, String> properties,
+    List<String> moduleUris) {
   public static final String CALL_NAME = "python:call";
 
   /** Precedes the name in the message of a function's failure. */
@@ -67,6 +69,7 @@ public record PythonFunction(
     Objects.requireNonNull(determinism, "determinism");
     Objects.requireNonNull(Kind.findKind(evalType), "evalType");
     argumentNames = List.copyOf(argumentNames);
+    moduleUris = List.copyOf(Objects.requireNonNullElse(moduleUris, List.of()));
     properties = new TreeMap<>(properties);
   }
 
@@ -133,6 +136,21 @@ public record PythonFunction(
         determinism,
         isMovable,
         names,
-        properties);
+        properties,
+        moduleUris);
+  }
+
+  public PythonFunction withModuleUris(List<String> uris) {
+    return new PythonFunction(
+        name,
+        evalType,
+        codeUri,
+        pythonVersion,
+        resultType,
+        determinism,
+        isMovable,
+        argumentNames,
+        properties,
+        uris);
   }
 }

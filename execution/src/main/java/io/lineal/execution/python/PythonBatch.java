@@ -77,7 +77,13 @@ public final class PythonBatch implements PythonEvaluator, AutoCloseable {
       List<DataType> resultTypes) {
     PythonCall.Definition definition =
         new PythonCall.Definition(
-            function, context.downloadCode(function.codeUri()).toString(), timeZone, keyCount);
+            function,
+            context.downloadCode(function.codeUri()).toString(),
+            function.moduleUris().stream()
+                .map(uri -> context.downloadCode(uri).toString())
+                .toList(),
+            timeZone,
+            keyCount);
     PythonCall call =
         new PythonCall(
             process, callCount++, definition, inputTypes, resultTypes, context::checkCancelled);
@@ -90,14 +96,15 @@ public final class PythonBatch implements PythonEvaluator, AutoCloseable {
     return leases.getLast().process();
   }
 
+  /** Identifies the session and its modules, which a process cannot unload. */
   private static String getScope(PythonFunction function) {
-    return function.codeUri().replaceFirst("/[^/]*/[^/]*$", "");
+    return function.codeUri().replaceFirst("/[^/]*/[^/]*$", "") + function.moduleUris();
   }
 
   /** Ends the functions' generators, which may still fail, and frees the processes for reuse. */
   public void finishCalls() {
     finishActions.forEach(Runnable::run);
- leases.forEach(lease -> lease.process().reportCpuTime());
+    leases.forEach(lease -> lease.process().reportCpuTime());
     leases.forEach(lease -> PythonPool.INSTANCE.releaseProcess(lease.process(), lease.scope()));
     leases.clear();
   }

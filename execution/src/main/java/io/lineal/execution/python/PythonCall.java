@@ -16,7 +16,12 @@ import java.util.stream.IntStream;
 /** One call site's function in a process, which unpickles it once. */
 final class PythonCall {
   /** The payload of {@link PythonProcess#DEFINE}. */
-  record Definition(PythonFunction function, String codePath, String timeZone, int keyCount) {}
+  record Definition(
+      PythonFunction function,
+      String codePath,
+      List<String> modulePaths,
+      String timeZone,
+      int keyCount) {}
 
   private static final byte[] NO_BYTES = {};
 

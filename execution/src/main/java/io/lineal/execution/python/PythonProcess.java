@@ -1,11 +1,9 @@
 package io.lineal.execution.python;
 
-import java.time.Duration;
-import io.lineal.core.ProcessCpu;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.core.Heap;
+import io.lineal.core.ProcessCpu;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.PythonFunction;
@@ -17,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -171,7 +170,13 @@ final class PythonProcess {
 
   /** Adds the CPU time since the last call to that of the worker's jobs. */
   void reportCpuTime() {
-    long nanos = runnerPid == 0 ? 0 : ProcessHandle.of(runnerPid).flatMap(runner -> runner.info().totalCpuDuration()).orElse(Duration.ZERO).toNanos();
+    long nanos =
+        runnerPid == 0
+            ? 0
+            : ProcessHandle.of(runnerPid)
+                .flatMap(runner -> runner.info().totalCpuDuration())
+                .orElse(Duration.ZERO)
+                .toNanos();
     if (nanos > reportedCpuNanos) {
       ProcessCpu.addChildNanos(nanos - reportedCpuNanos);
       reportedCpuNanos = nanos;

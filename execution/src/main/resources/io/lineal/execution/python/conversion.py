@@ -97,6 +97,8 @@ def write_plain_values(values, spark_type, options=None):
             return create_array(values, arrow_type)
     if any(value_class.__module__ == "numpy" for value_class in classes):
         values = [value.tolist() if type(value).__module__ == "numpy" else value for value in values]
+    if isinstance(spark_type, T.StructType) and not spark_type.fields:
+        return create_array([None if value is None else {} for value in values], arrow_type)
     if isinstance(spark_type, T.StructType):
         rows = [list_fields(value, spark_type.names) for value in values]
         fields = [write_plain_values(column, field.dataType) for column, field in zip(zip(*rows), spark_type)]
@@ -233,7 +235,7 @@ class ArrowConverter(Converter):
         if is_group:
             check_names(table.schema.names, self.schema)
             table = table.select(self.schema.names)
-        if table.num_columns != len(self.schema):
+        if table.num_columns < len(self.schema):
             raise ValueError(f"The result has the columns {table.schema.names}, but the schema has {self.schema.names}")
         for column, field in zip(table.columns, self.schema):
             if column.type != field.type and get_spark_type(column.type).simpleString() != get_spark_type(field.type).simpleString():

@@ -18,6 +18,7 @@ import fcntl
 import json
 import os
 import select
+import shutil
 import signal
 import struct
 import sys
@@ -113,6 +114,17 @@ def stream_rows(channel, call):
         is_open = False
 
 
+def install_modules(definition, directory):
+    """Copies the session's modules, because a later import may follow the end of their job."""
+    if definition["module_paths"] and directory not in sys.path:
+        os.mkdir(directory, 0o700)
+        sys.path.insert(0, directory)
+        for uri, path in zip(definition["function"]["module_uris"], definition["module_paths"]):
+            copy = shutil.copyfile(path, os.path.join(directory, uri.rsplit("/", 1)[1]))
+            if not copy.endswith(".py"):
+                sys.path.insert(1, copy)
+
+
 def define_call(definition, channel):
     version = "%d.%d" % sys.version_info[:2]
     client_version = definition["function"]["python_version"]
@@ -125,12 +137,12 @@ def define_call(definition, channel):
         return evaluation.create_call(definition, channel.report_progress)
     except ImportError as error:
         raise SetupError(
-            f"{error} in the worker's {sys.executable}. Install the package there, or set PYSPARK_PYTHON"
+            f"{error} in the worker's {sys.executable}. Install the package there, upload it with addArtifacts, or set PYSPARK_PYTHON"
             " in the environment of the workers. It needs pyspark, pyarrow, pandas and the function's imports"
         ) from error
 
 
-def serve_commands(channel):
+def serve_commands(channel, module_directory):
     calls = {}
     while True:
         kind, call_id, payload = channel.read_command()
@@ -138,7 +150,9 @@ def serve_commands(channel):
             channel.send_reply(RESULT, encode_batch(calls[call_id].evaluate_batch(read_batch(payload))))
             continue
         if kind == DEFINE:
-            calls[call_id] = define_call(json.loads(payload), channel)
+            definition = json.loads(payload)
+            install_modules(definition, module_directory)
+            calls[call_id] = define_call(definition, channel)
         elif kind == START:
             stream_rows(channel, calls[call_id])
         else:
@@ -156,7 +170,7 @@ def format_exception(error):
     return text if len(text) <= MAX_TRACEBACK_LENGTH else text[:half] + "\n...\n" + text[-half:]
 
 
-def supervise_runner(runner_pid):
+def supervise_runner(runner_pid, module_directory):
     """Kills the runner's process group at SIGTERM, at the worker's death, and at the runner's exit.
 
     A thread of the runner could not, because a function can hold the interpreter lock forever.
@@ -178,6 +192,7 @@ def supervise_runner(runner_pid):
     status = os.waitstatus_to_exitcode(os.waitpid(runner_pid, 0)[1])
     with contextlib.suppress(OSError):
         os.killpg(runner_pid, signal.SIGKILL)
+    shutil.rmtree(module_directory, ignore_errors=True)
     os._exit(status if status >= 0 else 128 - status)
 
 
@@ -186,15 +201,16 @@ def run_process():
     # A signal for the worker's process group must not end the supervisor before the runner.
     with contextlib.suppress(OSError):
         os.setsid()
+    module_directory = os.path.join(os.environ.get("TMPDIR", "/tmp"), "lineal-python-" + os.urandom(8).hex())
     if runner_pid := os.fork():
-        supervise_runner(runner_pid)
+        supervise_runner(runner_pid, module_directory)
     os.setpgid(0, 0)
     with contextlib.suppress(OSError), open("/proc/self/oom_score_adj", "w") as score:
         score.write("1000")
     channel = Channel()
     channel.send_reply(HELLO, struct.pack(">q", os.getpid()))
     try:
-        serve_commands(channel)
+        serve_commands(channel, module_directory)
     except SetupError as error:
         channel.send_reply(SETUP_ERROR, str(error).encode(errors="replace"))
     except BaseException as error:

@@ -116,8 +116,7 @@ final class FrameAggregations {
     // Only the pivot's generated names are visible beside the input's.
     List<NamedColumn> scope = Lists.append(input.relation().namedColumns(), pivotColumn);
     keyColumns.forEach(key -> scope.add(new NamedColumn(null, "(key)", key.column())));
-    SparkNames names =
-        new SparkNames(step.context().createScope(input.relation()), step.context().source());
+    SparkNames names = new SparkNames(step.context().createScope(input.relation()), step.context());
     List<SqlNode> aggregates =
         Lists.map(
             step.getItems(4),

@@ -12,6 +12,7 @@ import io.lineal.planner.logical.Ordering;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Syntax;
+import io.lineal.planner.session.PythonState;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -23,7 +24,7 @@ final class PythonCalls {
   private PythonCalls() {}
 
   /** Returns the function that {@code call} has as its first argument, or null. */
-  static @Nullable PythonFunction findInlineFunction(Syntax.FunctionCall call) {
+  private static @Nullable PythonFunction findInlineFunction(Syntax.FunctionCall call) {
     if (!call.name().equals(PythonFunction.CALL_NAME)) {
       return null;
     }
@@ -41,6 +42,11 @@ final class PythonCalls {
     return inline != null ? inline : context.namespace().getPython().functions().get(call.name());
   }
 
+  /** Returns those of {@code items}, one per argument of {@code call}, that the function gets. */
+  static <T> List<T> skipDefinition(Syntax.FunctionCall call, List<T> items) {
+    return items.subList(call.name().equals(PythonFunction.CALL_NAME) ? 1 : 0, items.size());
+  }
+
   /** Returns Spark's name for the column of a call whose arguments have {@code texts}. */
   static String formatName(PythonFunction function, List<String> texts) {
     StringJoiner name = new StringJoiner(", ", function.name() + "(", ")");
@@ -54,9 +60,7 @@ final class PythonCalls {
   static Expression analyzeCall(FunctionAnalyzer site, PythonFunction function) {
     Syntax.FunctionCall call = site.call();
     ExpressionAnalyzer analyzer = site.analyzer();
-    List<SqlNode> nodes =
-        call.arguments()
-            .subList(call.name().equals(PythonFunction.CALL_NAME) ? 1 : 0, call.arguments().size());
+    List<SqlNode> nodes = skipDefinition(call, call.arguments());
     List<Expression> arguments;
     if (function.findKind() == PythonFunction.Kind.AGGREGATE && !call.ignoreNulls()) {
       // The function gets each group, or each frame of a window, as one array.
@@ -133,12 +137,16 @@ final class PythonCalls {
       List<Expression> arguments,
       SqlNode node,
       ExpressionAnalyzer analyzer) {
-    if (!analyzer.context().namespace().getPython().ownsCode(function)) {
+    PythonState session = analyzer.context().namespace().getPython();
+    if (!session.ownsCode(function)) {
       throw SqlErrors.createInvalid(
           node,
           "The Python function '%s' does not belong to this session".formatted(function.name()));
     }
     return analyzer.createCall(
-        node, PythonFunction.CALL_NAME, Lists.concat(List.of(function.createLiteral()), arguments));
+        node,
+        PythonFunction.CALL_NAME,
+        Lists.concat(
+            List.of(function.withModuleUris(session.listModuleUris()).createLiteral()), arguments));
   }
 }

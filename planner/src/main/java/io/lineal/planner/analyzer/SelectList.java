@@ -82,7 +82,7 @@ final class SelectList {
 
   private String getDefaultName(SqlNode expression, SqlNode item, Scope scope) {
     if (context.frame() != null) {
-      return new SparkNames(scope, context.source()).getColumnName(expression);
+      return new SparkNames(scope, context).getColumnName(expression);
     }
     if (expression instanceof SqlIdentifier identifier) {
       return identifier.names.getLast();

@@ -10,7 +10,6 @@ import io.lineal.core.type.TypeKind;
 import io.lineal.functions.type.TypeCoercion;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.Frame;
-import io.lineal.planner.parser.SourceText;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.SqlText;
 import io.lineal.planner.parser.Syntax;
@@ -32,7 +31,7 @@ import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlWindow;
 
 /** Gives an expression without an alias the name that Spark gives it, such as {@code (a + 1)}. */
-record SparkNames(Scope scope, SourceText source) {
+record SparkNames(Scope scope, QueryContext context) {
   String getColumnName(SqlNode node) {
     SqlNode operand = node;
     while (Syntax.unwrap(operand) instanceof Syntax.Cast cast) {
@@ -75,7 +74,7 @@ record SparkNames(Scope scope, SourceText source) {
     }
 
     private String getText(SqlNode node) {
-      return names.source.getText(SqlErrors.getPosition(node));
+      return names.context.source().getText(SqlErrors.getPosition(node));
     }
 
     String formatList(List<SqlNode> nodes) {
@@ -210,10 +209,10 @@ record SparkNames(Scope scope, SourceText source) {
               && arguments.getFirst() instanceof SqlIdentifier name
               && name.isStar();
       List<String> texts = countsRows ? List.of("1") : Lists.map(arguments, this::format);
-      PythonFunction python = PythonCalls.findInlineFunction(call);
+      PythonFunction python = PythonCalls.findFunction(call, names.context);
       String text =
           python != null
-              ? PythonCalls.formatName(python, texts.subList(1, texts.size()))
+              ? PythonCalls.formatName(python, PythonCalls.skipDefinition(call, texts))
               : SparkCallNames.formatCall(call.name(), call.distinct(), texts);
       if (call.filter() != null) {
         text += " FILTER (WHERE " + format(call.filter()) + ")";

@@ -1,9 +1,8 @@
 package io.lineal.planner.stage;
 
-import io.lineal.core.plan.PlanNode;
-
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.PythonFunction;
 
 /** Finds whether a job runs Python code, which its request does not show as it shows jars. */
