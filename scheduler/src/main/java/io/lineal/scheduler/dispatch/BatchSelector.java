@@ -39,7 +39,7 @@ final class BatchSelector {
         tasks, targetWeight, pending.getWeight(), workers.getPlanningSlotCount());
   }
 
-  /** Takes tasks from the start of the owner's ranges, as if all workers had as much left. */
+  /** Takes tasks from the start of the owner's largest range, as if all workers had as much left. */
   TaskRange selectOwnTasks(StageRun run, Worker owner) {
     PendingTasks pending = run.claims.pending;
     int heavyTask = pending.findHeavyTask(getMinWeight(run), owner);
@@ -49,7 +49,7 @@ final class BatchSelector {
     double share = owner.getSlotCount() * workers.getSpeed(owner) / workers.getPlanningSlotCount();
     long targetWeight =
         getTargetWeight(run, owner, (long) ((double) pending.owners.getWeight(owner) / share));
-    TaskRange range = pending.owners.getFirstRange(owner);
+    TaskRange range = pending.owners.getLargestRange(owner);
     int limit = Math.min(range.end(), run.attempt.getBatchLimit(range.start()));
     TaskRange tasks = pending.selectRange(range.start(), limit, targetWeight);
     // A small remainder would be a segment of its own, which every reader must visit.

@@ -169,7 +169,8 @@ final class WorkStealer {
         run.sizer.getNanosPerWeight() / 1e6,
         thief.hasFreeSlot() ? 0 : estimateFinishMillis(run, thief),
         workers.getSpeed(thief),
-        workers.getConnectedWorkerCount());
+        workers.getConnectedWorkerCount(),
+        run.weights.getShuffleShare());
   }
 
   private static TaskRange selectLastTasks(StageRun run, TaskRange range, long targetWeight) {

@@ -5,7 +5,6 @@ import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.BatchProgress;
 import io.lineal.core.message.StageAttempt;
-import io.lineal.core.plan.StageInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.api.Protection;
 import io.lineal.scheduler.api.SchedulerConfig;
@@ -94,7 +93,7 @@ public final class StageRun {
         new BatchSizer(
             weights.getTotalWeight(),
             config.minSliceBytes(),
-            stage.getPlan().inputs().stream().anyMatch(input -> !input.broadcast()));
+            weights.getShuffleShare());
     this.failureCounts = new RetryCounts(attempt.getTaskCount());
     this.crashCounts = new RetryCounts(attempt.getTaskCount());
     this.interruptionCounts = new RetryCounts(attempt.getTaskCount());
@@ -202,7 +201,7 @@ public final class StageRun {
   private int countStripes() {
     int slotCount = workers.getPlanningSlotCount();
     boolean isLongScan =
-        stage.getPlan().inputs().stream().allMatch(StageInput::broadcast)
+        weights.getShuffleShare() < 0.5
             && weights.getTotalWeight() / slotCount
                 >= MIN_STRIPED_WAVE_COUNT * sizer.getMinWeight(slotCount);
     return isLongScan ? Math.clamp(slotCount / SLOTS_PER_STRIPE, 1, MAX_STRIPE_COUNT) : 1;

@@ -3,6 +3,7 @@ package io.lineal.scheduler.jobs;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.policy.TaskWeights;
 import io.lineal.scheduler.workers.Worker;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -92,8 +93,12 @@ public final class TaskOwners {
     return shares.keySet();
   }
 
-  public TaskRange getFirstRange(Worker owner) {
-    return Objects.requireNonNull(ranges.get(getShare(owner).rangeStarts.first())).tasks();
+  /** Batches do not span ranges, so the small ranges are left for the end of the stage. */
+  public TaskRange getLargestRange(Worker owner) {
+    return getShare(owner).rangeStarts.stream()
+        .map(start -> Objects.requireNonNull(ranges.get(start)).tasks())
+        .max(Comparator.comparingLong(weights::getWeight))
+        .orElseThrow();
   }
 
   public TaskRange getLastRange(Worker owner) {

@@ -32,17 +32,17 @@ public final class BatchSizer {
 
   private final long totalWeight;
   private final long minSliceBytes;
-  private final boolean fetchesInput;
+  private final double shuffleShare;
   private double maxDiskWeight = Double.POSITIVE_INFINITY;
   private long measuredWeight;
   private double measuredNanos;
   private double measuredCpuNanos;
 
-  /** {@code fetchesInput} says whether a batch reads a shuffle, which it fetches whole at first. */
-  public BatchSizer(long totalWeight, long minSliceBytes, boolean fetchesInput) {
+  /** {@code shuffleShare} of the weight is shuffle input, which a batch fetches whole at first. */
+  public BatchSizer(long totalWeight, long minSliceBytes, double shuffleShare) {
     this.totalWeight = totalWeight;
     this.minSliceBytes = minSliceBytes;
-    this.fetchesInput = fetchesInput;
+    this.shuffleShare = shuffleShare;
   }
 
   public void addMeasurement(long weight, BatchMetrics metrics) {
@@ -90,14 +90,17 @@ public final class BatchSizer {
   public TaskRange alignBatch(
       TaskRange tasks, long targetWeight, long pendingWeight, int slotCount) {
     int step = Integer.highestOneBit(tasks.getTaskCount()) / 2;
-    return fetchesInput && step > 1 && pendingWeight > targetWeight * MIN_WAVE_COUNT * slotCount
+    return shuffleShare > 0 && step > 1 && pendingWeight > targetWeight * MIN_WAVE_COUNT * slotCount
         ? new TaskRange(tasks.start(), tasks.end() / step * step)
         : tasks;
   }
 
   private long getMaxWeight(Slots slots) {
-    long maxBytes = fetchesInput ? slots.memoryBytes() / FETCH_MEMORY_DIVISOR : MAX_SCAN_BYTES;
-    return Math.min(maxBytes, (long) (MAX_BATCH_NANOS / getNanosPerWeight()));
+    double maxBytes =
+        Math.min(
+            (double) slots.memoryBytes() / FETCH_MEMORY_DIVISOR / shuffleShare,
+            MAX_SCAN_BYTES / (1 - shuffleShare));
+    return (long) Math.min(maxBytes, MAX_BATCH_NANOS / getNanosPerWeight());
   }
 
   /**

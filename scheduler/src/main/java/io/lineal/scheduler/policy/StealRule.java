@@ -7,11 +7,15 @@ package io.lineal.scheduler.policy;
  * @param millisPerWeight the time of the mean slot
  * @param startMillis when the idle worker's slot is free
  * @param slotSpeed the relative speed of that slot
+ * @param shuffleShare the part of the weight that is shuffle input; a row lookup scans the rest
  */
 public record StealRule(
-    double millisPerWeight, double startMillis, double slotSpeed, int sourceCount) {
+    double millisPerWeight, double startMillis, double slotSpeed, int sourceCount, double shuffleShare) {
   /** The fetch takes about twice as long as the computation; see journal/owner-prefetch.md. */
   private static final double FETCH_FACTOR = 3;
+
+  /** The owner of a lookup has only a part of the scanned columns in its cache. */
+  private static final double SCAN_FACTOR = 1.25;
 
   /** This includes the wait for the busiest source. */
   private static final double MILLIS_PER_REQUEST = 3;
@@ -19,7 +23,7 @@ public record StealRule(
   /** Returns when the idle worker would finish work of this weight. */
   public double estimateFinishMillis(long weight) {
     return startMillis
-        + (sourceCount * MILLIS_PER_REQUEST + FETCH_FACTOR * millisPerWeight * (double) weight)
+        + (shuffleShare * sourceCount * MILLIS_PER_REQUEST + getCostFactor() * millisPerWeight * (double) weight)
             / slotSpeed;
   }
 
@@ -31,6 +35,10 @@ public record StealRule(
   public long getBalancedWeight(double ownerFinishMillis, double ownerSpeed) {
     return (long)
         ((ownerFinishMillis - estimateFinishMillis(0))
-            / (millisPerWeight * (FETCH_FACTOR / slotSpeed + 1 / ownerSpeed)));
+            / (millisPerWeight * (getCostFactor() / slotSpeed + 1 / ownerSpeed)));
+  }
+
+  private double getCostFactor() {
+    return shuffleShare * FETCH_FACTOR + (1 - shuffleShare) * SCAN_FACTOR;
   }
 }

@@ -1,6 +1,7 @@
 package io.lineal.scheduler.policy;
 
 import io.lineal.core.message.SkewSplit;
+import io.lineal.core.plan.PlanScans;
 import io.lineal.core.plan.StageInput;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.core.task.TaskRange;
@@ -21,14 +22,17 @@ public final class TaskWeights {
   /** Element {@code i} is the total weight of the tasks before task {@code i}. */
   private final long[] prefixSums;
 
-  TaskWeights(long[] weights) {
+  private final double shuffleShare;
+
+  TaskWeights(long[] weights, double shuffleShare) {
+    this.shuffleShare = shuffleShare;
     prefixSums = new long[weights.length + 1];
     for (int taskIndex = 0; taskIndex < weights.length; taskIndex++) {
       prefixSums[taskIndex + 1] = prefixSums[taskIndex] + Math.max(1, weights[taskIndex]);
     }
   }
 
-  /** Uses the measured sizes of the shuffle inputs, or else the planner's estimate. */
+  /** Adds the measured sizes of the shuffle inputs and the planner's estimate of the scans. */
   public static TaskWeights estimateWeights(DurableJob job, StageState stage) {
     StagePlan plan = stage.getPlan();
     long[] weights = new long[stage.getAttempt().getTaskCount()];
@@ -37,7 +41,7 @@ public final class TaskWeights {
     splits.values().forEach(split -> partCounts.merge(split.partition(), 1, Integer::sum));
     Map<Integer, long[]> inputBytes = estimateInputBytes(job, plan);
     if (inputBytes.isEmpty()) {
-      return new TaskWeights(ScanWeights.estimateWeights(plan, weights.length));
+      return new TaskWeights(ScanWeights.estimateWeights(plan, weights.length), 0);
     }
     inputBytes.forEach(
         (producerId, partitionBytes) -> {
@@ -52,7 +56,18 @@ public final class TaskWeights {
     if (!splits.isEmpty()) {
       addPairCosts(PairCosts.estimateCosts(job, plan, inputBytes), splits, partCounts, weights);
     }
-    return new TaskWeights(weights);
+    if (PlanScans.listScans(plan).isEmpty()) {
+      return new TaskWeights(weights, 1);
+    }
+    double shuffleBytes = (double) Arrays.stream(weights).sum();
+    long[] scanWeights = ScanWeights.estimateWeights(plan, weights.length);
+    Arrays.setAll(weights, taskIndex -> weights[taskIndex] + scanWeights[taskIndex]);
+    return new TaskWeights(weights, shuffleBytes / Math.max(1, Arrays.stream(weights).sum()));
+  }
+
+  /** Returns the part of the weight that comes from shuffles; a row lookup scans the rest. */
+  public double getShuffleShare() {
+    return shuffleShare;
   }
 
   /**

@@ -11,7 +11,7 @@ class BatchSizerTest {
 
   @Test
   void aStageOfFewBytesAndMuchCpuTimeGetsBatchesOf20Seconds() {
-    BatchSizer sizer = new BatchSizer(1_000_000, 16 << 10, false);
+    BatchSizer sizer = new BatchSizer(1_000_000, 16 << 10, 0);
     assertThat(
             sizer.getTargetWeight(
                 1_000_000, new BatchSizer.Slots(SLOT_COUNT, SLOT_COUNT, 2L << 30), false, 1))
@@ -30,7 +30,7 @@ class BatchSizerTest {
 
   @Test
   void alignsReadingBatchesBeforeTheLastWaves() {
-    BatchSizer sizer = new BatchSizer(1_000_000, 16 << 10, true);
+    BatchSizer sizer = new BatchSizer(1_000_000, 16 << 10, 1);
     TaskRange tasks = new TaskRange(100, 115);
 
     assertThat(sizer.alignBatch(tasks, 100, 1_000_000, SLOT_COUNT))
@@ -39,14 +39,14 @@ class BatchSizerTest {
     assertThat(sizer.alignBatch(new TaskRange(7, 8), 100, 1_000_000, SLOT_COUNT))
         .isEqualTo(new TaskRange(7, 8));
     assertThat(
-            new BatchSizer(1_000_000, 16 << 10, false)
+            new BatchSizer(1_000_000, 16 << 10, 0)
                 .alignBatch(tasks, 100, 1_000_000, SLOT_COUNT))
         .isEqualTo(tasks);
   }
 
   @Test
   void fetchedInputFitsInMemoryUnlessSlicesWouldBeTooSmall() {
-    BatchSizer sizer = new BatchSizer(40L << 30, 16 << 10, true);
+    BatchSizer sizer = new BatchSizer(40L << 30, 16 << 10, 1);
 
     assertThat(
             sizer.getTargetWeight(

@@ -44,7 +44,7 @@ class ScanOrderTest {
   }
 
   private static PendingTasks createPendingTasks(long[] weights) {
-    PendingTasks pending = new PendingTasks(new TaskWeights(weights));
+    PendingTasks pending = new PendingTasks(new TaskWeights(weights, 0));
     pending.addTasks(new TaskRange(0, weights.length));
     return pending;
   }
