@@ -119,7 +119,7 @@ final class StoredFormatSample {
           .entries()
           .forEach(payload -> LogCodec.decodeRecords(payload).forEach(scheduler::replayRecord));
     } while (!log.takeOver(new byte[0]));
-    log.writeSnapshot(LogCodec.encodeRecords(scheduler.createSnapshot()));
+    log.writeSnapshot(LogCodec.encodeRecords(scheduler.createSnapshot())).run();
   }
 
   /** The blocked write fails once it is released, because the store has crashed by then. */

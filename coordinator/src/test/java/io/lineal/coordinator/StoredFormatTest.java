@@ -70,7 +70,7 @@ class StoredFormatTest {
     log.writeSnapshot(
         payload
             .replace("submit_time_micros", "unknown_field_name")
-            .getBytes(StandardCharsets.ISO_8859_1));
+            .getBytes(StandardCharsets.ISO_8859_1)).run();
 
     try (Coordinator leader = StoredFormatSample.startLeader(store);
         Worker _ = StoredFormatSample.startWorker(store, leader, scratchDirectory)) {

@@ -67,6 +67,7 @@ final class LogWriter {
   private final Consumer<Event> eventSink;
   private final BlockingQueue<Work> queue = new LinkedBlockingQueue<>();
   private final AtomicBoolean snapshotDue = new AtomicBoolean();
+  private final AtomicBoolean isDeleting = new AtomicBoolean();
   private final AtomicBoolean isTruncationRequested = new AtomicBoolean();
   private final BlockingQueue<CompletableFuture<Boolean>> truncationResults =
       new LinkedBlockingQueue<>();
@@ -169,7 +170,7 @@ final class LogWriter {
         }
         case Append append -> appendGroup(append);
         case Snapshot snapshot -> {
-          boolean isWritten = writeSnapshot(snapshot.records());
+          boolean isWritten = writeSnapshot(snapshot);
           snapshot.results().forEach(result -> result.complete(isWritten));
           if (!isWritten && snapshot.isRequested()) {
             nextSnapshotNanos = System.nanoTime() + TRUNCATION_RETRY_DELAY.toNanos();
@@ -217,7 +218,8 @@ final class LogWriter {
     }
   }
 
-  private boolean writeSnapshot(List<LogRecord> records) {
+  private boolean writeSnapshot(Snapshot snapshot) {
+    List<LogRecord> records = snapshot.records();
     boolean isWritten = false;
     long startNanos = System.nanoTime();
     long size = LogCodec.measureRecords(records);
@@ -226,7 +228,12 @@ final class LogWriter {
       byte[] content = LogCodec.encodeRecords(records, size);
       // Not repeated: a store without room for it must still get the entries that end jobs.
       try {
-        log.writeSnapshot(content);
+        Runnable deletion = log.writeSnapshot(content);
+        if (snapshot.isRequested() || !snapshot.results().isEmpty()) {
+          deletion.run();
+        } else {
+          startDeletion(deletion);
+        }
         isWritten = true;
       } catch (RuntimeException e) {
         Threads.logFailure(e);
@@ -239,6 +246,25 @@ final class LogWriter {
     nextSnapshotEntryBytes = log.getEntryBytes() + SNAPSHOT_ENTRY_BYTES + 2 * size;
     nextSnapshotNanos = startNanos + SNAPSHOT_PAUSE_FACTOR * (System.nanoTime() - startNanos);
     return isWritten;
+  }
+
+  /**
+   * Every job waits for this writer, and deleting 14,000 entries once held it for 9 s. A skipped or
+   * failed deletion is part of the next one.
+   */
+  private void startDeletion(Runnable deletion) {
+    if (!isDeleting.getAndSet(true)) {
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              deletion.run();
+            } catch (RuntimeException e) {
+              Threads.logFailure(e);
+            } finally {
+              isDeleting.set(false);
+            }
+          });
+    }
   }
 
   private Stream<LogRecord> streamQueuedRecords() {

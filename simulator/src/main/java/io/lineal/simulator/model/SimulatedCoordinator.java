@@ -244,7 +244,7 @@ public final class SimulatedCoordinator {
         () -> {
           log.appendEntry(payload);
           if (snapshot != null) {
-            runWithRetry(() -> log.writeSnapshot(snapshot), () -> {});
+            runWithRetry(() -> log.writeSnapshot(snapshot).run(), () -> {});
           }
           process.scheduleAction(world.drawLatencyMillis(), () -> confirmRecords(records));
         },

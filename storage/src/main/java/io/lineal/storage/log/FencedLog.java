@@ -184,15 +184,15 @@ public final class FencedLog {
   }
 
   /**
-   * Stores {@code content}, the state after exactly the entries appended so far, and deletes those
-   * entries.
+   * Stores {@code content}, the state after exactly the entries appended so far. Returns the
+   * deletion of those entries, which any thread may run at any later time.
    */
-  public void writeSnapshot(byte[] content) {
+  public Runnable writeSnapshot(byte[] content) {
     checkRole(true);
     while (!snapshots.createSnapshot(snapshotGeneration + 1, state, content, writerId)) {
       Snapshot latest = Objects.requireNonNull(snapshots.findNewerSnapshot(snapshotGeneration));
       if (latest.state().sequence() > state.sequence()) {
-        return;
+        return () -> {};
       }
       snapshotGeneration = latest.generation();
     }
@@ -200,14 +200,15 @@ public final class FencedLog {
     snapshotBytes = content.length;
     entryBytes = 0;
     snapshots.emptyOlderSnapshots(snapshotGeneration);
-    deleteCoveredEntries();
+    LogState coveredState = state;
+    return () -> deleteCoveredEntries(coveredState);
   }
 
   /** Temporary files sort before all entries, so they are deleted too. */
-  private void deleteCoveredEntries() {
+  private void deleteCoveredEntries(LogState coveredState) {
     Set<String> fenceUris =
-        state.takeoverSequences().stream().map(this::formatEntryUri).collect(Collectors.toSet());
-    String lastUri = formatEntryUri(state.sequence());
+        coveredState.takeoverSequences().stream().map(this::formatEntryUri).collect(Collectors.toSet());
+    String lastUri = formatEntryUri(coveredState.sequence());
     store.deleteObjects(
         store.listObjects(entriesUri).stream()
             .map(Store.ObjectInfo::uri)

@@ -116,7 +116,7 @@ class FencedLogScheduleTest {
       void runOperation() {
         int choice = random.nextInt(4);
         if (log.isLeader() && choice == 0) {
-          log.writeSnapshot(history.getBytes(StandardCharsets.UTF_8));
+          log.writeSnapshot(history.getBytes(StandardCharsets.UTF_8)).run();
         } else if (log.isLeader()) {
           unresolvedPayload = unresolvedPayload != null ? unresolvedPayload : ++lastPayload + ",";
           log.appendEntry(unresolvedPayload.getBytes(StandardCharsets.UTF_8));

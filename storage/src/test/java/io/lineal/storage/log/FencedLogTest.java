@@ -48,7 +48,7 @@ class FencedLogTest {
     for (int i = 0; i < 3; i++) {
       FencedLog leader = startLeader("leader" + i);
       leader.appendEntry(new byte[] {1});
-      leader.writeSnapshot(new byte[] {2});
+      leader.writeSnapshot(new byte[] {2}).run();
     }
 
     assertThat(store.listObjects(DIRECTORY + "/entries")).hasSize(4);
@@ -67,7 +67,7 @@ class FencedLogTest {
     stale.readUpdate();
     reader.readUpdate();
     leader.appendEntry(new byte[] {1});
-    leader.writeSnapshot(new byte[] {7});
+    leader.writeSnapshot(new byte[] {7}).run();
     leader.appendEntry(new byte[] {2});
 
     assertThat(stale.takeOver(new byte[0])).isFalse();
@@ -98,7 +98,7 @@ class FencedLogTest {
     FencedLog stale = new FencedLog(failingStore, DIRECTORY, "stale");
     stale.readUpdate();
     leader.appendEntry(new byte[] {1});
-    leader.writeSnapshot(new byte[] {7});
+    leader.writeSnapshot(new byte[] {7}).run();
     leader.appendEntry(new byte[] {2});
 
     assertThat(stale.takeOver(new byte[0])).isFalse();
@@ -140,7 +140,7 @@ class FencedLogTest {
     new Random(1).nextBytes(snapshot);
     byte[] entry = Arrays.copyOf(snapshot, 3 << 20);
     leader.appendEntry(entry);
-    leader.writeSnapshot(snapshot);
+    leader.writeSnapshot(snapshot).run();
     IntStream.range(0, 5).forEach(_ -> leader.appendEntry(entry));
     AtomicLong wholeReadBytes = new AtomicLong();
     Store measuredStore =

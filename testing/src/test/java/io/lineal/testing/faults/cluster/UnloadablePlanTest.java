@@ -128,7 +128,7 @@ class UnloadablePlanTest {
       payload.write(LogRecord.FORMAT_VERSION);
       Serialization.BINARY.writeValue(payload, records);
       assertThat(log.takeOver(new byte[0])).isTrue();
-      log.writeSnapshot(payload.toByteArray());
+      log.writeSnapshot(payload.toByteArray()).run();
     }
   }
 }
