@@ -4,6 +4,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchProgress;
 import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.CoordinatorMessage.BypassWorkers;
 import io.lineal.core.message.CoordinatorMessage.CancelBatch;
 import io.lineal.core.message.CoordinatorMessage.CheckpointSegments;
 import io.lineal.core.message.CoordinatorMessage.CopySegment;
@@ -130,6 +131,7 @@ final class WorkerState {
       case RelayPartitions relay ->
           getStageExchange(relay.stage())
               .startRelaying(relay, getJob(relay.stage()).listConsumedColumns(relay.stage()));
+      case BypassWorkers bypass -> getStageExchange(bypass.stage()).bypassWorkers(bypass);
       case RunBatch run -> addBatch(run);
       case CancelBatch cancel -> {
         slots.cancelBatches(cancel.batch()::equals);

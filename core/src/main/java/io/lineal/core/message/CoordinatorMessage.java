@@ -65,6 +65,12 @@ public sealed interface CoordinatorMessage {
       implements CoordinatorMessage {}
 
   /**
+   * Names all workers that the attempt's prefetches and relays must not wait for, because they are
+   * suspected or lost. It follows the attempt's first {@link UpdateSegments}.
+   */
+  record BypassWorkers(StageAttempt stage, List<String> workerIds) implements CoordinatorMessage {}
+
+  /**
    * Runs a batch. Batches start in arrival order as slots become free, and each is answered by
    * exactly one BatchSucceeded or BatchFailed.
    *

@@ -38,6 +38,11 @@ final class Ownership {
 
     CoordinatorMessage.@Nullable RelayPartitions relayCommand;
 
+    /** Every worker that was a relay or an owner, and so may be asked by a prefetch. */
+    final Set<Worker> peers = new LinkedHashSet<>();
+
+    List<String> bypassedWorkerIds = List.of();
+
     boolean hasPartitions(Worker worker, TaskRange partitions) {
       CoordinatorMessage.PrefetchPartitions command = commands.get(worker);
       return command != null
@@ -87,6 +92,7 @@ final class Ownership {
       nextReviewMillis = nowMillis + SchedulerConfig.TICK_INTERVAL_MILLIS;
       planner.replaceLostOwners().forEach(this::movePrefetches);
       job.getRuns().forEach(this::updatePrefetch);
+      prefetches.forEach(this::updateBypassedWorkers);
     }
   }
 
@@ -164,6 +170,21 @@ final class Ownership {
     }
   }
 
+  /**
+   * A reader cannot tell a dead relay from a busy one, so without this each of its batches would
+   * wait for the relay's timeout. See journal/400-workers.md.
+   */
+  private void updateBypassedWorkers(StageRun producer, Prefetch prefetch) {
+    List<String> workerIds =
+        prefetch.peers.stream().filter(peer -> !peer.isServing()).map(Worker::getId).toList();
+    if (!workerIds.equals(prefetch.bypassedWorkerIds)) {
+      prefetch.bypassedWorkerIds = workerIds;
+      job.channel.multicastMessage(
+          new LinkedHashSet<>(prefetch.peers),
+          new CoordinatorMessage.BypassWorkers(producer.getId(), workerIds));
+    }
+  }
+
   /** Returns the first consumer that has yet to assign its tasks, or null. */
   private @Nullable StageState findConsumer(StageRun producer) {
     for (int stageId :
@@ -204,7 +225,7 @@ final class Ownership {
     if (grid != null) {
       prefetch.relayCommand = new CoordinatorMessage.RelayPartitions(producer.getId(), grid);
       prefetch.relayedWorkers.addAll(relayPlanner.listMembers());
-      prefetch.relayedWorkers.forEach(worker -> subscribeWorker(producer, worker));
+      prefetch.relayedWorkers.forEach(worker -> subscribeWorker(producer, prefetch, worker));
       job.channel.multicastMessage(prefetch.relayedWorkers, prefetch.relayCommand);
     }
     if (planner.mayPrefetch()) {
@@ -260,7 +281,7 @@ final class Ownership {
       Prefetch prefetch,
       Worker owner,
       CoordinatorMessage.PrefetchPartitions command) {
-    subscribeWorker(producer, owner);
+    subscribeWorker(producer, prefetch, owner);
     if (prefetch.relayCommand != null && prefetch.relayedWorkers.add(owner)) {
       job.channel.sendMessage(owner, prefetch.relayCommand);
     }
@@ -269,9 +290,14 @@ final class Ownership {
     job.channel.sendMessage(owner, command);
   }
 
-  private void subscribeWorker(StageRun producer, Worker worker) {
+  private void subscribeWorker(StageRun producer, Prefetch prefetch, Worker worker) {
     job.addWorker(worker);
     replicas.getStage(producer).getPublisher().subscribeWorker(worker);
+    if (prefetch.peers.add(worker) && !prefetch.bypassedWorkerIds.isEmpty()) {
+      job.channel.sendMessage(
+          worker,
+          new CoordinatorMessage.BypassWorkers(producer.getId(), prefetch.bypassedWorkerIds));
+    }
   }
 
   private void stopPrefetch(StageRun producer, Prefetch prefetch) {

@@ -67,6 +67,11 @@ public final class StageExchange {
     prefetches.startRelaying(command, columns);
   }
 
+  /** Ends the prefetches' requests to these workers. A batch still asks one that has its input. */
+  public void bypassWorkers(CoordinatorMessage.BypassWorkers command) {
+    segmentList.setBypassedWorkers(command.workerIds());
+  }
+
   /** Returns the producer's tasks, which are none until the first update. */
   public TaskRange getAllTasks() {
     return segmentList.getAllTasks();

@@ -26,6 +26,7 @@ public final class SegmentList {
 
   private final Set<WorkerAddress> replacedWorkers = new HashSet<>();
   private final BitSet listedTasks = new BitSet();
+  private Set<String> bypassedWorkerIds = Set.of();
   private int taskCount;
   private volatile boolean dropped;
 
@@ -97,6 +98,19 @@ public final class SegmentList {
   /** Returns whether a segment has left the worker, which is then probably lost or slow. */
   public synchronized boolean wasReplaced(WorkerAddress worker) {
     return replacedWorkers.contains(worker);
+  }
+
+  /** When a worker answers again, the prefetches look at all segments once more. */
+  public synchronized void setBypassedWorkers(List<String> workerIds) {
+    Set<String> previousIds = bypassedWorkerIds;
+    bypassedWorkerIds = Set.copyOf(workerIds);
+    if (!bypassedWorkerIds.containsAll(previousIds)) {
+      changes.addAll(byFirstTask.values());
+    }
+  }
+
+  public synchronized boolean isBypassed(WorkerAddress worker) {
+    return bypassedWorkerIds.contains(worker.workerId());
   }
 
   /** Returns the segments so far of an attempt that may still be running. */

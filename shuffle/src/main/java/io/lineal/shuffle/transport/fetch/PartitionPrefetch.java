@@ -337,6 +337,7 @@ public final class PartitionPrefetch implements AutoCloseable {
         && location.id().equals(id)
         && peer.equals(findPeer(location))
         && cache.pages.isOpen()
+        && !segmentList.isBypassed(peer)
         && !(isRelayed() && segmentList.wasReplaced(peer));
   }
 
