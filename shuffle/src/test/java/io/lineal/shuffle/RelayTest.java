@@ -19,7 +19,9 @@ import io.lineal.shuffle.transport.fetch.StagePrefetches;
 import io.lineal.shuffle.transport.store.LocalSegment;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -161,6 +163,21 @@ class RelayTest {
 
       checkRows(BOTH_ROWS, COLUMNS);
       assertThat(nodes.getLast().failures).isEmpty();
+    }
+  }
+
+  @Test
+  void aRelayThatTheLeaderSuspectsIsNotAsked() throws IOException {
+    try (ServerSocketChannel silent = ServerSocketChannel.open()) {
+      silent.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      silent.configureBlocking(false);
+      List<WorkerAddress> addresses = listAddresses();
+      addresses.set(0, new WorkerAddress("silent", "127.0.0.1", silent.socket().getLocalPort()));
+      fixture.segmentList.setBypassedWorkers(List.of("silent"));
+      startRelays(new RelayGrid(addresses, 2, ROWS));
+
+      checkRows(BOTH_ROWS, COLUMNS);
+      assertThat(silent.accept()).isNull();
     }
   }
 

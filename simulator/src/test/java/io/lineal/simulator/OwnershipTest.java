@@ -73,6 +73,22 @@ class OwnershipTest {
         .anyMatch(assignment -> assignment.workerId() == replacementId);
   }
 
+  @Test
+  void prefetchesBypassAWorkerWhileItIsSuspected() {
+    submitJob(DETERMINISTIC);
+    completeBatches(_ -> cluster.getStage(1).completedTaskCount() < TASK_COUNT / 2, TASK_BYTES);
+    cluster.advanceTime(250);
+    cluster.pauseWorker(3);
+    cluster.advanceTime(2000);
+    cluster.resumeWorker(3);
+    cluster.advanceTime(2000);
+
+    assertThat(cluster.getMessages(CoordinatorMessage.BypassWorkers.class))
+        .extracting(message -> message.workerIds().size())
+        .startsWith(1)
+        .endsWith(0);
+  }
+
   @ParameterizedTest
   @CsvSource({"20, 1000, 0", "64, 1000, 8", "64, 100000, 8", "64, 1000000, 0"})
   void smallShufflesOfManyWorkersPassThroughRelays(int workerCount, long taskBytes, int rowCount) {

@@ -60,7 +60,7 @@ final class SimulatedPrefetch {
     }
     SegmentList list = Objects.requireNonNull(worker.segmentLists.get(stage));
     for (SegmentLocation entry : list.listAcceptedSegments()) {
-      BatchOutput output = findOutput(entry);
+      BatchOutput output = findOutput(list, entry);
       if (output != null && world.random.nextInt(4) > 0) {
         segments.addSegment(entry.id(), output);
       }
@@ -76,9 +76,9 @@ final class SimulatedPrefetch {
     }
   }
 
-  private @Nullable BatchOutput findOutput(SegmentLocation entry) {
+  private @Nullable BatchOutput findOutput(SegmentList list, SegmentLocation entry) {
     WorkerAddress address = entry.worker() == null ? null : part.route().findPeer(entry.worker());
-    SimulatedWorker peer = address == null ? null : world.findWorker(address.workerId());
+    SimulatedWorker peer = address == null || list.isBypassed(address) ? null : world.findWorker(address.workerId());
     if (peer == null || !worker.canReach(peer)) {
       return null;
     }

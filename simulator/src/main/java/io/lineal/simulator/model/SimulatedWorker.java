@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -144,6 +145,12 @@ public final class SimulatedWorker {
         if (prefetch.partitions().getTaskCount() > 0) {
           prefetches.put(prefetch.stage(), SimulatedPrefetch.createOwned(world, this, prefetch));
         }
+      }
+      case CoordinatorMessage.BypassWorkers bypass -> {
+        checkJobStarted(bypass.stage());
+        Violation.checkThat(
+            segmentLists.containsKey(bypass.stage()), "%s precedes its segment list", bypass);
+        Objects.requireNonNull(segmentLists.get(bypass.stage())).setBypassedWorkers(bypass.workerIds());
       }
       case CoordinatorMessage.RelayPartitions relay -> {
         checkJobStarted(relay.stage());
