@@ -68,9 +68,10 @@ class StoredFormatTest {
     assertThat(log.takeOver(new byte[0])).isTrue();
     // A field name of the same length keeps the Smile valid.
     log.writeSnapshot(
-        payload
-            .replace("submit_time_micros", "unknown_field_name")
-            .getBytes(StandardCharsets.ISO_8859_1)).run();
+            payload
+                .replace("submit_time_micros", "unknown_field_name")
+                .getBytes(StandardCharsets.ISO_8859_1))
+        .run();
 
     try (Coordinator leader = StoredFormatSample.startLeader(store);
         Worker _ = StoredFormatSample.startWorker(store, leader, scratchDirectory)) {

@@ -39,7 +39,9 @@ final class BatchSelector {
         tasks, targetWeight, pending.getWeight(), workers.getPlanningSlotCount());
   }
 
-  /** Takes tasks from the start of the owner's largest range, as if all workers had as much left. */
+  /**
+   * Takes tasks from the start of the owner's largest range, as if all workers had as much left.
+   */
   TaskRange selectOwnTasks(StageRun run, Worker owner) {
     PendingTasks pending = run.claims.pending;
     int heavyTask = pending.findHeavyTask(getMinWeight(run), owner);

@@ -39,6 +39,9 @@ final class OwnerPlanner {
 
   private static final int SAMPLE_SEGMENT_COUNT = 64;
 
+  /** Relative to the range of the mean task; the last batches of a stage are about a third. */
+  private static final double MIN_RANGE_SHARE = 0.2;
+
   private final WorkerPool workers;
   private final JobRun job;
   private final ShuffleSettings.PrefetchMode mode;
@@ -146,7 +149,7 @@ final class OwnerPlanner {
     }
     StageState scan = findPairedScan(stage);
     if (scan != null) {
-      return scan.isSealed() ? listWriters(scan, stage) : null;
+      return scan.isSealed() ? removeSmallRanges(listWriters(scan, stage), stage) : null;
     }
     for (StageState other : job.state.getStages()) {
       List<OwnedRange> plan = plans.getOrDefault(other.getId(), List.of());
@@ -262,6 +265,18 @@ final class OwnerPlanner {
       }
     }
     return scaleRanges(ranges, earlier, stage);
+  }
+
+  /**
+   * A repair spreads single tasks over all workers. As ranges, each would be a batch and a file.
+   */
+  private static List<OwnedRange> removeSmallRanges(List<OwnedRange> ranges, StagePlan stage) {
+    double typicalTaskCount =
+        ranges.stream().mapToDouble(range -> Math.pow(range.tasks().getTaskCount(), 2)).sum()
+            / stage.taskCount();
+    return ranges.stream()
+        .filter(range -> range.tasks().getTaskCount() >= MIN_RANGE_SHARE * typicalTaskCount)
+        .toList();
   }
 
   /** A hash has the same relative position among any number of partitions. */

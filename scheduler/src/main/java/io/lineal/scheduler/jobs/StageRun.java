@@ -90,10 +90,7 @@ public final class StageRun {
     this.attempt = stage.getAttempt();
     this.weights = TaskWeights.estimateWeights(job.state, stage);
     this.sizer =
-        new BatchSizer(
-            weights.getTotalWeight(),
-            config.minSliceBytes(),
-            weights.getShuffleShare());
+        new BatchSizer(weights.getTotalWeight(), config.minSliceBytes(), weights.getShuffleShare());
     this.failureCounts = new RetryCounts(attempt.getTaskCount());
     this.crashCounts = new RetryCounts(attempt.getTaskCount());
     this.interruptionCounts = new RetryCounts(attempt.getTaskCount());

@@ -10,7 +10,11 @@ package io.lineal.scheduler.policy;
  * @param shuffleShare the part of the weight that is shuffle input; a row lookup scans the rest
  */
 public record StealRule(
-    double millisPerWeight, double startMillis, double slotSpeed, int sourceCount, double shuffleShare) {
+    double millisPerWeight,
+    double startMillis,
+    double slotSpeed,
+    int sourceCount,
+    double shuffleShare) {
   /** The fetch takes about twice as long as the computation; see journal/owner-prefetch.md. */
   private static final double FETCH_FACTOR = 3;
 
@@ -23,7 +27,8 @@ public record StealRule(
   /** Returns when the idle worker would finish work of this weight. */
   public double estimateFinishMillis(long weight) {
     return startMillis
-        + (shuffleShare * sourceCount * MILLIS_PER_REQUEST + getCostFactor() * millisPerWeight * (double) weight)
+        + (shuffleShare * sourceCount * MILLIS_PER_REQUEST
+                + getCostFactor() * millisPerWeight * (double) weight)
             / slotSpeed;
   }
 

@@ -38,9 +38,7 @@ class BatchSizerTest {
     assertThat(sizer.alignBatch(tasks, 100, 300 * SLOT_COUNT, SLOT_COUNT)).isEqualTo(tasks);
     assertThat(sizer.alignBatch(new TaskRange(7, 8), 100, 1_000_000, SLOT_COUNT))
         .isEqualTo(new TaskRange(7, 8));
-    assertThat(
-            new BatchSizer(1_000_000, 16 << 10, 0)
-                .alignBatch(tasks, 100, 1_000_000, SLOT_COUNT))
+    assertThat(new BatchSizer(1_000_000, 16 << 10, 0).alignBatch(tasks, 100, 1_000_000, SLOT_COUNT))
         .isEqualTo(tasks);
   }
 

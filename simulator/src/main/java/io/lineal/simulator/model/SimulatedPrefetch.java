@@ -78,7 +78,8 @@ final class SimulatedPrefetch {
 
   private @Nullable BatchOutput findOutput(SegmentList list, SegmentLocation entry) {
     WorkerAddress address = entry.worker() == null ? null : part.route().findPeer(entry.worker());
-    SimulatedWorker peer = address == null || list.isBypassed(address) ? null : world.findWorker(address.workerId());
+    SimulatedWorker peer =
+        address == null || list.isBypassed(address) ? null : world.findWorker(address.workerId());
     if (peer == null || !worker.canReach(peer)) {
       return null;
     }

@@ -150,7 +150,8 @@ public final class SimulatedWorker {
         checkJobStarted(bypass.stage());
         Violation.checkThat(
             segmentLists.containsKey(bypass.stage()), "%s precedes its segment list", bypass);
-        Objects.requireNonNull(segmentLists.get(bypass.stage())).setBypassedWorkers(bypass.workerIds());
+        Objects.requireNonNull(segmentLists.get(bypass.stage()))
+            .setBypassedWorkers(bypass.workerIds());
       }
       case CoordinatorMessage.RelayPartitions relay -> {
         checkJobStarted(relay.stage());

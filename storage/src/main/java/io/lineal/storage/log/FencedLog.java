@@ -207,7 +207,9 @@ public final class FencedLog {
   /** Temporary files sort before all entries, so they are deleted too. */
   private void deleteCoveredEntries(LogState coveredState) {
     Set<String> fenceUris =
-        coveredState.takeoverSequences().stream().map(this::formatEntryUri).collect(Collectors.toSet());
+        coveredState.takeoverSequences().stream()
+            .map(this::formatEntryUri)
+            .collect(Collectors.toSet());
     String lastUri = formatEntryUri(coveredState.sequence());
     store.deleteObjects(
         store.listObjects(entriesUri).stream()
