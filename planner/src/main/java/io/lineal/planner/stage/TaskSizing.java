@@ -6,6 +6,13 @@ package io.lineal.planner.stage;
  */
 record TaskSizing(int slotCount) {
   private static final int MAX_TASK_COUNT = 60_000;
+
+  /** With fewer waves, one task's retry is a large part of its stage. See journal/large-job-losses.md. */
+  private static final int MIN_LIMIT_PER_SLOT = 8;
+
+  /** The limit of the settings, and of a row id's task index. */
+  private static final int MAX_CLUSTER_TASK_COUNT = 1_000_000;
+
   private static final int TASKS_PER_SLOT = 4;
   private static final int MAX_TRUSTED_GROWTH = 2;
   private static final double MIN_BYTES_PER_TASK = 1 << 20;
@@ -47,7 +54,8 @@ record TaskSizing(int slotCount) {
         countForState(sourceBytes * MAX_TRUSTED_GROWTH));
   }
 
-  private static int limitCount(double count) {
-    return (int) Math.clamp(Math.ceil(count), 1, MAX_TASK_COUNT);
+  private int limitCount(double count) {
+    int limit = Math.clamp((long) slotCount * MIN_LIMIT_PER_SLOT, MAX_TASK_COUNT, MAX_CLUSTER_TASK_COUNT);
+    return (int) Math.clamp(Math.ceil(count), 1, limit);
   }
 }
