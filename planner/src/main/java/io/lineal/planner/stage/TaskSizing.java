@@ -7,7 +7,10 @@ package io.lineal.planner.stage;
 record TaskSizing(int slotCount) {
   private static final int MAX_TASK_COUNT = 60_000;
 
-  /** With fewer waves, one task's retry is a large part of its stage. See journal/large-job-losses.md. */
+  /**
+   * With fewer waves, one task's retry is a large part of its stage. See
+   * journal/large-job-losses.md.
+   */
   private static final int MIN_LIMIT_PER_SLOT = 8;
 
   /** The limit of the settings, and of a row id's task index. */
@@ -55,7 +58,8 @@ record TaskSizing(int slotCount) {
   }
 
   private int limitCount(double count) {
-    int limit = Math.clamp((long) slotCount * MIN_LIMIT_PER_SLOT, MAX_TASK_COUNT, MAX_CLUSTER_TASK_COUNT);
+    int limit =
+        Math.clamp((long) slotCount * MIN_LIMIT_PER_SLOT, MAX_TASK_COUNT, MAX_CLUSTER_TASK_COUNT);
     return (int) Math.clamp(Math.ceil(count), 1, limit);
   }
 }

@@ -24,7 +24,7 @@ public final class FailureDetector {
   /** On a large cluster, leaves out new processes, which are late while they load their code. */
   private final ReactionTime reactionTime;
 
-  /** Follows any two late workers, for the lease. */
+  /** Follows any two late workers, for the lease and for the silence of a new process. */
   private final ReactionTime longestReactionTime;
 
   // Each map is ordered by time, so that a tick visits only the entries that have expired.
@@ -79,6 +79,12 @@ public final class FailureDetector {
   /** Returns the workers that have just become silent. */
   public List<Worker> takeSilentWorkers() {
     List<Worker> silent = findExpired(lastMessageMillis, getReactionMillis());
+    long nowMillis = clock.getAsLong();
+    silent.removeIf(
+        worker ->
+            nowMillis < worker.warmUpEndMillis
+                && nowMillis - getLastMessageMillis(worker)
+                    < longestReactionTime.getMillis(nowMillis, 1));
     for (Worker worker : silent) {
       silentSinceMillis.put(worker, Objects.requireNonNull(lastMessageMillis.remove(worker)));
     }

@@ -6,6 +6,8 @@ import io.lineal.scheduler.api.SchedulerConfig;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Predicts the main job on workers of 16 cores, for each kind of hardware and kill pattern. */
@@ -16,7 +18,7 @@ public final class PreemptionStudy {
     Hardware createHardware(int workerCount) {
       return new Hardware(
               workerCount,
-              16,
+              SLOT_COUNT,
               linkBytesPerSecond,
               storeBytesPerSecond * workerCount / 400,
               1e6,
@@ -25,18 +27,20 @@ public final class PreemptionStudy {
     }
   }
 
+  private static final int SLOT_COUNT = 16;
+
   private static final Hardware.Overheads OVERHEADS =
       new Hardware.Overheads(
           Hardware.Overheads.ASSUMED.secondsPerPeerRequest(),
           LossStudy.HARDWARE.overheads().warmUpSeconds());
 
-  /** The planner's limit. */
-  private static final int TASK_COUNT = 60_000;
-
   /** A run that takes this multiple of the fastest failure-free time is stopped. */
   private static final int MAX_SLOWDOWN = 3;
 
-  private static final String ROW_FORMAT = "%-32s %8s %10s %10s %10s%n";
+  /** Heartbeats are most of a run's events. Fewer only delay the detection of each loss, to 3 s. */
+  private static final SchedulerConfig CONFIG = createConfig(1000);
+
+  private static final String ROW_FORMAT = "%-32s %8s %6s  %-18s %s%n";
 
   private static final List<Cluster> CLUSTERS =
       List.of(
@@ -50,66 +54,107 @@ public final class PreemptionStudy {
   private final int workerCount;
 
   public PreemptionStudy(double inputBytes, int workerCount) {
-    this.workload = Workload.createForInput(JobShape.EXCEPTION_ROWS, inputBytes, TASK_COUNT);
+    // The planner's limit.
+    int taskCount = Math.max(60_000, 8 * SLOT_COUNT * workerCount);
+    this.workload = Workload.createForInput(JobShape.EXCEPTION_ROWS, inputBytes, taskCount);
     this.workerCount = workerCount;
   }
 
   /**
-   * Prints the median and the worst slowdown over {@code seedCount} runs with the settings. The
-   * base is the faster of two runs without faults: with the settings, and without checkpoints.
+   * Prints the slowdown of {@code seedCount} runs with the settings. The base is the faster of two
+   * runs without faults: with the settings, and without checkpoints.
    */
   public void printStudy(int seedCount, Map<String, String> settings) {
     System.out.printf(ROW_FORMAT, "Simulated", "base, s", "NONE", "BURSTS", "SPREAD");
     CLUSTERS.parallelStream()
-        .map(cluster -> formatRow(cluster, seedCount, settings))
+        .map(
+            cluster ->
+                formatRow(cluster.name(), cluster.createHardware(workerCount), seedCount, settings))
         .forEachOrdered(System.out::print);
   }
 
-  private String formatRow(Cluster cluster, int seedCount, Map<String, String> settings) {
-    double failureFreeSeconds = runJob(cluster, settings, KillPattern.NONE, 0, Integer.MAX_VALUE);
+  private String formatRow(
+      String name, Hardware hardware, int seedCount, Map<String, String> settings) {
+    double failureFreeSeconds =
+        runJob(createCluster(hardware, 0), settings, KillPattern.NONE, Integer.MAX_VALUE);
     double baseSeconds =
         Math.min(
             failureFreeSeconds,
-            runJob(cluster, Map.of("checkpoint", "never"), KillPattern.NONE, 0, Integer.MAX_VALUE));
+            runJob(
+                createCluster(hardware, 0),
+                Map.of("checkpoint", "never"),
+                KillPattern.NONE,
+                Integer.MAX_VALUE));
+    long timeoutMillis = (long) (1000 * MAX_SLOWDOWN * baseSeconds);
     return ROW_FORMAT.formatted(
-        cluster.name(),
+        name,
         Math.round(baseSeconds),
-        String.format(Locale.ROOT, "%.2f", failureFreeSeconds / baseSeconds),
-        formatSlowdowns(cluster, settings, KillPattern.BURSTS, seedCount, baseSeconds),
-        formatSlowdowns(cluster, settings, KillPattern.SPREAD, seedCount, baseSeconds));
+        formatSlowdowns(1, baseSeconds, _ -> failureFreeSeconds),
+        formatSlowdowns(
+            seedCount,
+            baseSeconds,
+            seed ->
+                runJob(
+                    addBursts(createCluster(hardware, seed), baseSeconds, (seed + 0.5) / seedCount),
+                    settings,
+                    KillPattern.NONE,
+                    timeoutMillis)),
+        formatSlowdowns(
+            seedCount,
+            baseSeconds,
+            seed ->
+                runJob(
+                    createCluster(hardware, seed), settings, KillPattern.SPREAD, timeoutMillis)));
   }
 
-  private String formatSlowdowns(
-      Cluster cluster,
-      Map<String, String> settings,
-      KillPattern kills,
-      int seedCount,
-      double baseSeconds) {
-    long timeoutMillis = (long) (1000 * MAX_SLOWDOWN * baseSeconds);
-    double[] slowdowns =
-        IntStream.range(0, seedCount)
-            .parallel()
-            .mapToDouble(
-                seed -> runJob(cluster, settings, kills, seed, timeoutMillis) / baseSeconds)
-            .sorted()
-            .toArray();
-    return String.format(
-            Locale.ROOT, "%.2f/%.2f", slowdowns[seedCount / 2], slowdowns[seedCount - 1])
+  private static SchedulerConfig createConfig(long heartbeatIntervalMillis) {
+    SchedulerConfig base = SchedulerConfig.DEFAULT;
+    return new SchedulerConfig(
+        heartbeatIntervalMillis,
+        base.reactionMillis() * heartbeatIntervalMillis / base.heartbeatIntervalMillis(),
+        base.lossTimeoutMillis(),
+        base.reconnectTimeoutMillis(),
+        base.registrationTimeoutMillis(),
+        base.resultRetentionMillis(),
+        base.minSliceBytes(),
+        base.minSkewSplitBytes(),
+        base.restoresCheckpoints(),
+        base.disabledProtections(),
+        base.stateUri(),
+        base.maxJobStateBytes());
+  }
+
+  private TimedCluster createCluster(Hardware hardware, long seed) {
+    return new TimedCluster(workload, hardware, CONFIG, seed);
+  }
+
+  /** At a random time, the first burst would often come after the job's end. */
+  private TimedCluster addBursts(TimedCluster cluster, double baseSeconds, double phase) {
+    KillSchedule bursts = KillPattern.BURSTS.createSchedule(workerCount);
+    for (long timeMillis =
+            (long) (phase * Math.min(1000 * baseSeconds, (double) bursts.intervalMillis()));
+        (double) timeMillis < 1000 * MAX_SLOWDOWN * baseSeconds;
+        timeMillis += bursts.intervalMillis()) {
+      cluster.addLoss(timeMillis, bursts.killCount(), 0, bursts.replacementMillis());
+    }
+    return cluster;
+  }
+
+  private static String formatSlowdowns(
+      int seedCount, double baseSeconds, IntToDoubleFunction runSeconds) {
+    return IntStream.range(0, seedCount)
+        .parallel()
+        .mapToObj(
+            seed ->
+                String.format(Locale.ROOT, "%.2f", runSeconds.applyAsDouble(seed) / baseSeconds))
+        .collect(Collectors.joining(" "))
         .replace("Infinity", "miss");
   }
 
   /** Returns the job's seconds, or infinity if it does not succeed. */
-  private double runJob(
-      Cluster cluster,
-      Map<String, String> settings,
-      KillPattern kills,
-      long seed,
-      long timeoutMillis) {
-    JobStatus status =
-        new TimedCluster(
-                workload, cluster.createHardware(workerCount), SchedulerConfig.DEFAULT, seed)
-            .runJob(settings, kills, timeoutMillis)
-            .status();
+  private static double runJob(
+      TimedCluster cluster, Map<String, String> settings, KillPattern kills, long timeoutMillis) {
+    JobStatus status = cluster.runJob(settings, kills, timeoutMillis).status();
     return status.state() == JobState.SUCCEEDED ? status.wallSeconds() : Double.POSITIVE_INFINITY;
   }
 }

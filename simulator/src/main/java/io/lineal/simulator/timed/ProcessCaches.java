@@ -11,6 +11,11 @@ final class ProcessCaches {
   /** The share of the warm-up that loads classes, which each stage's first batch pays in part. */
   private static final double LOADING_SHARE = 0.3;
 
+  /**
+   * The share of the warm-up in which the job's first batch loads classes, and delays heartbeats.
+   */
+  private static final double START_SHARE = 0.25;
+
   /** Code that is not compiled yet takes this multiple of its time in addition. */
   private static final double INTERPRETATION_FACTOR = 2;
 
@@ -20,10 +25,18 @@ final class ProcessCaches {
   private final Workload workload;
   private final double warmUpSeconds;
   private final Map<Integer, Double> remainingSecondsByStage = new HashMap<>();
+  private boolean started;
 
   ProcessCaches(Workload workload, double warmUpSeconds) {
     this.workload = workload;
     this.warmUpSeconds = warmUpSeconds;
+  }
+
+  /** Returns the time that the process's first batches lose, and 0 afterwards. */
+  long takeStartMillis() {
+    long millis = started ? 0 : (long) (1000 * START_SHARE * warmUpSeconds);
+    started = true;
+    return millis;
   }
 
   /** Returns the CPU time that a batch needs beyond {@code cpuSeconds}, because its code is new. */

@@ -111,7 +111,7 @@ final class TimedWorker {
     switch (message) {
       case CoordinatorMessage.RunBatch run -> {
         assignments.put(run.batch(), run);
-        startBatches();
+        loadCodeAndStartBatches(caches.takeStartMillis());
       }
       case CoordinatorMessage.CancelBatch cancel -> cancelBatches(cancel.batch()::equals);
       case CoordinatorMessage.DropStageAttempt drop ->
@@ -123,6 +123,18 @@ final class TimedWorker {
       case CoordinatorMessage.StartJob start -> jobIds.add(start.jobId());
       case CoordinatorMessage.FreeSegments free -> free.segments().forEach(segments::remove);
       default -> {}
+    }
+  }
+
+  /** A new process sends only one heartbeat while it loads its code. */
+  private void loadCodeAndStartBatches(long loadingMillis) {
+    if (loadingMillis == 0) {
+      startBatches();
+    } else {
+      machine.process.pauseFor(loadingMillis / 2);
+      machine.process.scheduleAction(
+          loadingMillis / 2 + 1, () -> machine.process.pauseFor(loadingMillis / 2));
+      machine.process.scheduleAction(loadingMillis, this::startBatches);
     }
   }
 
