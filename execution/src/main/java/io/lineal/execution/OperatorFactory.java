@@ -240,6 +240,9 @@ final class OperatorFactory {
   private TaskInput openScan(BatchContext context, PlanNode.Scan node) {
     TaskInput input = scanPruning.openScan(context, node);
     input.setTransientColumns(transientColumns.getColumns(node));
+    if (transientColumns.isClustered(node)) {
+      input.enlargePages();
+    }
     return input;
   }
 

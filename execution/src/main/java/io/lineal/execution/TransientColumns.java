@@ -1,5 +1,6 @@
 package io.lineal.execution;
 
+import io.lineal.execution.output.PrefixClustering;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.execution.runtime.Columns;
@@ -17,9 +18,16 @@ import java.util.stream.Collectors;
  */
 final class TransientColumns {
   private final IdentityHashMap<PlanNode, Set<Integer>> columnsByNode = new IdentityHashMap<>();
+  private final boolean clustersScan;
 
   TransientColumns(PlanNode root, boolean isOutputRetained) {
     addNode(root, isOutputRetained ? Set.of() : getAllColumns(root));
+    clustersScan = !isOutputRetained && PrefixClustering.appliesToScan(root);
+  }
+
+  /** Returns whether the pages of {@code scan} reach the clustering of a file's rows as views. */
+  boolean isClustered(PlanNode.Scan scan) {
+    return clustersScan && !getColumns(scan).isEmpty();
   }
 
   Set<Integer> getColumns(PlanNode node) {

@@ -1,5 +1,8 @@
 package io.lineal.format;
 
+import io.lineal.core.column.ColumnViews;
+import java.util.Arrays;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.lineal.format.DataFileWriterTest.createPage;
 import static io.lineal.format.TestFiles.STORE;
 import static io.lineal.format.TestFiles.convertFiles;
@@ -88,8 +91,8 @@ class TransientColumnTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void readsAcrossDataPagesOfEveryKind(int seed) {
+  @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "4, true"})
+  void readsAcrossDataPagesOfEveryKind(int seed, boolean hasLargePages) {
     List<Field> schema = TypeParser.parseSchema("text STRING, label STRING");
     Random random = new Random(seed);
     List<Page> pages = new ArrayList<>();
@@ -104,7 +107,7 @@ class TransientColumnTest {
         int value = random.nextInt(distinctCount);
         rows.add(
             createRow(
-                isNull ? null : value + "x".repeat(value % 300), isNull ? null : "l" + value % 7));
+                isNull ? null : value + "x".repeat(value % 900), isNull ? null : "l" + value % 7));
       }
       pages.add(createPage(schema, rows));
       expectedRows.addAll(rows);
@@ -117,6 +120,9 @@ class TransientColumnTest {
 
     try (TaskInput input = FileScans.open(STORE, scan, 3, new TaskRange(0, 3))) {
       input.setTransientColumns(Set.of(0, 1));
+      if (hasLargePages) {
+        input.enlargePages();
+      }
       for (int task = 0; task < 3; task++) {
         for (Page page = input.readPage(task); page != null; page = input.readPage(task)) {
           rows.addAll(convertPage(page, schema));
@@ -126,7 +132,36 @@ class TransientColumnTest {
     }
 
     assertThat(rows).isEqualTo(expectedRows);
-    assertThat(maxRowCount).isGreaterThan(Page.TARGET_ROW_COUNT);
+    assertThat(maxRowCount).isGreaterThan(hasLargePages ? Page.TRANSIENT_ROW_COUNT : Page.TARGET_ROW_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"COMPRESSION snappy", "COMPRESSION zstd, PARQUET_VERSION v2"})
+  void writerDividesEnlargedAndPermutedPage(String options) {
+    TableScan scan =
+        planScan(
+            writeWithDuckDb(
+                directory.resolve("input.parquet"),
+                "SELECT wide, id, narrow, repeated, label FROM (%s)".formatted(QUERY),
+                options));
+    List<List<Object>> expectedRows = readRows(scan).reversed();
+    List<DataFile> files;
+    try (TaskInput input = FileScans.open(STORE, scan, 1, new TaskRange(0, 1))) {
+      input.setTransientColumns(Set.copyOf(scan.columns()));
+      input.enlargePages();
+      Page page = Objects.requireNonNull(input.readPage(0));
+      assertThat(page.rowCount()).isEqualTo(expectedRows.size());
+      int[] rows = new int[page.rowCount()];
+      Arrays.setAll(rows, row -> rows.length - 1 - row);
+      files =
+          writeTable(
+              directory.resolve("copy"),
+              scan.schema(),
+              List.of(ColumnViews.selectRowsLazily(page, rows, rows.length)));
+    }
+
+    assertThat(readRows(createParquetScan(scan.schema(), Map.of(), convertFiles(files), null)))
+        .isEqualTo(expectedRows);
   }
 
   private TableScan createScan(String options) {

@@ -15,6 +15,12 @@ public record Page(int rowCount, Column[] columns) {
    */
   public static final int TRANSIENT_ROW_COUNT = 2 * TARGET_ROW_COUNT;
 
+  /**
+   * The size of a scan's pages whose rows are then clustered for a file. Its arrays of numbers stay
+   * below half a heap region, from which the collector treats them as large objects.
+   */
+  public static final int CLUSTERED_ROW_COUNT = 8 * TARGET_ROW_COUNT;
+
   public Column getColumn(int index) {
     return columns[index];
   }

@@ -34,6 +34,12 @@ public interface TaskInput extends AutoCloseable {
    */
   default void setTransientColumns(Set<Integer> columns) {}
 
+  /**
+   * Asks for pages of up to {@link Page#CLUSTERED_ROW_COUNT} rows if a transient column has long
+   * strings, because more rows cluster to a smaller file. Called before the first page.
+   */
+  default void enlargePages() {}
+
   /** Returns the size of the decoded data that the input holds between pages. */
   default long getRetainedBytes() {
     return 0;

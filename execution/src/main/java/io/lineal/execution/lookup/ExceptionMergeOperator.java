@@ -1,5 +1,6 @@
 package io.lineal.execution.lookup;
 
+import io.lineal.execution.runtime.Columns;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.DictionaryColumn;
@@ -29,7 +30,7 @@ public final class ExceptionMergeOperator implements Operator {
   private final int rowIdColumn;
   private final ExternalSorter inputSorter;
   private final ExternalSorter idSorter;
-  private final int[] scanRows = new int[Page.TRANSIENT_ROW_COUNT];
+  private int[] scanRows = new int[Page.TRANSIENT_ROW_COUNT];
 
   public ExceptionMergeOperator(
       BatchResources resources,
@@ -107,6 +108,7 @@ public final class ExceptionMergeOperator implements Operator {
           checkAllApplied();
           return null;
         }
+        scanRows = Columns.ensureLength(scanRows, scanned.rowCount());
         PageBuilder entries = new PageBuilder(inputTypes);
         entries.appendPage(defaultRow);
         int[] entryIds = new int[scanRows.length];

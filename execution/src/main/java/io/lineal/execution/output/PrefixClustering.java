@@ -1,5 +1,7 @@
 package io.lineal.execution.output;
 
+import io.lineal.core.column.ConstantColumn;
+import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.codec.LittleEndian;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
@@ -25,7 +27,7 @@ public final class PrefixClustering {
   /** Shorter strings gain too little beyond their prefix. */
   private static final int MIN_MEAN_BYTES = 64;
 
-  private static final int SLOT_BITS = 14;
+  private static final int SLOT_BITS = 16;
 
   private final int[] firstRows = new int[1 << SLOT_BITS];
 
@@ -40,6 +42,13 @@ public final class PrefixClustering {
               && hash.partitionCount() > 1;
       default -> false;
     };
+  }
+
+  /** Returns whether each page of {@code root} is a selection from one whole page of a scan. */
+  public static boolean appliesToScan(PlanNode root) {
+    return root instanceof PlanNode.Project project
+        ? appliesToScan(project.input())
+        : root instanceof PlanNode.ExceptionMerge;
   }
 
   public Page clusterRows(Page page) {
@@ -74,14 +83,19 @@ public final class PrefixClustering {
   static int[] hashPrefixes(Column column) {
     BytesColumn strings = (BytesColumn) Column.getBase(column);
     byte[] bytes = strings.bytes();
+    int[] offsets = strings.offsets();
+    int[] ids = column instanceof DictionaryColumn view ? view.ids() : null;
     int[] hashes = new int[column.rowCount()];
-    for (int row = 0; row < hashes.length; row++) {
-      int index = Column.getBaseRow(column, row);
-      if (strings.getLength(index) >= PREFIX_BYTES) {
-        int start = strings.offsets()[index];
-        long hash = Hashes.mix(LittleEndian.getLong(bytes, start));
-        hash = Hashes.mix(hash ^ LittleEndian.getLong(bytes, start + Long.BYTES));
-        hashes[row] = (int) Hashes.mix(hash ^ LittleEndian.getLong(bytes, start + 2 * Long.BYTES));
+    // The loop is short, so that the cache misses of many rows overlap.
+    for (int row = 0; row < hashes.length && !(column instanceof ConstantColumn); row++) {
+      int index = ids == null ? row : ids[row];
+      int start = offsets[index];
+      if (offsets[index + 1] - start >= PREFIX_BYTES) {
+        long sum =
+            LittleEndian.getLong(bytes, start)
+                + Long.rotateLeft(LittleEndian.getLong(bytes, start + Long.BYTES), 21)
+                + Long.rotateLeft(LittleEndian.getLong(bytes, start + 2 * Long.BYTES), 42);
+        hashes[row] = (int) Hashes.mix(sum);
       }
     }
     return hashes;

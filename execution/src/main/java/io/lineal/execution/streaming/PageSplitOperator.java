@@ -30,9 +30,14 @@ public final class PageSplitOperator implements Operator {
   }
 
   private PageSource splitPage(Page page) {
-    return getUpperBound(page) <= RowSizes.MAX_PAGE_BYTES
+    // A scan enlarges its pages only if it has the memory, and their consumer copies them in parts.
+    long maxBytes =
+        RowSizes.MAX_PAGE_BYTES
+            * Math.ceilDiv(
+                Math.clamp(page.rowCount(), 1, Page.CLUSTERED_ROW_COUNT), Page.TRANSIENT_ROW_COUNT);
+    return getUpperBound(page) <= maxBytes
             || page.rowCount() == 1
-            || RowSizes.sumBytes(page) <= RowSizes.MAX_PAGE_BYTES
+            || RowSizes.sumBytes(page) <= maxBytes
         ? PageSource.of(page)
         : RowSizes.copyRows(page, page.rowCount());
   }

@@ -167,6 +167,11 @@ public final class DeleteFilter implements TaskInput {
   }
 
   @Override
+  public void enlargePages() {
+    input.enlargePages();
+  }
+
+  @Override
   public long getRetainedBytes() {
     return input.getRetainedBytes();
   }

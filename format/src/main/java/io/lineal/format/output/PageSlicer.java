@@ -1,5 +1,7 @@
 package io.lineal.format.output;
 
+import io.lineal.core.column.FlatColumn;
+import java.util.Arrays;
 import io.lineal.core.column.ArrayColumn;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
@@ -29,12 +31,19 @@ public final class PageSlicer {
     for (Column column : page.columns()) {
       rowBytes += estimateRowBytes(column);
     }
-    // Pages, row groups and files end only between slices.
+    // Row groups and files end only between slices.
+    long rowGroupBytes = Math.min(options.rowGroupBytes(), options.targetFileBytes());
+    if (rowCount > 0
+        && rowCount <= Math.min(Page.CLUSTERED_ROW_COUNT, options.rowGroupRowCount() / MIN_SLICES_PER_ROW_GROUP)
+        && rowCount * rowBytes <= rowGroupBytes / 2.0
+        && Arrays.stream(page.columns()).allMatch(PageSlicer::isPrimitiveView)) {
+      consumer.accept(page);
+      return;
+    }
     long sliceBytes =
         Math.min(
             Math.min(MAX_SLICE_BYTES, (long) PAGES_PER_SLICE * options.pageBytes()),
-            Math.min(options.rowGroupBytes(), options.targetFileBytes())
-                / MIN_SLICES_PER_ROW_GROUP);
+            rowGroupBytes / MIN_SLICES_PER_ROW_GROUP);
     int sliceRowCount =
         Math.clamp(
             (long) (sliceBytes / rowBytes), 1, Math.min(MAX_SLICE_ROWS, options.pageRowCount()));
@@ -47,7 +56,14 @@ public final class PageSlicer {
     }
   }
 
-  private static double estimateRowBytes(Column column) {
+  /** The writer divides such a column itself, and reads its source while that is in the cache. */
+  private static boolean isPrimitiveView(Column column) {
+    FlatColumn base = Column.getBase(column);
+    return !(column instanceof FlatColumn || base instanceof ArrayColumn || base instanceof StructColumn);
+  }
+
+  /** A view is assumed to select values of its source's mean size. */
+  public static double estimateRowBytes(Column column) {
     double rowCount = Math.max(column.rowCount(), 1);
     return switch (column) {
       case DictionaryColumn encoded -> estimateRowBytes(encoded.dictionary());

@@ -53,6 +53,9 @@ public interface FileReader extends AutoCloseable {
   /** Like {@code TaskInput.setTransientColumns}, for indexes in the scan's schema. */
   default void setTransientColumns(Set<Integer> columns) {}
 
+  /** Like {@code TaskInput.enlargePages}. */
+  default void enlargePages() {}
+
   /** Fails if the next batch would start inside a row; skips this batch's unread rows. */
   default void verifyBatchEnd() {}
 

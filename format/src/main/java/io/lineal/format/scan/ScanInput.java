@@ -62,6 +62,7 @@ public final class ScanInput implements TaskInput {
   private final Map<Long, Long> malformedRowCounts = new HashMap<>();
   private TableScan scan;
   private Set<Integer> transientColumns = Set.of();
+  private boolean hasLargePages;
   private int fileIndex;
   private long fileStart;
   private @Nullable FileReader reader;
@@ -125,6 +126,9 @@ public final class ScanInput implements TaskInput {
         if (reader == null) {
           reader = openFile(file);
           reader.setTransientColumns(transientColumns);
+          if (hasLargePages) {
+            reader.enlargePages();
+          }
         }
         Page page = reader.readPage(start, end);
         if (reader.getMalformedRowCount() > 0) {
@@ -179,6 +183,11 @@ public final class ScanInput implements TaskInput {
             .filter(columns::contains)
             .mapToObj(scan.columns()::get)
             .collect(Collectors.toSet());
+  }
+
+  @Override
+  public void enlargePages() {
+    hasLargePages = true;
   }
 
   /** Row ids count the rows of skipped files too, so a scan that has them opens every file. */

@@ -33,6 +33,7 @@ final class LeafReader implements FieldReader {
   private final Runnable memoryCheck;
   private final ValueBuffer sharedBuffer;
   private @Nullable ValueBuffer transientBuffer;
+  private boolean spansPages;
   private Levels levels = new Levels();
 
   private @Nullable ChunkDictionary dictionary;
@@ -83,6 +84,15 @@ final class LeafReader implements FieldReader {
     return transientBuffer != null;
   }
 
+  boolean isTransient() {
+    return transientBuffer != null;
+  }
+
+  /** Lets the reads of the next chunk's transient strings continue across any number of pages. */
+  void setSpansPages(boolean value) {
+    spansPages = value && isTransient() && field.element().getType() == Type.BYTE_ARRAY;
+  }
+
   long getRetainedBytes() {
     return pages.getRetainedBytes()
         + (transientBuffer == null ? 0 : transientBuffer.getRetainedBytes())
@@ -130,7 +140,7 @@ final class LeafReader implements FieldReader {
         dictionary == null
             ? recordCount
             : Math.clamp(byteLimit / (dictionary.getAverageValueBytes() + 1), 1, recordCount);
-    return limit <= pageRemaining
+    return limit <= pageRemaining || spansPages
         ? limit
         : pageRemaining + Math.min(limit - pageRemaining, countJoinableEntries());
   }
@@ -176,12 +186,12 @@ final class LeafReader implements FieldReader {
     levels.count = 0;
     if (transientBuffer != null) {
       transientBuffer.startRead();
+      return readTransientStrings(recordCount);
     }
     List<Column> parts = new ArrayList<>(2);
     if (field.repetitionLevel() == 0) {
       while (levels.count < recordCount) {
-        requireEntries();
-        parts.add(readEntries(Math.min(recordCount - levels.count, pageRemaining)));
+        parts.add(readPart(recordCount));
       }
     } else {
       readRepeatedRecords(recordCount, parts);
@@ -189,21 +199,39 @@ final class LeafReader implements FieldReader {
     if (parts.size() == 1) {
       return parts.getFirst();
     }
-    if (transientBuffer != null) {
-      if (parts.size() != 2) {
-        throw new IllegalStateException("A read of a transient column spans over two pages");
-      }
-      Column joined = StringParts.joinParts(parts.getFirst(), parts.getLast());
-      if (joined != null) {
-        return joined;
-      }
-    }
     ColumnBuilder builder = ColumnBuilder.create(type);
     builder.reserveRows(levels.count);
     for (Column part : parts) {
       builder.appendRange(part, 0, part.rowCount());
     }
     return builder.build();
+  }
+
+  /** Each part is joined at once, because reading the next can replace the buffer's array. */
+  private Column readTransientStrings(int recordCount) throws IOException {
+    Column strings = readPart(recordCount);
+    while (levels.count < recordCount) {
+      Column part = readPart(recordCount);
+      Column joined = StringParts.joinParts(strings, part);
+      if (joined == null) {
+        ColumnBuilder builder = ColumnBuilder.create(type);
+        builder.appendRange(strings, 0, strings.rowCount());
+        builder.appendRange(part, 0, part.rowCount());
+        while (levels.count < recordCount) {
+          part = readPart(recordCount);
+          builder.appendRange(part, 0, part.rowCount());
+        }
+        return builder.build();
+      }
+      strings = joined;
+    }
+    return strings;
+  }
+
+  /** Reads the entries of one page that belong to a read of {@code recordCount} records. */
+  private Column readPart(int recordCount) throws IOException {
+    requireEntries();
+    return readEntries(Math.min(recordCount - levels.count, pageRemaining));
   }
 
   @Override
@@ -290,7 +318,10 @@ final class LeafReader implements FieldReader {
               field.element(),
               current.encoding(),
               current.values(),
-              Objects.requireNonNullElse(transientBuffer, sharedBuffer));
+              // Only PLAIN values follow a read's earlier parts; others would overwrite them.
+              transientBuffer == null || (spansPages && current.encoding() != Encoding.PLAIN)
+                  ? sharedBuffer
+                  : transientBuffer);
     }
     FlatColumn values = conversion.apply(valueDecoder.readValues(valueCount));
     return nulls == null ? values : NullExpansion.insertNulls(values, nulls, rowCount);

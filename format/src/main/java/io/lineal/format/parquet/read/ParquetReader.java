@@ -38,6 +38,14 @@ public final class ParquetReader implements FileReader {
 
   private static final long MIN_TRANSIENT_PAGE_BYTES = 512 << 10;
 
+  /** The writer copies an enlarged page in small parts, so it may take this larger fraction. */
+  private static final int ENLARGED_PAGE_DIVISOR = 8;
+
+  private static final long MAX_ENLARGED_PAGE_BYTES = 32 << 20;
+
+  /** Rows with shorter strings are not clustered. */
+  private static final int MIN_CLUSTERED_VALUE_BYTES = 64;
+
   /** Abandons the page that is being decoded, which is then read again through a spill file. */
   private static final class MemoryLimitException extends RuntimeException {}
 
@@ -59,6 +67,7 @@ public final class ParquetReader implements FileReader {
   private int rowGroupIndex;
   private boolean isRowGroupOpen;
   private int maxPageRowCount = Page.TARGET_ROW_COUNT;
+  private boolean mayEnlargePages;
   private int pageRowLimit;
   private long nextRow;
   private boolean isSpilling;
@@ -146,6 +155,11 @@ public final class ParquetReader implements FileReader {
         maxPageRowCount = leaf.reuseStringArrays() ? Page.TRANSIENT_ROW_COUNT : maxPageRowCount;
       }
     }
+  }
+
+  @Override
+  public void enlargePages() {
+    mayEnlargePages = true;
   }
 
   @Override
@@ -262,13 +276,26 @@ public final class ParquetReader implements FileReader {
     long firstRow = locator.getFirstRow(rowGroupIndex);
     long endRow = countBatchRows(rowGroup);
     long byteCount = 0;
+    boolean hasLongStrings = false;
     for (LeafReader leaf : binder.getLeaves()) {
       ColumnMetaData chunk = rowGroup.getColumns().get(leaf.getField().leafIndex()).getMeta_data();
       // A decoded value takes at least a dictionary id, however small it is in the file.
       byteCount +=
           Math.max(chunk.getTotal_uncompressed_size(), Integer.BYTES * chunk.getNum_values());
+      hasLongStrings |=
+          leaf.isTransient()
+              && chunk.getTotal_uncompressed_size()
+                  >= MIN_CLUSTERED_VALUE_BYTES * chunk.getNum_values();
     }
     pageRowLimit = computePageRows(rowGroup.getNum_rows(), byteCount);
+    int enlargedRowLimit =
+        mayEnlargePages && hasLongStrings && !isSpilling
+            ? computeEnlargedRows(rowGroup.getNum_rows(), byteCount)
+            : 0;
+    for (LeafReader leaf : binder.getLeaves()) {
+      leaf.setSpansPages(enlargedRowLimit > pageRowLimit);
+    }
+    pageRowLimit = Math.max(pageRowLimit, enlargedRowLimit);
     if (isSpilling) {
       spillRows(rowGroup, row - firstRow, endRow);
     } else {
@@ -347,6 +374,10 @@ public final class ParquetReader implements FileReader {
 
   private int limitRows(long rowCount, List<LeafReader> leaves, long leafBytes) throws IOException {
     int limit = (int) Math.min(rowCount, pageRowLimit);
+    if (pageRowLimit > Page.TRANSIENT_ROW_COUNT) {
+      // A short last page would cluster poorly.
+      limit = (int) Math.ceilDiv(rowCount, Math.ceilDiv(rowCount, pageRowLimit));
+    }
     for (LeafReader leaf : leaves) {
       limit = leaf.getRecordLimit(limit, leafBytes);
     }
@@ -374,6 +405,11 @@ public final class ParquetReader implements FileReader {
                 MIN_TRANSIENT_PAGE_BYTES,
                 TARGET_PAGE_BYTES);
     return Math.clamp(pageBytes * rowCount / Math.max(byteCount, 1), 1, maxPageRowCount);
+  }
+
+  private int computeEnlargedRows(long rowCount, long byteCount) {
+    long pageBytes = Math.min(memory.limitBytes() / ENLARGED_PAGE_DIVISOR, MAX_ENLARGED_PAGE_BYTES);
+    return Math.clamp(pageBytes * rowCount / Math.max(byteCount, 1), 1, Page.CLUSTERED_ROW_COUNT);
   }
 
   private boolean mayMatch(RowGroup rowGroup) {

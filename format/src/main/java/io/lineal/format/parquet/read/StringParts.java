@@ -11,8 +11,8 @@ final class StringParts {
   private StringParts() {}
 
   /**
-   * Both parts have the chunk's dictionary, or both are in one {@link ValueBuffer}, one after the
-   * other. Returns null if a part has neither form, because all its rows are NULL.
+   * Returns null unless both parts have the chunk's dictionary, or are in one {@link ValueBuffer},
+   * one after the other. A part has neither form if all its rows are NULL.
    */
   static @Nullable Column joinParts(Column first, Column second) {
     int firstCount = first.rowCount();
@@ -23,11 +23,10 @@ final class StringParts {
       // The later dictionary differs at most by an added null entry.
       return new DictionaryColumn(rowCount, ids, tail.dictionary());
     }
-    if (!(first instanceof BytesColumn head && second instanceof BytesColumn tail)) {
+    // A part in an array of its own starts at 0.
+    if (!(first instanceof BytesColumn head && second instanceof BytesColumn tail)
+        || head.offsets()[firstCount] != tail.offsets()[0]) {
       return null;
-    }
-    if (head.offsets()[firstCount] != tail.offsets()[0]) {
-      throw new IllegalStateException("The strings of two pages are not adjacent");
     }
     int[] offsets = Arrays.copyOf(head.offsets(), rowCount + 1);
     System.arraycopy(tail.offsets(), 0, offsets, firstCount, tail.rowCount() + 1);

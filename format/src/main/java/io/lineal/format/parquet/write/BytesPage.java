@@ -1,5 +1,6 @@
 package io.lineal.format.parquet.write;
 
+import io.lineal.core.codec.Prefetcher;
 import io.lineal.core.Heap;
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.codec.LittleEndian;
@@ -16,12 +17,16 @@ final class BytesPage {
   /** One input of identifiers fills such a page, so they are copied once and stay in the cache. */
   private static final int SMALL_PAGE_BYTES = 64 << 10;
 
+  /** Reading a source of up to this many times the rows' size in order beats a miss per row. */
+  private static final int MAX_PREFETCH_RATIO = 4;
+
   /** The size of the length before each value: 4 in PLAIN, and 0 in DELTA_LENGTH_BYTE_ARRAY. */
   private final int prefixBytes;
 
   private final int maxPageBytes;
   private final BooleanSupplier isSizeFree;
   private final BytesBounds bounds;
+  private final Prefetcher prefetcher = new Prefetcher();
 
   /** A copy of the earlier inputs, which may be views of much larger arrays. */
   private final ByteWriter buffer = ByteWriter.createPooled();
@@ -48,9 +53,15 @@ final class BytesPage {
 
   /** A full page must be written before more values are added. */
   boolean isFull() {
+    return lastInput != null;
+  }
+
+  /** With {@code isPermuted}, half a page suffices for a first input, which saves its copy. */
+  private boolean hasEnoughBytes(boolean isPermuted) {
     int maxBytes =
         isSizeFree.getAsBoolean() ? Math.min(maxPageBytes, SMALL_PAGE_BYTES) : maxPageBytes;
-    return offsets[count] + (long) (Integer.BYTES - prefixBytes) * count >= maxBytes;
+    return offsets[count] + (long) (Integer.BYTES - prefixBytes) * count
+        >= (isPermuted && buffer.getSize() == 0 ? maxBytes / 2 : maxBytes);
   }
 
   long getRetainedBytes() {
@@ -68,15 +79,23 @@ final class BytesPage {
     int[] ids = input instanceof DictionaryColumn view ? view.ids() : null;
     BytesColumn source =
         (BytesColumn) (input instanceof DictionaryColumn view ? view.dictionary() : input);
-    for (int i = 0, end = offsets[count]; i < rowCount; i++) {
-      end = Math.addExact(end, prefixBytes + source.getLength(ids == null ? i : ids[i]));
-      offsets[count + i + 1] = end;
-    }
+    addLengths(source.offsets(), ids, rowCount);
     count += rowCount;
-    if (isFull()) {
+    if (hasEnoughBytes(input instanceof DictionaryColumn view && !hasAscendingIds(view))) {
       lastInput = input;
     } else {
       copyValues(input, buffer);
+    }
+  }
+
+  private void addLengths(int[] sourceOffsets, int @Nullable [] ids, int rowCount) {
+    int[] ends = offsets;
+    int first = count + 1;
+    int end = ends[count];
+    for (int i = 0; i < rowCount; i++) {
+      int row = ids == null ? i : ids[i];
+      end = Math.addExact(end, prefixBytes + sourceOffsets[row + 1] - sourceOffsets[row]);
+      ends[first + i] = end;
     }
   }
 
@@ -140,10 +159,8 @@ final class BytesPage {
       copyRows((BytesColumn) input, 0, input.rowCount(), output);
       return;
     }
-    if (prefixBytes > 0
-        && view.dictionary().rowCount() <= 2L * view.rowCount()
-        && !hasAscendingIds(view)) {
-      scatterRows(view, output);
+    if (!hasAscendingIds(view)) {
+      gatherRows(view, output);
       return;
     }
     // A filter leaves long runs of consecutive rows, and each run is one copy.
@@ -156,43 +173,30 @@ final class BytesPage {
     }
   }
 
-  /** Reading the source in order is faster than missing the cache at each of its rows. */
-  private static void scatterRows(DictionaryColumn view, ByteWriter output) {
+  private void gatherRows(DictionaryColumn view, ByteWriter output) {
     BytesColumn source = (BytesColumn) view.dictionary();
-    int[] offsets = source.offsets();
+    int[] sourceOffsets = source.offsets();
     byte[] bytes = source.bytes();
     int[] ids = view.ids();
-    long byteCount = (long) Integer.BYTES * view.rowCount();
-    for (int row = 0; row < view.rowCount(); row++) {
-      byteCount += offsets[ids[row] + 1] - offsets[ids[row]];
+    int rowCount = view.rowCount();
+    int byteCount = offsets[count] - offsets[count - rowCount];
+    int sourceEnd = sourceOffsets[source.rowCount()];
+    if (sourceEnd > 0 && sourceEnd - sourceOffsets[0] <= MAX_PREFETCH_RATIO * (long) byteCount) {
+      prefetcher.prefetchBytes(bytes, sourceOffsets[0], sourceEnd - 1);
     }
-    int position = output.allocateBytes(Math.toIntExact(byteCount));
+    int position = output.allocateBytes(byteCount);
     byte[] target = output.getBytes();
-    // By source row: the position after its length in the target, or 0.
-    int[] positions = Heap.allocateInts(source.rowCount());
-    for (int row = 0; row < view.rowCount(); row++) {
-      int id = ids[row];
-      position += Integer.BYTES;
-      if (positions[id] == 0) {
-        positions[id] = position;
-      } else {
-        copyValue(bytes, offsets[id], offsets[id + 1], target, position);
-      }
-      position += offsets[id + 1] - offsets[id];
-    }
-    for (int id = 0; id < positions.length; id++) {
-      if (positions[id] > 0) {
-        copyValue(bytes, offsets[id], offsets[id + 1], target, positions[id]);
-      }
+    for (int row = 0; row < rowCount; row++) {
+      int start = sourceOffsets[ids[row]];
+      int length = sourceOffsets[ids[row] + 1] - start;
+      // Without a prefix, the length is overwritten by values or lands in the padding.
+      LittleEndian.putInt(target, position, length);
+      System.arraycopy(bytes, start, target, position + prefixBytes, length);
+      position += prefixBytes + length;
     }
   }
 
-  private static void copyValue(byte[] source, int start, int end, byte[] target, int position) {
-    LittleEndian.putInt(target, position - Integer.BYTES, end - start);
-    System.arraycopy(source, start, target, position, end - start);
-  }
-
-  private static boolean hasAscendingIds(DictionaryColumn view) {
+  static boolean hasAscendingIds(DictionaryColumn view) {
     int[] ids = view.ids();
     for (int row = 1; row < view.rowCount(); row++) {
       if (ids[row] < ids[row - 1]) {

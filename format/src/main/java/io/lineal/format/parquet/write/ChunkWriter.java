@@ -1,5 +1,10 @@
 package io.lineal.format.parquet.write;
 
+import io.lineal.format.output.PageSlicer;
+import io.lineal.core.column.DictionaryColumn;
+import io.lineal.core.column.ConstantColumn;
+import io.lineal.core.column.FlatColumn;
+import java.util.Arrays;
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.column.Column;
 import io.lineal.format.parquet.write.PageCompressor.FixedWidthValues;
@@ -30,11 +35,15 @@ final class ChunkWriter {
 
   private static final int PAGE_METADATA_BYTES = 200;
 
+  /** Rows in their original order repeat at any distance, so a longer page compresses better. */
+  private static final int MAX_ORDERED_PART_PAGES = 8;
+
   private final LeafColumn column;
   private final PageCompressor compressor;
   private final PageArena arena;
   private final ColumnHistory history;
   private final int maxPageEntryCount;
+  private final int maxPageBytes;
   private final ValueEncoder encoder;
   private final ValidityBuffer validity = new ValidityBuffer();
   private final LevelBuffer repetitions;
@@ -59,6 +68,7 @@ final class ChunkWriter {
       int boundLength) {
     this.arena = arena;
     maxPageEntryCount = limits.pageEntryCount();
+    maxPageBytes = limits.pageBytes();
     this.column = column;
     this.compressor = compressor;
     history = compressor.getHistory(column);
@@ -93,6 +103,38 @@ final class ChunkWriter {
 
   /** Adds the rows of a top-level primitive column, and returns their null count. */
   int addColumn(Column rows) {
+    int rowCount = rows.rowCount();
+    int partRowCount = Math.ceilDiv(rowCount, countParts(rows));
+    if (partRowCount == rowCount) {
+      return addPart(rows);
+    }
+    int nullCount = 0;
+    for (int start = 0; start < rowCount; start += partRowCount) {
+      int count = Math.min(partRowCount, rowCount - start);
+      nullCount +=
+          addPart(
+              rows instanceof DictionaryColumn view
+                  ? new DictionaryColumn(
+                      count, Arrays.copyOfRange(view.ids(), start, start + count), view.dictionary())
+                  : new ConstantColumn(count, Column.getBase(rows)));
+    }
+    return nullCount;
+  }
+
+  /** A data page ends only between parts. A flat column is not divided, which would copy it. */
+  private int countParts(Column rows) {
+    if (rows instanceof FlatColumn || rows.rowCount() == 0) {
+      return 1;
+    }
+    // Clustered rows have their repetitions nearby, so their pages can be small enough for the cache.
+    boolean isPermuted = rows instanceof DictionaryColumn view && !BytesPage.hasAscendingIds(view);
+    double partBytes = (isPermuted ? 1.0 : MAX_ORDERED_PART_PAGES) * maxPageBytes;
+    return Math.max(
+        Math.ceilDiv(rows.rowCount(), maxPageEntryCount),
+        (int) Math.ceil(rows.rowCount() * PageSlicer.estimateRowBytes(rows) / partBytes));
+  }
+
+  private int addPart(Column rows) {
     Column values = validity.addColumn(rows);
     addValues(values, rows.rowCount(), rows.rowCount());
     return rows.rowCount() - values.rowCount();
