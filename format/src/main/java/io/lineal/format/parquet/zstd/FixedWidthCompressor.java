@@ -55,6 +55,7 @@ public final class FixedWidthCompressor {
   private static final int REPEATED_OFFSET = 1;
   private static final int OFFSET_BIAS = 3;
 
+  private final LiteralsSection section = new LiteralsSection();
   private final byte[] literals = new byte[MAX_BLOCK_BYTES + Long.BYTES];
 
   public static boolean supportsPage(int pageBytes, int width) {
@@ -82,6 +83,7 @@ public final class FixedWidthCompressor {
     int firstEnd = valuesStart + findSharedEnd(page, valuesStart, pageBytes, width);
     int start = Math.min(firstEnd + width * Math.ceilDiv(width + Long.BYTES, width), pageBytes);
     int output = writeRawBlocks(page, 0, start, target, position + FRAME_HEADER_BYTES);
+    section.startFrame();
     boolean hasRepeatedOffset = false;
     while (start + width <= pageBytes) {
       int maxCount =
@@ -100,12 +102,13 @@ public final class FixedWidthCompressor {
               matchLength,
               statesOffset ? width + OFFSET_BIAS : REPEATED_OFFSET,
               target,
-              LiteralsSection.writeLiterals(literals, count * literalLength, target, contentStart));
+              section.writeLiterals(literals, count * literalLength, target, contentStart));
       if (statesOffset || end - contentStart < count * width) {
         writeField(
             COMPRESSED_BLOCK | (end - contentStart) << 3, BLOCK_HEADER_BYTES, target, output);
         output = end;
       } else {
+        section.discardBlock();
         output = writeRawBlocks(page, start, start + count * width, target, output);
       }
       hasRepeatedOffset |= statesOffset;

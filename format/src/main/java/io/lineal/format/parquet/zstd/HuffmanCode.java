@@ -7,27 +7,22 @@ import java.util.Arrays;
 final class HuffmanCode {
   static final int SYMBOL_COUNT = 256;
 
-  /** The result of a stream with a symbol that has no code. */
-  static final int MISSING_SYMBOL = -1;
-
-  /** Five codes of this length fit in one word, after the 7 bits that a store can leave. */
+  /** The limit of the format. */
   private static final int MAX_CODE_BITS = 11;
-
-  /** The length of a symbol without a code. It shifts by 0, and stays visible in a sum. */
-  private static final int MISSING_LENGTH = 256;
 
   /** A larger first byte of a description is followed by uncompressed weights. */
   private static final int MAX_COMPRESSED_WEIGHT_BYTES = 127;
 
-  /** The code of each symbol, followed by the length of each. */
-  private final int[] table = new int[2 * SYMBOL_COUNT];
+  /** Of each symbol's code, or 0 if it has none. */
+  private final int[] lengths = new int[SYMBOL_COUNT];
+
+  private final int[] codes = new int[SYMBOL_COUNT];
 
   /** Up to the last symbol with a code, whose own weight the decoder derives. */
   private final int[] weights;
 
   /** Only ASCII symbols have a positive count, because their weights are not compressed. */
   HuffmanCode(int[] counts) {
-    int[] lengths = new int[SYMBOL_COUNT];
     int maxLength = computeLengths(counts, 0, lengths);
     // Raising the rare counts makes the tree shallower.
     for (int minCount = 2; maxLength > MAX_CODE_BITS; minCount *= 2) {
@@ -41,7 +36,7 @@ final class HuffmanCode {
     for (int symbol = 0; symbol < lastSymbol; symbol++) {
       weights[symbol] = lengths[symbol] == 0 ? 0 : maxLength + 1 - lengths[symbol];
     }
-    assignCodes(lengths, maxLength);
+    assignCodes(maxLength);
   }
 
   /** Returns the end position. */
@@ -54,52 +49,17 @@ final class HuffmanCode {
     return end;
   }
 
-  /**
-   * Encodes {@code symbols[start .. end)}; returns the end position, or {@link #MISSING_SYMBOL}.
-   */
-  int writeStream(byte[] symbols, int start, int end, byte[] target, int position) {
-    int[] entries = table;
-    // This lets the compiler omit the range checks of the table.
-    if (entries.length != 2 * SYMBOL_COUNT) {
-      throw new IllegalStateException("The table has " + entries.length + " entries");
-    }
-    long bits = 0;
-    int bitCount = 0;
-    int output = position;
-    int index = end;
-    for (; index >= start + 5; index -= 5) {
-      int symbol = symbols[index - 1] & 0xFF;
-      bits |= (long) entries[symbol] << bitCount;
-      bitCount += entries[SYMBOL_COUNT + symbol];
-      symbol = symbols[index - 2] & 0xFF;
-      bits |= (long) entries[symbol] << bitCount;
-      bitCount += entries[SYMBOL_COUNT + symbol];
-      symbol = symbols[index - 3] & 0xFF;
-      bits |= (long) entries[symbol] << bitCount;
-      bitCount += entries[SYMBOL_COUNT + symbol];
-      symbol = symbols[index - 4] & 0xFF;
-      bits |= (long) entries[symbol] << bitCount;
-      bitCount += entries[SYMBOL_COUNT + symbol];
-      symbol = symbols[index - 5] & 0xFF;
-      bits |= (long) entries[symbol] << bitCount;
-      bitCount += entries[SYMBOL_COUNT + symbol];
-      LittleEndian.putLong(target, output, bits);
-      int flushedCount = bitCount & 56;
-      output += flushedCount >>> 3;
-      bits >>>= flushedCount;
-      bitCount -= flushedCount;
-    }
-    while (index > start) {
-      int symbol = symbols[--index] & 0xFF;
-      bits |= (long) entries[symbol] << bitCount;
-      bitCount += entries[SYMBOL_COUNT + symbol];
-    }
-    LittleEndian.putLong(target, output, bits | 1L << bitCount);
-    return bitCount >= MISSING_LENGTH ? MISSING_SYMBOL : output + bitCount / 8 + 1;
+  /** Returns 0 if the symbol has no code. */
+  int getLength(int symbol) {
+    return lengths[symbol];
+  }
+
+  int getCode(int symbol) {
+    return codes[symbol];
   }
 
   /** The longest codes are the smallest numbers, and equal lengths are in symbol order. */
-  private void assignCodes(int[] lengths, int maxLength) {
+  private void assignCodes(int maxLength) {
     int[] lengthCounts = new int[maxLength + 1];
     for (int length : lengths) {
       lengthCounts[length]++;
@@ -109,9 +69,7 @@ final class HuffmanCode {
       nextCodes[length - 1] = (nextCodes[length] + lengthCounts[length]) / 2;
     }
     for (int symbol = 0; symbol < SYMBOL_COUNT; symbol++) {
-      int length = lengths[symbol];
-      table[symbol] = length == 0 ? 0 : nextCodes[length]++;
-      table[SYMBOL_COUNT + symbol] = length == 0 ? MISSING_LENGTH : length;
+      codes[symbol] = lengths[symbol] == 0 ? 0 : nextCodes[lengths[symbol]]++;
     }
   }
 
