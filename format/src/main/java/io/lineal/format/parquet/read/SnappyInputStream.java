@@ -1,5 +1,6 @@
 package io.lineal.format.parquet.read;
 
+import static io.lineal.format.parquet.read.ShortCopies.COPY_BYTES;
 import io.airlift.compress.v3.snappy.SnappyDecompressor;
 import io.lineal.core.codec.LittleEndian;
 import io.lineal.format.parquet.encoding.MalformedDataException;
@@ -132,9 +133,9 @@ final class SnappyInputStream extends InputStream {
       if (((length - 1) | start | ((offset - length) & ~literalMask)) < 0) {
         break;
       }
-      copy32Bytes(bytes, start, output);
-      if (length > 32) {
-        copy32Bytes(bytes, start + 32, output + 32);
+      ShortCopies.copyBytes(bytes, start, output);
+      if (length > COPY_BYTES) {
+        ShortCopies.copyBytes(bytes, start + COPY_BYTES, output + COPY_BYTES);
       }
       output += length;
       input += (element >>> 8) & 0xFF;
@@ -142,13 +143,6 @@ final class SnappyInputStream extends InputStream {
     inputPosition = input;
     outputEnd = output;
     return input < inputLimit && output < OUTPUT_LIMIT;
-  }
-
-  private static void copy32Bytes(byte[] bytes, int source, int target) {
-    LittleEndian.putLong(bytes, target, LittleEndian.getLong(bytes, source));
-    LittleEndian.putLong(bytes, target + 8, LittleEndian.getLong(bytes, source + 8));
-    LittleEndian.putLong(bytes, target + 16, LittleEndian.getLong(bytes, source + 16));
-    LittleEndian.putLong(bytes, target + 24, LittleEndian.getLong(bytes, source + 24));
   }
 
   /** Decodes a long literal, or a match that overlaps itself or has a 4-byte or invalid offset. */
