@@ -30,6 +30,9 @@ final class LongEncoder implements ValueEncoder {
 
   private static final int EARLY_PAGE_COUNT = 8;
 
+  /** A chunk's dictionary must save this share, or the next chunks omit its lookups. */
+  private static final double MIN_DICTIONARY_SAVING = 0.1;
+
   private final DictionaryReservation reservation;
   private final ColumnHistory history;
   private final Type physicalType;
@@ -50,6 +53,12 @@ final class LongEncoder implements ValueEncoder {
   private long[] dictionaryKeys = new long[0];
   private int dictionarySize;
   private int dictionaryPageCount;
+
+  /** Of the accepted dictionary pages: their values, and estimates of both encodings' sizes. */
+  private int dictionaryValueCount;
+
+  private double dictionaryBytes;
+  private double replacedBytes;
 
   LongEncoder(
       LeafColumn column, ChunkLimits limits, ColumnHistory history, boolean usesDeltaEncoding) {
@@ -117,6 +126,9 @@ final class LongEncoder implements ValueEncoder {
 
   @Override
   public int writeDictionary(ByteWriter output) {
+    if (dictionaryBytes > (1 - MIN_DICTIONARY_SAVING) * replacedBytes) {
+      history.recordRejectedDictionary(dictionaryValueCount);
+    }
     writePlain(dictionaryKeys, dictionarySize, output);
     return dictionarySize;
   }
@@ -162,13 +174,17 @@ final class LongEncoder implements ValueEncoder {
     double pageBytes =
         (size - dictionarySize) * entryBytes + count * (ValueEncoder.getIdWidth(size) / 8.0);
     double allowance = dictionaryPageCount++ < EARLY_PAGE_COUNT ? EARLY_DICTIONARY_ALLOWANCE : 1;
-    if (pageBytes > allowance * Math.min(directBytesPerValue, entryBytes) * count
+    double directBytes = Math.min(directBytesPerValue, entryBytes) * count;
+    if (pageBytes > allowance * directBytes
         || size > maxDictionaryBytes / valueBytes
         || !reservation.tryGrow(table.getRetainedBytes())) {
       reservation.shrinkTo((long) Long.BYTES * dictionarySize);
       return false;
     }
     dictionarySize = size;
+    dictionaryValueCount += count;
+    dictionaryBytes += pageBytes;
+    replacedBytes += directBytes;
     dictionaryKeys = table.getKeys();
     return true;
   }
