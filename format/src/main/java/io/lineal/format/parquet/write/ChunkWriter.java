@@ -105,18 +105,13 @@ final class ChunkWriter {
   int addColumn(Column rows) {
     int rowCount = rows.rowCount();
     int partRowCount = Math.ceilDiv(rowCount, countParts(rows));
-    if (partRowCount == rowCount) {
-      return addPart(rows);
-    }
+    int[] valueRows = compressor.getRowBuffer(partRowCount);
     int nullCount = 0;
     for (int start = 0; start < rowCount; start += partRowCount) {
       int count = Math.min(partRowCount, rowCount - start);
-      nullCount +=
-          addPart(
-              rows instanceof DictionaryColumn view
-                  ? new DictionaryColumn(
-                      count, Arrays.copyOfRange(view.ids(), start, start + count), view.dictionary())
-                  : new ConstantColumn(count, Column.getBase(rows)));
+      Column values = validity.addRows(rows, start, count, valueRows);
+      addValues(values, count, count);
+      nullCount += count - values.rowCount();
     }
     return nullCount;
   }
@@ -132,12 +127,6 @@ final class ChunkWriter {
     return Math.max(
         Math.ceilDiv(rows.rowCount(), maxPageEntryCount),
         (int) Math.ceil(rows.rowCount() * PageSlicer.estimateRowBytes(rows) / partBytes));
-  }
-
-  private int addPart(Column rows) {
-    Column values = validity.addColumn(rows);
-    addValues(values, rows.rowCount(), rows.rowCount());
-    return rows.rowCount() - values.rowCount();
   }
 
   /** Adds the levels and non-null values of {@code addedRowCount} rows of a nested column. */

@@ -78,6 +78,7 @@ public final class PageCompressor implements AutoCloseable {
   private final ByteWriter header = new ByteWriter();
   private final ByteWriter compressed = ByteWriter.createPooled();
   private @Nullable FixedWidthCompressor fixedWidthCompressor;
+  private int[] rowBuffer = new int[0];
   private int compressedSize;
   private @Nullable Effort configuredEffort;
 
@@ -109,6 +110,12 @@ public final class PageCompressor implements AutoCloseable {
   ByteWriter startPage() {
     content.setSize(0);
     return content;
+  }
+
+  /** Returns an array for one call of an encoder. All columns use it, so it stays in the cache. */
+  int[] getRowBuffer(int rowCount) {
+    rowBuffer = Buffers.ensureCapacity(rowBuffer, rowCount);
+    return rowBuffer;
   }
 
   int getContentBytes() {

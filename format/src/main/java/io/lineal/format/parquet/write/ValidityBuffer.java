@@ -19,30 +19,46 @@ final class ValidityBuffer {
     return 8L * words.length;
   }
 
-  /** Adds the levels of {@code column}, and returns a view of its non-null rows. */
-  Column addColumn(Column column) {
-    int rowCount = column.rowCount();
+  /**
+   * Adds the levels of {@code rowCount} rows from {@code startRow}, and returns a view of those that
+   * are not null. A flat column is always added whole.
+   *
+   * @param valueRows receives the ids of the view
+   */
+  Column addRows(Column column, int startRow, int rowCount, int[] valueRows) {
     words = Buffers.ensureCapacity(words, (count + rowCount) / Long.SIZE + 2);
     FlatColumn base = Column.getBase(column);
     boolean[] nulls = base.nulls();
-    if (nulls == null || column instanceof ConstantColumn) {
-      boolean isNull = nulls != null && nulls[0];
-      for (int start = 0; start < rowCount; start += Long.SIZE) {
-        int length = Math.min(Long.SIZE, rowCount - start);
-        appendBits(isNull ? 0 : -1L >>> (Long.SIZE - length), length);
-      }
-      return isNull ? new ConstantColumn(0, base) : column;
+    if (column instanceof ConstantColumn) {
+      appendRun(!base.isNull(0), rowCount);
+      return new ConstantColumn(base.isNull(0) ? 0 : rowCount, base);
     }
     int[] ids = column instanceof DictionaryColumn view ? view.ids() : null;
-    int[] valueRows = Heap.allocateInts(rowCount);
     int valueCount = 0;
+    if (nulls == null) {
+      appendRun(true, rowCount);
+      valueCount = rowCount;
+      if (ids != null) {
+        System.arraycopy(ids, startRow, valueRows, 0, rowCount);
+      }
+    } else {
+      for (int offset = 0; offset < rowCount; offset += Long.SIZE) {
+        int length = Math.min(Long.SIZE, rowCount - offset);
+        long bits = selectValues(nulls, ids, startRow + offset, length, valueRows, valueCount);
+        valueCount += Long.bitCount(bits);
+        appendBits(bits, length);
+      }
+    }
+    return valueCount == rowCount && ids == null
+        ? column
+        : new DictionaryColumn(valueCount, valueRows, base);
+  }
+
+  private void appendRun(boolean isValid, int rowCount) {
     for (int start = 0; start < rowCount; start += Long.SIZE) {
       int length = Math.min(Long.SIZE, rowCount - start);
-      long bits = selectValues(nulls, ids, start, length, valueRows, valueCount);
-      valueCount += Long.bitCount(bits);
-      appendBits(bits, length);
+      appendBits(isValid ? -1L >>> (Long.SIZE - length) : 0, length);
     }
-    return valueCount == rowCount ? column : new DictionaryColumn(valueCount, valueRows, base);
   }
 
   /** Writes the level section of a version 1 page, and clears the buffer. */
@@ -66,7 +82,7 @@ final class ValidityBuffer {
 
   /**
    * Appends the base rows of the non-null rows from {@code start} to {@code valueRows}, without a
-   * branch, and returns their validity bits. {@code start} is a multiple of 64.
+   * branch, and returns their validity bits.
    */
   private static long selectValues(
       boolean[] nulls, int @Nullable [] ids, int start, int length, int[] valueRows, int size) {
@@ -76,8 +92,8 @@ final class ValidityBuffer {
       int isValid = nulls[row] ? 0 : 1;
       valueRows[end] = row;
       end += isValid;
-      bits |= (long) isValid << i;
+      bits += bits + isValid;
     }
-    return bits;
+    return Long.reverse(bits) >>> (Long.SIZE - length);
   }
 }
