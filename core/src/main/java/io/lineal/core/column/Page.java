@@ -19,7 +19,7 @@ public record Page(int rowCount, Column[] columns) {
    * The size of a scan's pages whose rows are then clustered for a file. Its arrays of numbers stay
    * below half a heap region, from which the collector treats them as large objects.
    */
-  public static final int CLUSTERED_ROW_COUNT = 8 * TARGET_ROW_COUNT;
+  public static final int CLUSTERED_ROW_COUNT = 64_000;
 
   public Column getColumn(int index) {
     return columns[index];

@@ -54,7 +54,8 @@ public final class PrefixBuckets {
   }
 
   public void addPage(Page page) {
-    if (!hasMemory || bucketCount == 1) {
+    // An enlarged page has about as many rows as all buckets together.
+    if (!hasMemory || bucketCount == 1 || page.rowCount() > 2 * Page.TRANSIENT_ROW_COUNT) {
       output.accept(clustering.clusterRows(page));
       return;
     }
