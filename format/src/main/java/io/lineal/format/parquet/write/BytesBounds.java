@@ -75,6 +75,9 @@ final class BytesBounds {
    */
   private int skipInnerValues(byte[] bytes, int[] offsets, int gapBytes, int startRow, int endRow) {
     int length = prefixLength;
+    if (length <= Long.BYTES) {
+      return skipAfterShortPrefix(bytes, offsets, gapBytes, startRow, endRow);
+    }
     long[] words = prefixWords;
     int lastWord = words.length - 1;
     long lastMask = (1L << (8 * (length % Long.BYTES))) - 1;
@@ -91,6 +94,32 @@ final class BytesBounds {
       }
       long key = readSortKey(bytes, start + length, suffixLength);
       if (difference != 0 || key <= minimumKey || key >= maximumKey) {
+        return row;
+      }
+    }
+    return endRow;
+  }
+
+  /** The usual case of {@link #skipInnerValues}, in half the instructions. */
+  private int skipAfterShortPrefix(
+      byte[] bytes, int[] offsets, int gapBytes, int startRow, int endRow) {
+    int length = prefixLength;
+    long prefixMask = length == Long.BYTES ? -1 : (1L << (8 * length)) - 1;
+    long prefix = prefixWords[0];
+    long lowerKey = minimumKey;
+    long upperKey = maximumKey;
+    int lastStart = bytes.length - 2 * Long.BYTES;
+    for (int row = startRow; row < endRow; row++) {
+      int start = offsets[row] + gapBytes;
+      int suffixLength = offsets[row + 1] - start - length;
+      if (suffixLength < 0 || start > lastStart) {
+        return row;
+      }
+      long key =
+          readSortKey(bytes, start + length, suffixLength);
+      if (((LittleEndian.getLong(bytes, start) ^ prefix) & prefixMask) != 0
+          || key <= lowerKey
+          || key >= upperKey) {
         return row;
       }
     }
