@@ -1,8 +1,8 @@
 package io.lineal.execution;
 
-import io.lineal.execution.output.PrefixClustering;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.PlanNode;
+import io.lineal.execution.output.PrefixClustering;
 import io.lineal.execution.runtime.Columns;
 import java.util.HashSet;
 import java.util.IdentityHashMap;

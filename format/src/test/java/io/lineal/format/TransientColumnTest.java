@@ -1,8 +1,5 @@
 package io.lineal.format;
 
-import io.lineal.core.column.ColumnViews;
-import java.util.Arrays;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.lineal.format.DataFileWriterTest.createPage;
 import static io.lineal.format.TestFiles.STORE;
 import static io.lineal.format.TestFiles.convertFiles;
@@ -16,6 +13,7 @@ import static io.lineal.format.TestFiles.writeTable;
 import static io.lineal.format.TestFiles.writeWithDuckDb;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.Page;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableScan;
@@ -26,6 +24,7 @@ import io.lineal.core.text.TypeParser;
 import io.lineal.core.type.Field;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +34,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A scan overwrites the strings of transient columns, and of no others. */
@@ -132,7 +132,8 @@ class TransientColumnTest {
     }
 
     assertThat(rows).isEqualTo(expectedRows);
-    assertThat(maxRowCount).isGreaterThan(hasLargePages ? Page.TRANSIENT_ROW_COUNT : Page.TARGET_ROW_COUNT);
+    assertThat(maxRowCount)
+        .isGreaterThan(hasLargePages ? Page.TRANSIENT_ROW_COUNT : Page.TARGET_ROW_COUNT);
   }
 
   @ParameterizedTest

@@ -259,11 +259,11 @@ final class BatchInputs implements AutoCloseable {
     @Override
     public void setTransientColumns(Set<Integer> columns) {
       input.setTransientColumns(columns);
-  }
+    }
 
-  @Override
-  public void enlargePages() {
-    input.enlargePages();
+    @Override
+    public void enlargePages() {
+      input.enlargePages();
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.lineal.execution.lookup;
 
-import io.lineal.execution.runtime.Columns;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.DictionaryColumn;
@@ -11,6 +10,7 @@ import io.lineal.core.plan.SortKey;
 import io.lineal.core.table.RowIds;
 import io.lineal.core.type.DataType;
 import io.lineal.execution.runtime.BatchResources;
+import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.Operator;
 import io.lineal.execution.runtime.PageSource;
 import io.lineal.execution.sort.ExternalSorter;

@@ -1,11 +1,11 @@
 package io.lineal.execution.output;
 
-import io.lineal.core.column.ConstantColumn;
-import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.codec.LittleEndian;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnViews;
+import io.lineal.core.column.ConstantColumn;
+import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;

@@ -1,17 +1,17 @@
 package io.lineal.format.output;
 
-import io.lineal.core.column.FlatColumn;
-import java.util.Arrays;
 import io.lineal.core.column.ArrayColumn;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.DictionaryColumn;
+import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.Int128Column;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.column.StructColumn;
 import io.lineal.core.table.FileOptions;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -34,7 +34,9 @@ public final class PageSlicer {
     // Row groups and files end only between slices.
     long rowGroupBytes = Math.min(options.rowGroupBytes(), options.targetFileBytes());
     if (rowCount > 0
-        && rowCount <= Math.min(Page.CLUSTERED_ROW_COUNT, options.rowGroupRowCount() / MIN_SLICES_PER_ROW_GROUP)
+        && rowCount
+            <= Math.min(
+                Page.CLUSTERED_ROW_COUNT, options.rowGroupRowCount() / MIN_SLICES_PER_ROW_GROUP)
         && rowCount * rowBytes <= rowGroupBytes / 2.0
         && Arrays.stream(page.columns()).allMatch(PageSlicer::isPrimitiveView)) {
       consumer.accept(page);
@@ -59,7 +61,9 @@ public final class PageSlicer {
   /** The writer divides such a column itself, and reads its source while that is in the cache. */
   private static boolean isPrimitiveView(Column column) {
     FlatColumn base = Column.getBase(column);
-    return !(column instanceof FlatColumn || base instanceof ArrayColumn || base instanceof StructColumn);
+    return !(column instanceof FlatColumn
+        || base instanceof ArrayColumn
+        || base instanceof StructColumn);
   }
 
   /** A view is assumed to select values of its source's mean size. */

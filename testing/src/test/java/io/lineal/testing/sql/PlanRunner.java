@@ -330,11 +330,11 @@ final class PlanRunner {
         @Override
         public void setTransientColumns(Set<Integer> columns) {
           input.setTransientColumns(columns);
-  }
+        }
 
-  @Override
-  public void enlargePages() {
-    input.enlargePages();
+        @Override
+        public void enlargePages() {
+          input.enlargePages();
         }
 
         @Override

@@ -409,7 +409,11 @@ public final class ParquetReader implements FileReader {
 
   private int computeEnlargedRows(long rowCount, long byteCount) {
     long pageBytes = Math.min(memory.limitBytes() / ENLARGED_PAGE_DIVISOR, MAX_ENLARGED_PAGE_BYTES);
-    return Math.clamp(pageBytes * rowCount / Math.max(byteCount, 1), 1, Page.CLUSTERED_ROW_COUNT);
+    // The second half saves 5% of the file for 3% more CPU time. That pays with an object store,
+    // and
+    // a job that reads one nearly always writes to one (journal/last-stage.md).
+    int maxRowCount = Page.CLUSTERED_ROW_COUNT / (request.file().isRemote() ? 1 : 2);
+    return Math.clamp(pageBytes * rowCount / Math.max(byteCount, 1), 1, maxRowCount);
   }
 
   private boolean mayMatch(RowGroup rowGroup) {

@@ -1,6 +1,7 @@
 package io.lineal.format.parquet.read;
 
 import static io.lineal.format.parquet.read.ShortCopies.COPY_BYTES;
+
 import io.airlift.compress.v3.snappy.SnappyDecompressor;
 import io.lineal.core.codec.LittleEndian;
 import io.lineal.format.parquet.encoding.MalformedDataException;

@@ -115,8 +115,7 @@ final class BytesBounds {
       if (suffixLength < 0 || start > lastStart) {
         return row;
       }
-      long key =
-          readSortKey(bytes, start + length, suffixLength);
+      long key = readSortKey(bytes, start + length, suffixLength);
       if (((LittleEndian.getLong(bytes, start) ^ prefix) & prefixMask) != 0
           || key <= lowerKey
           || key >= upperKey) {

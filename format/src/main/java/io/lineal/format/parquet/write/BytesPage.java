@@ -1,9 +1,8 @@
 package io.lineal.format.parquet.write;
 
-import io.lineal.core.codec.Prefetcher;
-import io.lineal.core.Heap;
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.codec.LittleEndian;
+import io.lineal.core.codec.Prefetcher;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.DictionaryColumn;

@@ -1,12 +1,10 @@
 package io.lineal.format.parquet.write;
 
-import io.lineal.format.output.PageSlicer;
-import io.lineal.core.column.DictionaryColumn;
-import io.lineal.core.column.ConstantColumn;
-import io.lineal.core.column.FlatColumn;
-import java.util.Arrays;
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.column.Column;
+import io.lineal.core.column.DictionaryColumn;
+import io.lineal.core.column.FlatColumn;
+import io.lineal.format.output.PageSlicer;
 import io.lineal.format.parquet.write.PageCompressor.FixedWidthValues;
 import io.lineal.format.parquet.write.PageCompressor.StoredPage;
 import java.util.ArrayList;
@@ -121,7 +119,8 @@ final class ChunkWriter {
     if (rows instanceof FlatColumn || rows.rowCount() == 0) {
       return 1;
     }
-    // Clustered rows have their repetitions nearby, so their pages can be small enough for the cache.
+    // Clustered rows have their repetitions nearby, so their pages can be small enough for the
+    // cache.
     boolean isPermuted = rows instanceof DictionaryColumn view && !BytesPage.hasAscendingIds(view);
     double partBytes = (isPermuted ? 1.0 : MAX_ORDERED_PART_PAGES) * maxPageBytes;
     return Math.max(

@@ -1,6 +1,5 @@
 package io.lineal.format.parquet.write;
 
-import io.lineal.core.Heap;
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.codec.LittleEndian;
 import io.lineal.core.column.Column;
@@ -20,8 +19,8 @@ final class ValidityBuffer {
   }
 
   /**
-   * Adds the levels of {@code rowCount} rows from {@code startRow}, and returns a view of those that
-   * are not null. A flat column is always added whole.
+   * Adds the levels of {@code rowCount} rows from {@code startRow}, and returns a view of those
+   * that are not null. A flat column is always added whole.
    *
    * @param valueRows receives the ids of the view
    */

@@ -1,6 +1,5 @@
 package io.lineal.format.parquet.zstd;
 
-import io.lineal.core.codec.LittleEndian;
 import java.util.Arrays;
 
 /** A prefix code for bytes (RFC 8878, section 4.2). */

@@ -99,7 +99,13 @@ final class HuffmanEncoder {
 
   /** Writes the pending bits, the last few symbols and the set bit at which the decoder starts. */
   private int writeRest(
-      byte[] symbols, int start, int end, long pendingBits, int pendingCount, byte[] target, int position) {
+      byte[] symbols,
+      int start,
+      int end,
+      long pendingBits,
+      int pendingCount,
+      byte[] target,
+      int position) {
     long bits = pendingBits;
     int bitCount = pendingCount;
     int output = position;

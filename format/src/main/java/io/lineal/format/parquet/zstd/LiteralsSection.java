@@ -61,7 +61,9 @@ final class LiteralsSection {
   private int writeCoded(byte[] literals, int count, byte[] target, int position) {
     int end = FAILED;
     if (isCodeReusable) {
-      end = writeStreams(PREVIOUS_CODE_TYPE, literals, count, target, position, position + CODED_HEADER_BYTES);
+      end =
+          writeStreams(
+              PREVIOUS_CODE_TYPE, literals, count, target, position, position + CODED_HEADER_BYTES);
     }
     if (end != FAILED) {
       isCodeReusable = end - position <= MAX_CODE_DRIFT * codeRatio * count;
@@ -108,7 +110,8 @@ final class LiteralsSection {
   }
 
   /** Fails if a symbol has no code, or if the section would not be smaller than its literals. */
-  private int writeStreams(int type, byte[] literals, int count, byte[] target, int position, int jumpTable) {
+  private int writeStreams(
+      int type, byte[] literals, int count, byte[] target, int position, int jumpTable) {
     int end = jumpTable + Short.BYTES * (STREAM_COUNT - 1);
     int streamLength = Math.ceilDiv(count, STREAM_COUNT);
     for (int stream = 0; stream < STREAM_COUNT; stream++) {
