@@ -50,15 +50,7 @@ final class Namespace {
   private final SequencedMap<View, Set<Dependency>> dependenciesOfOpenViews = new LinkedHashMap<>();
   private final Set<String> writtenKeys = new HashSet<>();
   private final Map<String, SharedRelation> writtenTables = new HashMap<>();
-  private final Map<String, Optional<Catalog.Table>> pinnedTables = new HashMap<>();
-
-  /** The reads that the catalog has permitted since the last write. */
-  private final Set<Dependency> checkedReads = new HashSet<>();
-
-  /** The first spelling of each table's name. */
-  private final Map<String, SqlIdentifier> namesByKey = new HashMap<>();
-
-  private final Set<String> checkedSpellings = new HashSet<>();
+  private final PinnedTables pinnedTables;
 
   private final Set<String> readKeys = new HashSet<>();
 
@@ -80,6 +72,7 @@ final class Namespace {
   /** {@code readListener} gets the key of each table and view that a statement reads. */
   Namespace(Catalog catalog, SessionState session, Consumer<String> readListener) {
     this.catalog = catalog;
+    this.pinnedTables = new PinnedTables(catalog);
     this.names = new NameResolver(catalog.findMetastore(), session.currentNamespace());
     this.readListener = readListener;
     this.python = session.python();
@@ -112,7 +105,7 @@ final class Namespace {
   }
 
   List<Catalog.Table> getPinnedTables() {
-    return pinnedTables.values().stream().flatMap(Optional::stream).toList();
+    return pinnedTables.listTables();
   }
 
   Set<Expression> getJsonOrderedStructs() {
@@ -212,7 +205,7 @@ final class Namespace {
 
   /** Makes later statements ask the catalog again, in which DDL has changed the table or view. */
   void reloadDefinition(SqlIdentifier name) {
-    pinnedTables.keySet().removeIf(key -> Dependency.isOfTable(key, getKey(name)));
+    pinnedTables.unpinTable(getKey(name));
     persistentViews.remove(getKey(name));
     resolvedViews
         .values()
@@ -221,7 +214,6 @@ final class Namespace {
                 view.dependencies().stream()
                     .anyMatch(
                         item -> !item.isView() && Dependency.isOfTable(item.key(), getKey(name))));
-    checkedReads.clear();
   }
 
   /** Forgets the rows that the script has written to a dropped table. */
@@ -287,7 +279,7 @@ final class Namespace {
 
   /** If {@code content} is null, the catalog refuses later reads. */
   void setTableContent(SqlIdentifier name, @Nullable Relation content) {
-    checkSpelling(name);
+    pinnedTables.checkSpelling(name);
     writtenKeys.add(getKey(name));
     if (content == null) {
       writtenTables.remove(getKey(name));
@@ -295,7 +287,7 @@ final class Namespace {
       writtenTables.put(getKey(name), new SharedRelation(getKey(name), content));
     }
     invalidateViews(new Dependency(getKey(name), false));
-    checkedReads.clear();
+    pinnedTables.forgetCheckedReads();
   }
 
   void invalidateViews(Dependency changed) {
@@ -332,8 +324,8 @@ final class Namespace {
   private void checkRead(Dependency read) {
     boolean readsWrite =
         read.version() == null && writtenTables.containsKey(read.getLowerCaseKey());
-    if (!read.isView() && !readsWrite && !checkedReads.contains(read)) {
-      pinTable(Objects.requireNonNull(namesByKey.get(read.key())), read.version());
+    if (!read.isView() && !readsWrite) {
+      pinnedTables.checkRead(read);
     }
   }
 
@@ -360,7 +352,7 @@ final class Namespace {
       reader.tableKeys.add(getKey(givenName));
     }
     SqlIdentifier name = names.applyAuditBranch(names.resolveName(givenName, reader));
-    namesByKey.putIfAbsent(Dependency.getPinKey(name), name);
+    pinnedTables.recordName(name);
     addDependencies(Set.of(new Dependency(Dependency.getPinKey(name), false)));
     return caches.substituteRows(
         caches.formatTableKey(getKey(name)),
@@ -392,12 +384,12 @@ final class Namespace {
 
   /** Returns the table's content at this point of the script, or null if it does not exist. */
   @Nullable Relation findTable(SqlIdentifier name, ColumnRegistry registry) {
-    checkSpelling(name);
+    pinnedTables.checkSpelling(name);
     Relation written = findWrittenRows(name, registry);
     if (written != null) {
       return written;
     }
-    Optional<Catalog.Table> stored = findStoredTable(name);
+    Optional<Catalog.Table> stored = pinnedTables.findStoredTable(name);
     checkRead(new Dependency(Dependency.getPinKey(name), false));
     return stored.map(table -> createScan(name, table, registry)).orElse(null);
   }
@@ -409,7 +401,9 @@ final class Namespace {
 
   /** Returns the table as it was before the script's writes, or throws if it did not exist. */
   Catalog.Table getStoredTable(SqlIdentifier name) {
-    return findStoredTable(name).orElseThrow(() -> NameResolver.createTableNotFoundError(name));
+    return pinnedTables
+        .findStoredTable(name)
+        .orElseThrow(() -> NameResolver.createTableNotFoundError(name));
   }
 
   /** Like {@link #findTable}, for a statement that creates the table if it is missing. */
@@ -419,58 +413,17 @@ final class Namespace {
   }
 
   boolean isStored(SqlIdentifier name) {
-    try {
-      return findStoredTable(name).isPresent();
-    } catch (LinealException e) {
-      // The catalog throws for a table whose defined path has nothing.
-      if (e.getCode() != ErrorCode.TABLE_NOT_FOUND) {
-        throw e;
-      }
-      namesByKey.putIfAbsent(Dependency.getPinKey(name), name);
-      pinnedTables.put(Dependency.getPinKey(name), Optional.empty());
-      return false;
-    }
-  }
-
-  private Optional<Catalog.Table> findStoredTable(SqlIdentifier name) {
-    checkSpelling(name);
-    return pinnedTables.computeIfAbsent(
-        Dependency.getPinKey(name), _ -> Optional.ofNullable(pinTable(name, null)));
-  }
-
-  /** Keys ignore letter case, whereas a catalog can have a table for each spelling. */
-  private void checkSpelling(SqlIdentifier name) {
-    String text = String.join(".", name.names);
-    if (checkedSpellings.add(text)) {
-      SqlErrors.callAt(
-          name,
-          () -> {
-            catalog.checkSpelling(text);
-            return text;
-          });
-    }
+    return pinnedTables.isStored(name);
   }
 
   Relation readSnapshot(SqlIdentifier givenName, TableVersion version, ColumnRegistry registry) {
     SqlIdentifier name = names.resolveName(givenName, findOpenView());
     addDependencies(Set.of(new Dependency(Dependency.getPinKey(name), false, version)));
-    Catalog.Table table = pinTable(name, version);
+    Catalog.Table table = pinnedTables.pinTable(name, version);
     if (table == null) {
       throw NameResolver.createTableNotFoundError(name);
     }
     return createScan(name, table, registry);
-  }
-
-  private Catalog.@Nullable Table pinTable(SqlIdentifier name, @Nullable TableVersion version) {
-    Optional<Catalog.Table> table =
-        SqlErrors.callAt(
-            name,
-            () ->
-                Optional.<Catalog.Table>ofNullable(
-                    catalog.findTable(String.join(".", name.names), version)));
-    namesByKey.putIfAbsent(Dependency.getPinKey(name), name);
-    checkedReads.add(new Dependency(Dependency.getPinKey(name), false, version));
-    return table.orElse(null);
   }
 
   private ResolvedView resolveView(View view, QueryContext context) {
