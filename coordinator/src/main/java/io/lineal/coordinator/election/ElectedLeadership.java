@@ -234,11 +234,10 @@ public final class ElectedLeadership implements Leadership {
     if (current == null) {
       return heartbeats.isLeaderIdle();
     }
-    return current.isIdle()
-        && !publisher.isOverdue()
-        && heartbeats.areAllFollowing(
-            Sets.difference(peers.getPeerIds(), Set.of(context.coordinatorId())),
-            controlServer.getConnectionCount());
+    Set<String> peerIds = Sets.difference(peers.getPeerIds(), Set.of(context.coordinatorId()));
+    return current.getActivity().isQuiet()
+        && heartbeats.areAllFollowing(peerIds, controlServer.getConnectionCount())
+        && (peerIds.isEmpty() || !(current.mayBeFailing() || publisher.isOverdue()));
   }
 
   private void followLeader() {

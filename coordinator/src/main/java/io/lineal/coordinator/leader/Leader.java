@@ -169,9 +169,9 @@ public final class Leader implements AutoCloseable {
     return activity;
   }
 
-  /** Returns whether the term has no job, and no sign of a failure for a standby to act on. */
-  public boolean isIdle() {
-    return activity.isQuiet() && !logWriter.isContactOverdue() && findRecentWriteFailure() == null;
+  /** Returns whether the term has a sign of a failure for a standby to act on. */
+  public boolean mayBeFailing() {
+    return logWriter.isContactOverdue() || findRecentWriteFailure() != null;
   }
 
   public boolean isLogFailing() {
