@@ -98,7 +98,8 @@ public final class StageExecutor implements AutoCloseable {
                   stage.taskCount(),
                   broadcastTables,
                   bypassPolicy,
-                  new TransientColumns(stage.root(), context.getSink().retainsPages()),
+                  new TransientColumns(
+                      stage.root(), context.getSink().retainsPages(), clustersRows(context)),
                   groups),
               createPartitioner(resources, hasher),
               groups);
@@ -110,14 +111,15 @@ public final class StageExecutor implements AutoCloseable {
 
   private TaskResults runTasks(BatchRunner runner, FingerprintHasher hasher, BatchContext context) {
     if (!fingerprintsInput) {
-      return runner.runTasks(
-          stage.root(),
-          hasher,
-          partitioning == null
-              && !context.getSink().retainsPages()
-              && PrefixClustering.appliesTo(stage.root(), id -> job.getStage(id).output()));
+      return runner.runTasks(stage.root(), hasher, clustersRows(context));
     }
     return runner.runPartialTasks(stage.root(), hasher, isPartitionedByValue());
+  }
+
+  private boolean clustersRows(BatchContext context) {
+    return partitioning == null
+        && !context.getSink().retainsPages()
+        && PrefixClustering.appliesTo(stage.root(), id -> job.getStage(id).output());
   }
 
   /** Releases the broadcast hash tables. */

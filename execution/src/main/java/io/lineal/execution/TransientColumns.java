@@ -21,8 +21,12 @@ final class TransientColumns {
   private final boolean clustersScan;
 
   TransientColumns(PlanNode root, boolean isOutputRetained) {
+    this(root, isOutputRetained, false);
+  }
+
+  TransientColumns(PlanNode root, boolean isOutputRetained, boolean isOutputClustered) {
     addNode(root, isOutputRetained ? Set.of() : getAllColumns(root));
-    clustersScan = !isOutputRetained && PrefixClustering.appliesToScan(root);
+    clustersScan = isOutputClustered && PrefixClustering.appliesToScan(root);
   }
 
   /** Returns whether the pages of {@code scan} reach the clustering of a file's rows as views. */
