@@ -4,7 +4,7 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import io.lineal.core.codec.LittleEndian;
 import java.lang.management.ManagementFactory;
 
-/** The fastest copy of a few bytes on this processor (journal/last-stage.md). */
+/** The fastest copy of a few bytes on this processor (journal/last-stage-limits.md). */
 final class ShortCopies {
   static final int COPY_BYTES = 32;
 
