@@ -1,16 +1,12 @@
 package io.lineal.format.output;
 
 import io.lineal.core.column.ArrayColumn;
-import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
-import io.lineal.core.column.ConstantColumn;
-import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.FlatColumn;
-import io.lineal.core.column.Int128Column;
-import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.column.StructColumn;
 import io.lineal.core.table.FileOptions;
+import io.lineal.format.parquet.write.ColumnSizes;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -29,7 +25,7 @@ public final class PageSlicer {
     int rowCount = page.rowCount();
     double rowBytes = 1;
     for (Column column : page.columns()) {
-      rowBytes += estimateRowBytes(column);
+      rowBytes += ColumnSizes.estimateRowBytes(column);
     }
     // Row groups and files end only between slices.
     long rowGroupBytes = Math.min(options.rowGroupBytes(), options.targetFileBytes());
@@ -64,23 +60,5 @@ public final class PageSlicer {
     return !(column instanceof FlatColumn
         || base instanceof ArrayColumn
         || base instanceof StructColumn);
-  }
-
-  /** A view is assumed to select values of its source's mean size. */
-  public static double estimateRowBytes(Column column) {
-    double rowCount = Math.max(column.rowCount(), 1);
-    return switch (column) {
-      case DictionaryColumn encoded -> estimateRowBytes(encoded.dictionary());
-      case ConstantColumn constant -> estimateRowBytes(constant.value());
-      case BytesColumn bytes -> (bytes.offsets()[bytes.rowCount()] - bytes.offsets()[0]) / rowCount;
-      case ArrayColumn array ->
-          (array.offsets()[array.rowCount()] - array.offsets()[0])
-              / rowCount
-              * (1 + estimateRowBytes(array.elements()));
-      case StructColumn struct ->
-          struct.fields().stream().mapToDouble(PageSlicer::estimateRowBytes).sum();
-      case LongColumn _ -> Long.BYTES;
-      case Int128Column _ -> 2 * Long.BYTES;
-    };
   }
 }

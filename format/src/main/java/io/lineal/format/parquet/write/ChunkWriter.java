@@ -4,7 +4,6 @@ import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.FlatColumn;
-import io.lineal.format.output.PageSlicer;
 import io.lineal.format.parquet.write.PageCompressor.FixedWidthValues;
 import io.lineal.format.parquet.write.PageCompressor.StoredPage;
 import java.util.ArrayList;
@@ -125,7 +124,7 @@ final class ChunkWriter {
     double partBytes = (isPermuted ? 1.0 : MAX_ORDERED_PART_PAGES) * maxPageBytes;
     return Math.max(
         Math.ceilDiv(rows.rowCount(), maxPageEntryCount),
-        (int) Math.ceil(rows.rowCount() * PageSlicer.estimateRowBytes(rows) / partBytes));
+        (int) Math.ceil(rows.rowCount() * ColumnSizes.estimateRowBytes(rows) / partBytes));
   }
 
   /** Adds the levels and non-null values of {@code addedRowCount} rows of a nested column. */
