@@ -30,7 +30,7 @@ final class ShareGroup {
   /** Its share, in slots. */
   double slotCount;
 
-  private double meanExecutionCount;
+  double meanExecutionCount;
   private long nowMillis;
 
   ShareGroup(Key key, long nowMillis) {

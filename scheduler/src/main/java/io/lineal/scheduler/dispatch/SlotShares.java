@@ -64,6 +64,8 @@ final class SlotShares {
     if (changed) {
       groups.values().removeIf(group -> group.jobCount == 0);
       divideSlots(jobs, slotCount);
+      groupsByJob.forEach(
+          (job, group) -> job.setRecentExecutionCount(group.meanExecutionCount / group.jobCount));
       outdated = false;
     }
   }

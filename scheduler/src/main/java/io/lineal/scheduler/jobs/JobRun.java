@@ -85,6 +85,9 @@ public final class JobRun {
 
   private long previousTurnIndex;
 
+  /** Its part of the mean executions of its share group over about a second. */
+  private double recentExecutionCount;
+
   /** How long it has run no batch because other jobs held the slots. */
   private long slotWaitMillis;
 
@@ -360,6 +363,14 @@ public final class JobRun {
 
   public int getExecutionCount() {
     return executionCount;
+  }
+
+  public double getRecentExecutionCount() {
+    return recentExecutionCount;
+  }
+
+  public void setRecentExecutionCount(double count) {
+    recentExecutionCount = count;
   }
 
   public long getTurnIndex() {

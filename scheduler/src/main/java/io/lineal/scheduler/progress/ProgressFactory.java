@@ -39,7 +39,11 @@ public final class ProgressFactory {
     long pendingTaskCount =
         job.runnableStages.stream().mapToLong(run -> run.claims.pending.getCount()).sum();
     int slotCount = Math.min(workers.getSlotCount(), running.size() + workers.getFreeSlotCount());
-    WorkEstimate estimate = WorkEstimate.estimateJob(job, slotCount, nowMillis);
+    // Between two of its stages, short batches of other jobs may hold every slot.
+    int recentSlotCount =
+        Math.min(workers.getEligibleSlotCount(), (int) job.getRecentExecutionCount());
+    WorkEstimate estimate =
+        WorkEstimate.estimateJob(job, Math.max(slotCount, recentSlotCount), nowMillis);
     Wait wait = findWait(job, executions, running, slotCount);
     return new JobProgress(
         estimate.fraction(),
