@@ -23,6 +23,21 @@ sys.path.append(str(EXAMPLES))
 import attribution
 
 CLUSTER_DIRECTORY = pathlib.Path(os.environ["CLUSTER_DIRECTORY"])
+BLOCKED_WRITE = """
+import pathlib, sys, time
+from pyspark.sql import SparkSession, functions as F
+url, started_path, release_path = sys.argv[1:]
+spark = SparkSession.builder.remote(url).getOrCreate()
+
+@F.udf("long")
+def wait_for_release(value):
+    pathlib.Path(started_path).touch()
+    while not pathlib.Path(release_path).exists():
+        time.sleep(0.01)
+    return value
+
+spark.range(0, 1, 1, 1).select(wait_for_release("id")).write.insertInto("source")
+"""
 
 
 def read_rows(frame):
@@ -217,6 +232,39 @@ class CacheTest(SessionTest):
             self.assertEqual(sorted(first_ids + [row.id for row in second.collect()]), list(range(1000)))
         again = self.create_session().range(0, 1000, 1, 4).randomSplit([1.0, 3.0], 42)[0]
         self.assertEqual(read_rows(again), read_rows(first))
+
+    def test_a_split_after_a_write_has_the_new_rows(self):
+        self.spark.sql("CREATE TABLE source AS SELECT id FROM range(100)")
+        self.spark.sql("CREATE TEMP VIEW numbers AS TABLE source")
+        frame = add_draw(self.spark.table("numbers"))
+        splits = []
+        for change in [lambda: self.spark.sql("INSERT INTO source SELECT id FROM range(100, 200)"),
+                       lambda: splits[-1][0].select("id").write.insertInto("source", overwrite=True),
+                       lambda: self.spark.range(7).createOrReplaceTempView("numbers"), lambda: None]:
+            splits.append(frame.randomSplit([1.0, 1.0, 1.0], 42))
+            first_rows, expected_ids = read_rows(splits[-1][0]), read_rows(frame.select("id"))
+            change()
+            rows = [row for part in reversed(splits[-1]) for row in read_rows(part)]
+            self.assertEqual(sorted(((row[0],) for row in rows), key=repr), expected_ids)
+            self.assertEqual(read_rows(splits[-1][0]), first_rows)
+
+    def test_a_write_without_a_client_discards_rows(self):
+        self.spark.sql("CREATE TABLE source AS SELECT 0L AS id")
+        other = self.create_session()
+        url = f"{os.environ['SPARK_REMOTE']};session_id={self.spark.session_id}"
+        for row_count, is_cached_first in [(1, False), (2, True)]:
+            started_path, release_path = (self.directory / f"{name}-{row_count}" for name in ["started", "release"])
+            if is_cached_first:
+                self.assertEqual(self.spark.table("source").count(), row_count)
+            with subprocess.Popen([sys.executable, "-c", BLOCKED_WRITE, url, started_path, release_path]) as writer:
+                wait_until(lambda: started_path.exists() or writer.poll() is not None)
+                writer.kill()
+            # The server notices the lost connection at its next progress report.
+            time.sleep(2.5)
+            self.assertEqual(self.spark.table("source").cache().count(), row_count)
+            release_path.touch()
+            wait_until(lambda: other.table("source").count() > row_count)
+            wait_until(lambda: self.spark.table("source").count() > row_count)
 
     def test_a_method_with_several_jobs_accepts_a_cached_input(self):
         frame = self.create_draws().where("draw < 0.5")

@@ -7,7 +7,6 @@ import io.lineal.connect.session.Session;
 import io.lineal.connect.session.SessionRecord;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.settings.JobSettings;
-import io.lineal.planner.session.CacheState;
 import io.lineal.planner.session.CacheUsage;
 import io.lineal.planner.session.SessionState;
 import java.util.HashMap;
@@ -28,7 +27,7 @@ record CacheFiller(Operation operation) {
       SessionRecord record = session.getRecord();
       SessionState state = session.createSqlState(record);
       CacheUsage.Missing missing =
-          mayReadUnstored(record, sql)
+          record.caches().values().stream().anyMatch(entry -> entry.layout() == null)
               ? operation
                   .jobs
                   .analyzeScript(session.createRequest(sql), state)
@@ -38,22 +37,9 @@ record CacheFiller(Operation operation) {
       if (missing == null) {
         return state;
       }
-      CacheEntry entry = record.caches().get(missing.key());
-      if (entry != null) {
-        fillEntry(sql, state, entry.id(), missing);
-      } else {
-        session.updateCaches(
-            entries ->
-                entries.putIfAbsent(
-                    missing.key(), CacheEntry.createEmpty(CacheEntry.Kind.SPLIT, "", null)));
-      }
+      CacheEntry entry = Objects.requireNonNull(record.caches().get(missing.key()));
+      fillEntry(sql, state, entry.id(), missing);
     }
-  }
-
-  private static boolean mayReadUnstored(SessionRecord record, String sql) {
-    return record.caches().values().stream().anyMatch(entry -> entry.layout() == null)
-        || sql.contains(CacheState.SPLIT_PREFIX)
-        || record.hasViewWith(CacheState.SPLIT_PREFIX);
   }
 
   /** A write that ends during the job finds the sources, and so gives the entry another id. */
@@ -62,6 +48,7 @@ record CacheFiller(Operation operation) {
         missing.key(), id, entry -> entry.withContent(missing.sources(), entry.layout()))) {
       return;
     }
+    new CacheInvalidation(operation).trackRunningWrites();
     Session session = operation.session;
     JobRequest request = session.createRequest(sql);
     // The job has the SQL of its reader, so only its name tells it apart.

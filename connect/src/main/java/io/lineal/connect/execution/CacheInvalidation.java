@@ -1,7 +1,9 @@
 package io.lineal.connect.execution;
 
+import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.connect.session.CacheEntry;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.planner.ScriptAnalysis;
 import io.lineal.planner.parser.Statement;
@@ -11,7 +13,9 @@ import io.lineal.planner.session.CacheUsage;
 import io.lineal.storage.Uris;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -24,11 +28,58 @@ record CacheInvalidation(Operation operation) {
       Pattern.compile(
           "(?i)^[\\s?]*CREATE\\s+OR\\s+REPLACE\\s+VIEW\\s+((?:`[^`]*`|[\\p{L}\\p{N}_.])+)");
 
+  /** A write outlives its client's connection, so a later action may have to handle its end. */
+  JobStatus trackSubmit(String key, Supplier<JobStatus> submit) {
+    if (OperationKeys.isCommand(key) && !operation.listCacheKeys().isEmpty()) {
+      operation.session.updatePendingWrites(keys -> keys.add(key));
+    }
+    try {
+      return submit.get();
+    } catch (LinealException e) {
+      // After any other error the job may exist.
+      if (e.getCode().getCategory() == ErrorCode.Category.USAGE) {
+        forgetWrite(key);
+      }
+      throw e;
+    }
+  }
+
+  /** Finds the writes that started when the session had no cache. */
+  void trackRunningWrites() {
+    String prefix = OperationKeys.formatPrefix(operation.session);
+    for (JobStatus job : operation.jobs.listRunningJobs()) {
+      String key = job.submissionKey();
+      if (key != null && key.startsWith(prefix) && OperationKeys.isCommand(key)) {
+        operation.session.updatePendingWrites(keys -> keys.add(key));
+      }
+    }
+  }
+
+  void handleEndedWrites() {
+    for (String key : operation.session.getRecord().pendingWriteKeys()) {
+      JobStatus job = operation.findJob(key);
+      if (job != null && job.state().isTerminal()) {
+        handleJob(job);
+      }
+    }
+  }
+
   /** Call it before the client learns of the job's success. */
   void handleJob(JobStatus job) {
-    if (operation.session.getRecord().caches().isEmpty()) {
-      return;
+    String key = Objects.requireNonNull(job.submissionKey());
+    if (!operation.listCacheKeys().isEmpty()) {
+      discardDerivedRows(job, OperationKeys.getOperationId(key));
     }
+    forgetWrite(key);
+  }
+
+  private void forgetWrite(String key) {
+    if (operation.session.getRecord().pendingWriteKeys().contains(key)) {
+      operation.session.updatePendingWrites(keys -> keys.remove(key));
+    }
+  }
+
+  private void discardDerivedRows(JobStatus job, String operationId) {
     Set<String> changed = new HashSet<>();
     Set<String> removed = new HashSet<>();
     for (JobStatus.Output output : job.outputs()) {
@@ -52,11 +103,14 @@ record CacheInvalidation(Operation operation) {
         changed.addAll(listSources(name));
       }
     }
-    discardRows(changed, removed);
+    discardRows(operationId, changed, removed);
   }
 
   /** The parser accepts no masked literal, and the names in a statement do not depend on them. */
   private static List<Statement> parseDefinitions(JobStatus job) {
+    if (job.state() != JobState.SUCCEEDED) {
+      return List.of();
+    }
     if (!job.metadata().redacted()) {
       return ScriptAnalysis.parseScript(job.sql());
     }
@@ -71,11 +125,14 @@ record CacheInvalidation(Operation operation) {
   }
 
   void refreshRelation(CacheUsage.Name name) {
-    discardRows(listSources(name.name()), Set.of(), name.key());
+    discardRows(operation.getId(), listSources(name.name()), Set.of(), name.key());
   }
 
   void refreshPath(String path) {
-    discardRows(Set.of(Uris.normalizeUri(path.replaceFirst("^s3[an]://", "s3://"))), Set.of());
+    discardRows(
+        operation.getId(),
+        Set.of(Uris.normalizeUri(path.replaceFirst("^s3[an]://", "s3://"))),
+        Set.of());
   }
 
   private static Set<String> listSources(String name) {
@@ -83,9 +140,10 @@ record CacheInvalidation(Operation operation) {
   }
 
   /** A resent request must not discard the rows that a later action has stored. */
-  private void discardRows(Set<String> changed, Set<String> removedOwners, String... keys) {
+  private void discardRows(
+      String operationId, Set<String> changed, Set<String> removedOwners, String... keys) {
     operation.session.updateOnce(
-        operation.getId() + "/invalidation",
+        operationId + "/invalidation",
         record ->
             record.updateCaches(
                 entries -> {
@@ -97,9 +155,8 @@ record CacheInvalidation(Operation operation) {
                                   && removedOwners.contains(entry.ownerName()));
                   entries.replaceAll(
                       (key, entry) ->
-                          entry.kind() == CacheEntry.Kind.CACHE
-                                  && (Set.of(keys).contains(key) || readsAny(entry, changed))
-                              ? entry.discardRows()
+                          Set.of(keys).contains(key) || readsAny(entry, changed)
+                              ? entry.handleSourceChange()
                               : entry);
                 }));
   }

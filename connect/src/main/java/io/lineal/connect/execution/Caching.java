@@ -97,6 +97,28 @@ record Caching(Operation operation) {
                 (_, entry) -> entry.withKind(Kind.RELEASED_CHECKPOINT)));
   }
 
+  /**
+   * The parts of one call must share their rows, and a call after a change of a source needs new
+   * ones. Only plan ids tell equal calls apart: those of one call are consecutive, and the request
+   * for the change takes at least one more.
+   */
+  String registerSplitPart(String prefix, long planId, boolean isLastPart) {
+    for (int generation = 0; ; generation++) {
+      String key = prefix + generation;
+      CacheEntry known = operation.session.getRecord().caches().get(key);
+      if (known == null || known.kind() == Kind.SPLIT || planId <= known.maxPartId()) {
+        operation.session.updateCaches(
+            entries ->
+                entries.put(
+                    key,
+                    entries
+                        .getOrDefault(key, CacheEntry.createEmpty(Kind.SPLIT, "", null))
+                        .includePart(planId + (isLastPart ? 1 : 2))));
+        return key;
+      }
+    }
+  }
+
   CacheUsage.Name resolveName(String quotedName) {
     return operation
         .analyzeScript("UNCACHE TABLE IF EXISTS " + quotedName)

@@ -69,7 +69,11 @@ final class Operation implements QueryRunner {
 
   /** Returns the job that an earlier copy of the operation's request has started, or null. */
   @Nullable JobStatus findJob() {
-    return Operation.<@Nullable JobStatus>callResumable(() -> jobs.findJobByKey(key));
+    return findJob(key);
+  }
+
+  @Nullable JobStatus findJob(String submissionKey) {
+    return Operation.<@Nullable JobStatus>callResumable(() -> jobs.findJobByKey(submissionKey));
   }
 
   /** Returns the operation's job, which an earlier copy of its request may have started. */
@@ -151,6 +155,11 @@ final class Operation implements QueryRunner {
   }
 
   @Override
+  public String registerSplitPart(String prefix, long planId, boolean isLastPart) {
+    return new Caching(this).registerSplitPart(prefix, planId, isLastPart);
+  }
+
+  @Override
   public byte[] readArtifact(String hash) {
     return session.store().readArtifact(session, hash);
   }
@@ -163,6 +172,10 @@ final class Operation implements QueryRunner {
   private JobStatus submitJob(String sql, String submissionKey) {
     SessionState state = new CacheFiller(this).fillCaches(sql);
     checkNotInterrupted();
-    return jobs.submitJob(session.createRequest(sql).withSubmissionKey(submissionKey), state);
+    return new CacheInvalidation(this)
+        .trackSubmit(
+            submissionKey,
+            () ->
+                jobs.submitJob(session.createRequest(sql).withSubmissionKey(submissionKey), state));
   }
 }

@@ -36,6 +36,7 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
   private record LazyQuery(Relation relation) implements Outcome {}
 
   void executePlan(Plan plan) {
+    new CacheInvalidation(operation).handleEndedWrites();
     if (plan.getCommand().hasCheckpointCommand()) {
       responses.sendCheckpoint(
           new Caching(operation)

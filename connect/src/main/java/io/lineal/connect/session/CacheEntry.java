@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param ownerName the view or table by whose name the relation was cached
  * @param sources what the rows derive from, which is known before their job starts
  * @param layout null until the table has the rows
+ * @param maxPartId of a split: a part with at most this plan id precedes any change of the sources
  */
 public record CacheEntry(
     String id,
@@ -20,11 +21,13 @@ public record CacheEntry(
     String storageLevel,
     @Nullable String ownerName,
     Set<String> sources,
-    @Nullable Layout layout) {
-  /** Only the rows of a {@code CACHE} follow the session's writes. */
+    @Nullable Layout layout,
+    long maxPartId) {
   public enum Kind {
     CACHE,
     SPLIT,
+    /** A source has changed, so only the existing parts read it. */
+    OUTDATED_SPLIT,
     CHECKPOINT,
     /** The client has no DataFrame of it, but a temporary view may read it. */
     RELEASED_CHECKPOINT
@@ -32,19 +35,32 @@ public record CacheEntry(
 
   public static CacheEntry createEmpty(Kind kind, String storageLevel, @Nullable String ownerName) {
     return new CacheEntry(
-        UUID.randomUUID().toString(), kind, storageLevel, ownerName, Set.of(), null);
+        UUID.randomUUID().toString(), kind, storageLevel, ownerName, Set.of(), null, 0);
   }
 
   /** Returns an entry that the next read fills again. */
   public CacheEntry discardRows() {
-    return createEmpty(kind, storageLevel, ownerName);
+    return createEmpty(kind, storageLevel, ownerName).includePart(maxPartId);
+  }
+
+  public CacheEntry handleSourceChange() {
+    return switch (kind) {
+      case CACHE -> discardRows();
+      case SPLIT -> withKind(Kind.OUTDATED_SPLIT);
+      case OUTDATED_SPLIT, CHECKPOINT, RELEASED_CHECKPOINT -> this;
+    };
+  }
+
+  public CacheEntry includePart(long partId) {
+    return new CacheEntry(
+        id, kind, storageLevel, ownerName, sources, layout, Math.max(maxPartId, partId));
   }
 
   public CacheEntry withKind(Kind newKind) {
-    return new CacheEntry(id, newKind, storageLevel, ownerName, sources, layout);
+    return new CacheEntry(id, newKind, storageLevel, ownerName, sources, layout, maxPartId);
   }
 
   public CacheEntry withContent(Set<String> newSources, @Nullable Layout newLayout) {
-    return new CacheEntry(id, kind, storageLevel, ownerName, newSources, newLayout);
+    return new CacheEntry(id, kind, storageLevel, ownerName, newSources, newLayout, maxPartId);
   }
 }

@@ -52,6 +52,10 @@ public record Session(SessionStore store, String id, String key, String serverId
     updateRecord(record -> record.updateCaches(change));
   }
 
+  public void updatePendingWrites(Consumer<Set<String>> change) {
+    updateRecord(record -> record.updatePendingWrites(change));
+  }
+
   /** Deletes the tables of the entries with {@code retiredIds}, which no job may read. */
   public void deleteCaches(Set<String> retiredIds) {
     retiredIds.forEach(id -> store.getCacheFiles().deleteTable(key, id));

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  * @param sqlState has no settings or caches, which follow from the other fields
  * @param caches by the planner's key of each relation
  * @param retiredCacheIds of former entries, whose tables running jobs may still read
+ * @param pendingWriteKeys of the jobs whose effect on the caches is not yet recorded
  * @param operationIds of the latest operations that changed this record, so that each applies once
  */
 public record SessionRecord(
@@ -31,6 +32,7 @@ public record SessionRecord(
     SessionState sqlState,
     Map<String, CacheEntry> caches,
     Set<String> retiredCacheIds,
+    Set<String> pendingWriteKeys,
     List<String> operationIds) {
   private static final int MAX_OPERATION_COUNT = 1000;
 
@@ -41,12 +43,13 @@ public record SessionRecord(
         new SessionState(Settings.DEFAULT),
         Map.of(),
         Set.of(),
+        Set.of(),
         List.of());
   }
 
   public SessionRecord withProperties(Map<String, String> newProperties) {
     return new SessionRecord(
-        serverId, newProperties, sqlState, caches, retiredCacheIds, operationIds);
+        serverId, newProperties, sqlState, caches, retiredCacheIds, pendingWriteKeys, operationIds);
   }
 
   /**
@@ -71,15 +74,17 @@ public record SessionRecord(
                 .withPython(sqlState.python()),
             caches,
             retiredCacheIds,
+            pendingWriteKeys,
             operationIds)
         .updateCaches(
             entries -> {
               entries.values().removeIf(entry -> changedViews.contains(entry.ownerName()));
               entries.replaceAll(
                   (key, entry) ->
-                      key.startsWith(CacheUsage.VIEW_PREFIX)
+                      (key.startsWith(CacheUsage.VIEW_PREFIX)
+                                  || entry.kind() == CacheEntry.Kind.SPLIT)
                               && entry.sources().stream().anyMatch(changedViews::contains)
-                          ? entry.discardRows()
+                          ? entry.handleSourceChange()
                           : entry);
             });
   }
@@ -91,6 +96,7 @@ public record SessionRecord(
         sqlState.withPython(change.apply(sqlState.python())),
         caches,
         retiredCacheIds,
+        pendingWriteKeys,
         operationIds);
   }
 
@@ -103,15 +109,18 @@ public record SessionRecord(
         .removeIf(
             entry ->
                 entry.getValue().kind() == CacheEntry.Kind.RELEASED_CHECKPOINT
-                    && !hasViewWith(entry.getKey()));
+                    && !hasViewWith(entry.getKey(), sqlState.temporaryViews()));
     Set<String> retiredIds = listCacheIds();
     entries.values().forEach(entry -> retiredIds.remove(entry.id()));
-    return new SessionRecord(serverId, properties, sqlState, entries, retiredIds, operationIds);
+    return new SessionRecord(
+        serverId, properties, sqlState, entries, retiredIds, pendingWriteKeys, operationIds);
   }
 
-  /** Returns whether the query of a temporary view contains {@code text}. */
-  public boolean hasViewWith(String text) {
-    return hasViewWith(text, sqlState.temporaryViews());
+  public SessionRecord updatePendingWrites(Consumer<Set<String>> change) {
+    Set<String> keys = new HashSet<>(pendingWriteKeys);
+    change.accept(keys);
+    return new SessionRecord(
+        serverId, properties, sqlState, caches, retiredCacheIds, keys, operationIds);
   }
 
   /** Returns a mutable set of the ids of the current and retired entries. */
@@ -123,7 +132,8 @@ public record SessionRecord(
   SessionRecord removeRetiredCaches(Set<String> deletedIds) {
     Set<String> retiredIds = new HashSet<>(retiredCacheIds);
     retiredIds.removeAll(deletedIds);
-    return new SessionRecord(serverId, properties, sqlState, caches, retiredIds, operationIds);
+    return new SessionRecord(
+        serverId, properties, sqlState, caches, retiredIds, pendingWriteKeys, operationIds);
   }
 
   SessionRecord addOperation(String operationId) {
@@ -133,6 +143,7 @@ public record SessionRecord(
         sqlState,
         caches,
         retiredCacheIds,
+        pendingWriteKeys,
         Stream.concat(Stream.of(operationId), operationIds.stream())
             .limit(MAX_OPERATION_COUNT)
             .toList());

@@ -6,7 +6,6 @@ import com.google.common.primitives.Bytes;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
-import io.lineal.planner.session.CacheState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -47,8 +46,8 @@ public final class CacheKeys {
     return "frame:" + relation.getCommon().getPlanId() + ":";
   }
 
-  static String formatSplitKey(Relation input, long seed) {
-    return CacheState.SPLIT_PREFIX + seed + ":" + computeDigest(input);
+  static String formatSplitPrefix(Relation input, long seed) {
+    return "split:" + seed + ":" + computeDigest(input) + ":";
   }
 
   private static String computeDigest(Relation relation) {

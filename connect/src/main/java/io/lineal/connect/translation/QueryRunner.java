@@ -24,6 +24,9 @@ public interface QueryRunner {
   /** Returns the keys of the session's cached relations. */
   Set<String> listCacheKeys();
 
+  /** Returns the key, after {@code prefix}, of the rows that a part of a split reads. */
+  String registerSplitPart(String prefix, long planId, boolean isLastPart);
+
   /** Returns the data that the client has uploaded under the SHA-256 {@code hash}. */
   byte[] readArtifact(String hash);
 

@@ -230,8 +230,10 @@ final class RelationTranslator {
       case MAP_PARTITIONS -> getPython().translateMap(relation.getMapPartitions());
       case GROUP_MAP -> getPython().translateGroupMap(relation.getGroupMap());
       case CO_GROUP_MAP -> getPython().translateCogroupMap(relation.getCoGroupMap());
-      case SAMPLE -> new SampleTranslator(this).translateSample(relation.getSample());
-      case SAMPLE_BY -> new SampleTranslator(this).translateStrata(relation.getSampleBy());
+      case SAMPLE ->
+          new SampleTranslator(this, runner)
+              .translateSample(relation.getSample(), relation.getCommon().getPlanId());
+      case SAMPLE_BY -> new SampleTranslator(this, runner).translateStrata(relation.getSampleBy());
       case SHOW_STRING -> new TableRenderer(this).renderText(relation.getShowString());
       case HTML_STRING -> new TableRenderer(this).renderHtml(relation.getHtmlString());
       case TAIL -> new ReshapeTranslator(this).translateTail(relation.getTail());

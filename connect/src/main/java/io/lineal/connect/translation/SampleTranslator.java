@@ -10,13 +10,13 @@ import org.apache.spark.connect.proto.StatSampleBy;
  * Translates samples to seeded draws, which are equal in every job that reads the same rows. The
  * parts of {@code randomSplit} filter one stored draw, so they are disjoint and complete.
  */
-record SampleTranslator(RelationTranslator relations) {
+record SampleTranslator(RelationTranslator relations, QueryRunner runner) {
   /** The weights of a split can add up to slightly less than 1. */
   private static final double ROUNDING_ERROR = 1e-12;
 
   private static final double MAX_MEAN_COPY_COUNT = 100;
 
-  Step translateSample(Sample sample) {
+  Step translateSample(Sample sample, long planId) {
     String input = relations.addRelation(sample.getInput());
     String draw = formatDraw(sample.hasSeed(), sample.getSeed());
     double upperBound = sample.getUpperBound();
@@ -35,7 +35,11 @@ record SampleTranslator(RelationTranslator relations) {
     String drawn =
         relations.addStep(
             new Step("with_columns", input)
-                .addKey(CacheKeys.formatSplitKey(sample.getInput(), sample.getSeed()))
+                .addKey(
+                    runner.registerSplitPart(
+                        CacheKeys.formatSplitPrefix(sample.getInput(), sample.getSeed()),
+                        planId,
+                        upperBound > 1 - ROUNDING_ERROR))
                 .addList(draw + " AS `(draw)`"));
     String part =
         relations.addStep(

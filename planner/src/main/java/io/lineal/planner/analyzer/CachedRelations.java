@@ -52,8 +52,7 @@ final class CachedRelations {
   }
 
   boolean isCached(@Nullable String key) {
-    return key != null
-        && (state.entries().containsKey(key) || key.startsWith(CacheState.SPLIT_PREFIX));
+    return key != null && state.entries().containsKey(key);
   }
 
   /** Records the target of CACHE, UNCACHE or REFRESH. */

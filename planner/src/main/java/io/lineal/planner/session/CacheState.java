@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 public record CacheState(String scope, Map<String, Entry> entries, @Nullable String targetKey) {
   public static final CacheState EMPTY = new CacheState("", Map.of(), null);
 
-  /** A step with such a key is stored at its first read, although no client has cached it. */
-  public static final String SPLIT_PREFIX = "split:";
-
   /** {@code layout} is null until the table at {@code location} has the rows. */
   public record Entry(String location, @Nullable Layout layout) {}
 

@@ -5,6 +5,7 @@ import io.lineal.testing.process.ProcessCluster;
 import io.lineal.testing.process.SparkClients;
 import io.lineal.testsupport.Slow;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -69,7 +70,7 @@ class DataFrameTest {
 
   private ProcessCluster startCluster() {
     return new ProcessCluster(
-        LinealCommand.DEFAULT,
+        new LinealCommand(Map.of("PYSPARK_PYTHON", SparkClients.installPython())),
         directory,
         "--workers=1",
         "--worker-cores=2",
