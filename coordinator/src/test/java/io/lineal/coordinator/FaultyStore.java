@@ -12,6 +12,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** A store that a test can crash or block at a chosen write. */
@@ -31,6 +32,7 @@ final class FaultyStore {
   private volatile ErrorCode failureCode = ErrorCode.STORE_UNAVAILABLE;
   private volatile Predicate<byte[]> isEntryRejected = _ -> false;
   private volatile Consumer<String> requestListener = _ -> {};
+  private volatile UnaryOperator<byte[]> contentMapper = content -> content;
   private volatile boolean crashed;
   private volatile boolean unavailable;
 
@@ -73,7 +75,7 @@ final class FaultyStore {
                   crashed = true;
                 }
                 checkAlive();
-                return result;
+                return result instanceof byte[] content ? contentMapper.apply(content) : result;
               } catch (InvocationTargetException e) {
                 throw e.getCause();
               } finally {
@@ -110,6 +112,15 @@ final class FaultyStore {
   /** {@code listener} gets the URI of each request before the store does. */
   void setRequestListener(Consumer<String> listener) {
     requestListener = listener;
+  }
+
+  /** Replaces {@code text} in each object that is read whole. */
+  void replaceInContent(String text, String replacement) {
+    contentMapper =
+        content ->
+            new String(content, StandardCharsets.ISO_8859_1)
+                .replace(text, replacement)
+                .getBytes(StandardCharsets.ISO_8859_1);
   }
 
   void setMaxEntryBytes(int byteCount) {

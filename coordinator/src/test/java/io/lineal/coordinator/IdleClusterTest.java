@@ -5,10 +5,18 @@ import static io.lineal.coordinator.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.lineal.coordinator.common.Presence;
+import io.lineal.coordinator.common.StoredJson;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.fixtures.TcpProxy;
+import io.lineal.protocol.Addresses;
 import io.lineal.storage.log.FencedLog;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
@@ -28,15 +36,22 @@ class IdleClusterTest {
   private final AtomicInteger standbyLogReadCount = new AtomicInteger();
   private TestCluster cluster;
   private FaultyStore leaderStore;
+  private FaultyStore standbyStore;
+  private TcpProxy controlProxy;
   private Coordinator leader;
   private Coordinator standby;
 
   @BeforeEach
-  void startIdleCluster(@TempDir Path directory) throws InterruptedException {
+  void startIdleCluster(@TempDir Path directory) throws Exception {
     cluster = new TestCluster(directory);
     leaderStore = cluster.createStore();
     leader = cluster.startLeader(leaderStore);
-    FaultyStore standbyStore = cluster.createStore();
+    controlProxy = new TcpProxy(TestCluster.ANY_PORT, leader.getControlAddress());
+    standbyStore = cluster.createStore();
+    // The standby finds the leader's control address in the leader's heartbeat.
+    standbyStore.replaceInContent(
+        "\"" + Addresses.formatAddress(leader.getControlAddress()) + "\"",
+        "\"" + controlProxy.getAddress() + "\"");
     standby = cluster.startCoordinator(standbyStore);
     countRequests(leaderStore, "/coordinators-v1", leaderHeartbeatCount);
     countRequests(standbyStore, "/log/entries/", standbyLogReadCount);
@@ -46,13 +61,21 @@ class IdleClusterTest {
   }
 
   @AfterEach
-  void closeCluster() {
+  void closeCluster() throws IOException {
+    controlProxy.close();
     cluster.close();
   }
 
   @Test
   void runningJobRestoresEveryPoll() throws InterruptedException {
     assertThat(leader.getJobService().getClusterStatus().coordinators()).hasSize(2);
+    assertThat(cluster.listFiles("state/coordinators-v1"))
+        .filteredOn(StoredJson::isJsonObject)
+        .map(
+            uri ->
+                StoredJson.readObject(cluster.createStore().asStore(), uri, Presence.class)
+                    .isQuiet())
+        .containsExactlyInAnyOrder(true, false);
     int heartbeatCount = leaderHeartbeatCount.get();
     int readCount = standbyLogReadCount.get();
 
@@ -78,8 +101,50 @@ class IdleClusterTest {
 
   @Test
   void standbyReplacesALeaderThatCanOnlyReadTheStore() throws InterruptedException {
+    AtomicInteger pollCount = new AtomicInteger();
+    standbyStore.setRequestListener(
+        uri -> {
+          if (uri.endsWith("/coordinators-v1") && !standby.isLeader()) {
+            pollCount.incrementAndGet();
+          }
+        });
+
     leaderStore.blockWritesTo("/state/");
 
+    waitUntil("the standby leads", standby::isLeader);
+    // 25 polls take 10 s, and the leader can stay idle for half of that time.
+    assertThat(pollCount.get()).isBetween(13, 20);
+  }
+
+  @Test
+  void partitionEndsTheIdlePeriodAndKeepsALeaderThatWritesHeartbeats() throws InterruptedException {
+    Semaphore heartbeats = new Semaphore(0);
+    AtomicInteger pollCount = new AtomicInteger();
+    AtomicBoolean hasHeartbeats = new AtomicBoolean(true);
+    leaderStore.setRequestListener(
+        uri -> {
+          if (Thread.currentThread().getName().contains("presence")) {
+            heartbeats.release();
+          }
+        });
+    // Each poll waits for a heartbeat, so that a slow machine cannot cause a takeover.
+    standbyStore.setRequestListener(
+        uri -> {
+          if (uri.endsWith("/coordinators-v1") && hasHeartbeats.get()) {
+            heartbeats.drainPermits();
+            Uninterruptibles.tryAcquireUninterruptibly(heartbeats, Duration.ofSeconds(10));
+            pollCount.incrementAndGet();
+          }
+        });
+
+    controlProxy.blockTraffic();
+
+    // If either coordinator stayed idle, this would take over a minute.
+    waitUntil("the standby polls", () -> pollCount.get() > 16);
+    assertThat(leader.getJobService().getClusterStatus().epoch()).isEqualTo(1);
+
+    hasHeartbeats.set(false);
+    leaderStore.blockWritesTo("/state/");
     waitUntil("the standby leads", standby::isLeader);
   }
 

@@ -3,12 +3,14 @@ package io.lineal.coordinator.election;
 import com.google.common.collect.Sets;
 import io.lineal.client.ClusterStatus;
 import io.lineal.coordinator.common.CoordinatorConfig;
+import io.lineal.coordinator.common.Presence;
 import io.lineal.coordinator.common.Threads;
 import io.lineal.coordinator.leader.ControlServer;
 import io.lineal.coordinator.leader.Leader;
 import io.lineal.coordinator.leader.LeaderContext;
 import io.lineal.coordinator.leader.Leadership;
 import io.lineal.coordinator.leader.Standby;
+import io.lineal.coordinator.leader.TermActivity;
 import io.lineal.coordinator.planning.JobPlanner;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -47,6 +49,7 @@ public final class ElectedLeadership implements Leadership {
   private final WriteProbe writeProbe;
   private volatile @Nullable Leader leader;
   private volatile String leaderId = "";
+  private volatile boolean hasAnnouncedQuiet;
 
   public ElectedLeadership(
       CoordinatorConfig config,
@@ -68,7 +71,8 @@ public final class ElectedLeadership implements Leadership {
 
   /** Fails at once if the store is unusable; later failures are retried. */
   public void startElection() {
-    publisher.startPublishing(PeerDirectory.POLL_INTERVAL, this::isLogFailing, this::isIdle);
+    publisher.startPublishing(
+        PeerDirectory.POLL_INTERVAL, this::isLogFailing, this::getMinHeartbeatInterval);
     electionExecutor.execute(this::runElectionLoop);
     Threads.repeatTask(
         followExecutor, Duration.ZERO, PeerDirectory.POLL_INTERVAL, this::followLeader);
@@ -151,7 +155,7 @@ public final class ElectedLeadership implements Leadership {
     while (true) {
       boolean isIdle = isIdle();
       pollSchedule.runIfDue(
-          isIdle,
+          isIdle ? TermActivity.IDLE_INTERVAL : Duration.ZERO,
           () -> {
             standby.replayLog();
             leaderId = standby.getLeaderId();
@@ -159,6 +163,7 @@ public final class ElectedLeadership implements Leadership {
             peers.pollPeers(isIdle);
           });
       if (isIdle) {
+        policy.recordIdlePeriod();
         Thread.sleep(IDLE_CHECK_INTERVAL);
         continue;
       }
@@ -234,10 +239,25 @@ public final class ElectedLeadership implements Leadership {
     if (current == null) {
       return heartbeats.isLeaderIdle();
     }
-    Set<String> peerIds = Sets.difference(peers.getPeerIds(), Set.of(context.coordinatorId()));
+    Set<String> peerIds = getOtherPeerIds();
+    boolean isOverdue =
+        publisher.getTimeSinceHeartbeat().compareTo(TakeoverPolicy.MAX_IDLE_SILENCE) > 0;
     return current.getActivity().isQuiet()
         && heartbeats.areAllFollowing(peerIds, controlServer.getConnectionCount())
-        && (peerIds.isEmpty() || !(current.mayBeFailing() || publisher.isOverdue()));
+        && (peerIds.isEmpty() || !(current.mayBeFailing() || isOverdue));
+  }
+
+  private Duration getMinHeartbeatInterval() {
+    if (!isIdle() || (leader != null && !hasAnnouncedQuiet)) {
+      return Duration.ZERO;
+    }
+    return leader == null || getOtherPeerIds().isEmpty()
+        ? TermActivity.IDLE_INTERVAL
+        : TakeoverPolicy.MAX_IDLE_SILENCE.minusSeconds(1);
+  }
+
+  private Set<String> getOtherPeerIds() {
+    return Sets.difference(peers.getPeerIds(), Set.of(context.coordinatorId()));
   }
 
   private void followLeader() {
@@ -286,6 +306,8 @@ public final class ElectedLeadership implements Leadership {
       address = InetSocketAddress.createUnresolved(http.advertisedHost(), address.getPort());
     }
     WriteProbe.UnwritableDirectory unwritable = writeProbe.findUnwritableDirectory();
+    Leader current = leader;
+    hasAnnouncedQuiet = current != null && current.getActivity().isQuiet();
     return new Presence(
         context.coordinatorId(),
         url,
@@ -294,6 +316,7 @@ public final class ElectedLeadership implements Leadership {
         sequence,
         controlServer.getConnectionCount(),
         unwritable == null ? null : unwritable.uri(),
-        unwritable != null && unwritable.mayBeEmpty());
+        unwritable != null && unwritable.mayBeEmpty(),
+        hasAnnouncedQuiet);
   }
 }

@@ -1,5 +1,6 @@
 package io.lineal.coordinator.election;
 
+import io.lineal.coordinator.common.Presence;
 import io.lineal.coordinator.leader.ControlServer;
 import io.lineal.coordinator.leader.TermActivity;
 import io.lineal.protocol.Addresses;

@@ -1,5 +1,6 @@
 package io.lineal.coordinator.election;
 
+import io.lineal.coordinator.common.Presence;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.storage.Store;
 import java.time.Duration;

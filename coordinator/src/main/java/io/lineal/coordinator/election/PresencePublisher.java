@@ -1,5 +1,6 @@
 package io.lineal.coordinator.election;
 
+import io.lineal.coordinator.common.Presence;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.coordinator.common.Threads;
 import io.lineal.core.error.LinealException;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 
 /** Rewrites this coordinator's presence object until it is closed, then deletes it. */
 public final class PresencePublisher implements AutoCloseable {
@@ -30,9 +32,10 @@ public final class PresencePublisher implements AutoCloseable {
 
   /**
    * Returns once the first heartbeat is durable. Later ones are omitted while {@code isPaused}, and
-   * are rare while {@code isIdle}.
+   * within {@code minInterval} of the previous one.
    */
-  public void startPublishing(Duration interval, BooleanSupplier isPaused, BooleanSupplier isIdle) {
+  public void startPublishing(
+      Duration interval, BooleanSupplier isPaused, Supplier<Duration> minInterval) {
     writePresence();
     Threads.repeatTask(
         executor,
@@ -40,13 +43,13 @@ public final class PresencePublisher implements AutoCloseable {
         interval,
         () -> {
           if (!isPaused.getAsBoolean()) {
-            schedule.runIfDue(isIdle.getAsBoolean(), this::writePresence);
+            schedule.runIfDue(minInterval.get(), this::writePresence);
           }
         });
   }
 
-  boolean isOverdue() {
-    return schedule.isOverdue();
+  Duration getTimeSinceHeartbeat() {
+    return schedule.getTimeSinceSuccess();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.lineal.coordinator.election;
 
+import io.lineal.coordinator.common.Presence;
 import io.lineal.protocol.Addresses;
 import io.lineal.protocol.Connection;
 import io.lineal.protocol.LeaderAnnouncement;
@@ -18,15 +19,29 @@ public final class TakeoverPolicy {
   /** The time for which a reachable leader may be cut off from the store or from the workers. */
   private static final int ISOLATED_POLL_COUNT = 25;
 
+  /** A leader with a standby stops idling once its last heartbeat in the store has this age. */
+  static final Duration MAX_IDLE_SILENCE = Duration.ofSeconds(5);
+
+  private static final long IDLE_SILENT_POLL_COUNT =
+      MAX_IDLE_SILENCE.dividedBy(PeerDirectory.POLL_INTERVAL);
+
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
 
   private final PeerDirectory peers;
   private final TransportSecurity security;
   private int outnumberedPollCount;
 
+  /** The polls after the first one that followed an idle period. */
+  private long activePollCount = Integer.MAX_VALUE;
+
   public TakeoverPolicy(PeerDirectory peers, TransportSecurity security) {
     this.peers = peers;
     this.security = security;
+  }
+
+  /** Called instead of {@link #findTakeoverReason} while the leader writes few heartbeats. */
+  void recordIdlePeriod() {
+    activePollCount = -1;
   }
 
   /**
@@ -35,6 +50,7 @@ public final class TakeoverPolicy {
    * @param workerCount the workers that are connected to this standby
    */
   public @Nullable String findTakeoverReason(String leaderId, long epoch, int workerCount) {
+    activePollCount++;
     PeerDirectory.Peer leader = peers.findPeer(leaderId);
     if (leader == null) {
       return "there is no leader";
@@ -44,11 +60,14 @@ public final class TakeoverPolicy {
     if (outnumberedPollCount >= ISOLATED_POLL_COUNT) {
       return "most workers cannot reach leader " + leaderId;
     }
-    if (leader.silentPollCount() >= ISOLATED_POLL_COUNT) {
+    // The first poll after an idle period can precede the leader's first frequent heartbeat.
+    long silentPollCount = Math.min(leader.silentPollCount(), activePollCount);
+    // A leader without a heartbeat since that period may have been unable to write during it.
+    long missedPollCount = silentPollCount == activePollCount ? IDLE_SILENT_POLL_COUNT : 0;
+    if (missedPollCount + silentPollCount >= ISOLATED_POLL_COUNT) {
       return "leader " + leaderId + " cannot write to the store";
     }
-    if (leader.silentPollCount() >= UNREACHABLE_POLL_COUNT
-        && !probeLeader(leader.presence(), epoch)) {
+    if (silentPollCount >= UNREACHABLE_POLL_COUNT && !probeLeader(leader.presence(), epoch)) {
       return "leader " + leaderId + " is silent and unreachable";
     }
     return null;

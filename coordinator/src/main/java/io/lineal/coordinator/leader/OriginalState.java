@@ -1,5 +1,6 @@
 package io.lineal.coordinator.leader;
 
+import io.lineal.coordinator.common.Presence;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.coordinator.history.JobAttachment;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 
 /**
  * Keeps the leader of a copied state directory from resuming or cleaning a job that the original
@@ -24,13 +26,23 @@ final class OriginalState {
   /** Older heartbeats need no observation. Far above the skew between two clocks. */
   private static final Duration MAX_HEARTBEAT_AGE = Duration.ofMinutes(2);
 
+  /** An idle original writes few heartbeats, and still owns the results of its ended jobs. */
+  private static final Duration MIN_IDLE_SILENCE =
+      TermActivity.IDLE_INTERVAL.plus(Leader.ISOLATION_TIMEOUT);
+
   private final Store store;
   private final String ownStateUri;
+  private final LongSupplier nanoClock;
 
   /** When the current heartbeats of each state directory were first seen. */
   private final Map<String, Observation> observationsByUri = new ConcurrentHashMap<>();
 
   OriginalState(Store store, String ownStateUri) {
+    this(store, ownStateUri, System::nanoTime);
+  }
+
+  OriginalState(Store store, String ownStateUri, LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
     this.store = store;
     this.ownStateUri = ownStateUri;
   }
@@ -47,21 +59,33 @@ final class OriginalState {
         && mayBeActive(stateUri)) {
       throw new LinealException(
           ErrorCode.STORE_UNAVAILABLE,
-          "%s is a copy of %s, whose coordinator may own the job's files until its heartbeat is unchanged for %d s"
-              .formatted(ownStateUri, stateUri, Leader.ISOLATION_TIMEOUT.toSeconds()));
+          "%s is a copy of %s, whose coordinator may own the job's files until its heartbeat is unchanged for %d s, or %d s if it is idle"
+              .formatted(
+                  ownStateUri,
+                  stateUri,
+                  Leader.ISOLATION_TIMEOUT.toSeconds(),
+                  MIN_IDLE_SILENCE.toSeconds()));
     }
   }
 
   private boolean mayBeActive(String stateUri) {
-    long startNanos = System.nanoTime();
+    long startNanos = nanoClock.getAsLong();
     List<Store.ObjectInfo> heartbeats = listRecentHeartbeats(stateUri);
     Observation first =
         observationsByUri.merge(
             stateUri,
-            new Observation(heartbeats, System.nanoTime()),
+            new Observation(heartbeats, nanoClock.getAsLong()),
             (earlier, current) -> earlier.heartbeats().containsAll(heartbeats) ? earlier : current);
+    long silentNanos = startNanos - first.timeNanos();
     return !heartbeats.isEmpty()
-        && startNanos - first.timeNanos() < Leader.ISOLATION_TIMEOUT.toNanos();
+        && (silentNanos < Leader.ISOLATION_TIMEOUT.toNanos()
+            || (silentNanos < MIN_IDLE_SILENCE.toNanos()
+                && heartbeats.stream().anyMatch(this::isQuiet)));
+  }
+
+  private boolean isQuiet(Store.ObjectInfo heartbeat) {
+    Presence presence = StoredJson.readObject(store, heartbeat.uri(), Presence.class);
+    return presence != null && presence.isQuiet();
   }
 
   private List<Store.ObjectInfo> listRecentHeartbeats(String stateUri) {

@@ -4,6 +4,9 @@ import java.time.Duration;
 
 /** Tracks whether a term has had a job lately. Thread-safe. */
 public final class TermActivity {
+  /** The longest interval between two heartbeats of an idle coordinator in the store. */
+  public static final Duration IDLE_INTERVAL = Duration.ofSeconds(8);
+
   /** Keeps a series of jobs, such as a session's, from alternating with idle periods. */
   private static final Duration QUIET_DELAY = Duration.ofSeconds(5);
 

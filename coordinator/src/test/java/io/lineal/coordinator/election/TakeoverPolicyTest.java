@@ -2,6 +2,7 @@ package io.lineal.coordinator.election;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.coordinator.common.Presence;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.protocol.Addresses;
@@ -18,6 +19,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TakeoverPolicyTest {
   private static final StateLayout LAYOUT = new StateLayout("file:///state");
@@ -72,6 +75,35 @@ class TakeoverPolicyTest {
     assertThat(pollForReason(5)).contains("silent and unreachable");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 13", "2, 25"})
+  void countsTheSilenceOfAnIdlePeriodUntilTheNextHeartbeat(int sequence, int expectedPollCount) {
+    writePresence(1, 5);
+    peers.pollPeers(true);
+    policy.recordIdlePeriod();
+    assertThat(pollForReason(5)).isNull();
+    if (sequence > 1) {
+      writePresence(sequence, 5);
+      assertThat(pollForReason(5)).isNull();
+    }
+
+    IntStream.range(1, expectedPollCount).forEach(_ -> assertThat(pollForReason(5)).isNull());
+
+    assertThat(pollForReason(5)).contains("cannot write");
+  }
+
+  @Test
+  void unreachableLeaderGetsThreeFullPollIntervalsAfterAnIdlePeriod() {
+    writePresence(1, 5);
+    peers.pollPeers(true);
+    policy.recordIdlePeriod();
+    controlPort.close();
+
+    IntStream.range(0, 3).forEach(_ -> assertThat(pollForReason(5)).isNull());
+
+    assertThat(pollForReason(5)).contains("silent and unreachable");
+  }
+
   @Test
   void replacesALeaderThatMostWorkersCannotReach() {
     List<String> reasons =
@@ -109,6 +141,7 @@ class TakeoverPolicyTest {
             sequence,
             workerCount,
             null,
+            false,
             false));
   }
 

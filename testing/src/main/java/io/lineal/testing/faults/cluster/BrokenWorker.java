@@ -1,5 +1,6 @@
 package io.lineal.testing.faults.cluster;
 
+import io.lineal.fixtures.TcpProxy;
 import io.lineal.testing.faults.cluster.Node.Link;
 import io.lineal.testing.process.LinealCommand;
 import java.io.IOException;

@@ -1,6 +1,7 @@
 package io.lineal.testing.faults.cluster;
 
 import io.lineal.fixtures.FaultyProxy;
+import io.lineal.fixtures.TcpProxy;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.testing.faults.cluster.Node.Link;

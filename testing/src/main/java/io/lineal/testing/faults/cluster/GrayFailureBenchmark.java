@@ -6,6 +6,7 @@ import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.client.StageStatus;
 import io.lineal.core.Serialization;
+import io.lineal.fixtures.TcpProxy;
 import io.lineal.testing.process.LinealCommand;
 import java.io.IOException;
 import java.nio.file.Files;

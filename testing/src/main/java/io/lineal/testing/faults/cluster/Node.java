@@ -1,5 +1,6 @@
 package io.lineal.testing.faults.cluster;
 
+import io.lineal.fixtures.TcpProxy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

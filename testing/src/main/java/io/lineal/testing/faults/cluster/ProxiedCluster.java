@@ -7,6 +7,7 @@ import io.lineal.client.JobService;
 import io.lineal.client.LinealClient;
 import io.lineal.core.error.LinealException;
 import io.lineal.fixtures.MinioServer;
+import io.lineal.fixtures.TcpProxy;
 import io.lineal.protocol.Secret;
 import io.lineal.storage.file.LockedDirectory;
 import io.lineal.testing.faults.cluster.Node.Link;

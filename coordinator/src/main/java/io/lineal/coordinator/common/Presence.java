@@ -1,4 +1,4 @@
-package io.lineal.coordinator.election;
+package io.lineal.coordinator.common;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param workerCount the workers that are connected to it; they connect to standbys too
  * @param unwritableUri a table's directory in which this leader's writes fail
  * @param mayBeEmpty whether that directory is to get its first table
+ * @param isQuiet whether this leader has had no job lately, so that its next heartbeat may be late
  */
 public record Presence(
     String coordinatorId,
@@ -21,4 +22,5 @@ public record Presence(
     long sequence,
     int workerCount,
     @Nullable String unwritableUri,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean mayBeEmpty) {}
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean mayBeEmpty,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isQuiet) {}
