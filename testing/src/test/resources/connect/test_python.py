@@ -132,6 +132,8 @@ class ResultTest(SessionTest):
         selected.toDF("x", "y").createOrReplaceTempView("differences")
         query = "SELECT minus_of(y % 2, 1), sum(x) FROM differences WHERE minus_of(x, 0) > 7 GROUP BY minus_of(y % 2, 1)"
         self.assert_rows(self.spark.sql(query), [(-1, 18), (0, 9)])
+        for text in ["SELECT DISTINCT {0} FROM range(4) ORDER BY {0} DESC", "SELECT {0} FROM range(4) GROUP BY 1 ORDER BY {0} DESC"]:
+            self.assertEqual(self.spark.sql(text.format("minus_of(id % 2)")).collect(), [(1,), (0,)])
         self.assert_rows(rows.groupBy(function(F.col("id") % 2)).count(), [(0, 2), (1, 2)])
         self.assert_rows(rows.orderBy(function(F.lit(0), "id")).limit(1), [(3,)])
         self.assert_rows(rows.select(F.explode(F.udf(lambda n: list(range(n)), "array<int>")("id"))).distinct(), [(0,), (1,), (2,)])
@@ -328,6 +330,10 @@ class EvaluationTest(SessionTest):
     def test_a_small_input_uses_all_slots(self):
         self.assertEqual(self.spark.range(20000).mapInArrow(lambda batches: [next(batches).slice(0, 1)], "id long").count(), 2)
 
+    def test_the_results_of_a_page_may_exceed_the_heap(self):
+        lengths = F.length(F.udf(lambda _: "x" * 150000)("id"))
+        self.assert_rows(self.spark.range(0, 4000, 1, 1).select(F.sum(lengths)), [(4000 * 150000,)])
+
     def test_a_condition_guards_a_call(self):
         rows = self.spark.range(3)
         self.assert_rows(rows.select(F.when(rows.id > 0, F.udf(lambda x: 2 // x)("id"))), [(None,), ("2",), ("1",)])
@@ -508,7 +514,10 @@ class FaultTest(SessionTest):
         self.set_property("spark.lineal.checkpoint", "never")
         rows = self.spark.range(0, 20000, 1, 8)
         salted = rows.withColumn("salt", F.udf(draw_salt, "long")("id"))
-        for random_rows, inject_fault in [(salted, kill_worker), (rows.mapInPandas(map_salts, salted.schema), kill_worker), (salted, kill_leader)]:
+        self.spark.udf.register("draw_salt", draw_salt, "long")
+        registered = rows.selectExpr("id", "draw_salt(id) AS salt")
+        mapped = rows.mapInPandas(map_salts, salted.schema)
+        for random_rows, inject_fault in [(salted, kill_leader), (registered, kill_worker), (mapped, kill_worker)]:
             draws.write_text("")
             self.run_with_fault(random_rows, inject_fault)
             if inject_fault is kill_worker:

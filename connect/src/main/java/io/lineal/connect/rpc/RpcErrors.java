@@ -69,7 +69,10 @@ final class RpcErrors {
               && String.valueOf(e.getMessage()).contains(PythonFunction.FAILURE_PREFIX) ->
           createStatus(
               new SparkError("org.apache.spark.api.python.PythonException", e.getCode().name()),
-              e.getMessage());
+              // The position would quote the definition of the function.
+              String.valueOf(e.getMessage())
+                  .substring(
+                      String.valueOf(e.getMessage()).indexOf(PythonFunction.FAILURE_PREFIX)));
       case LinealException e -> createStatus(classifyCode(e.getCode()), e.getMessage());
       case StackOverflowError _ ->
           createStatus(classifyCode(ErrorCode.SQL_UNSUPPORTED), "The plan nests too deeply");

@@ -122,6 +122,13 @@ public record PythonFunction(
     return new Expression.Literal(formatJson(), DataType.STRING);
   }
 
+  /**
+   * Returns whether each invocation gets one row, so that the size of a page is invisible to it.
+   */
+  public boolean takesSingleRows() {
+    return evalType == 100 || evalType == 101;
+  }
+
   public Kind findKind() {
     return Objects.requireNonNull(Kind.findKind(evalType));
   }

@@ -1,9 +1,11 @@
 package io.lineal.execution.streaming;
 
 import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.PythonFunction;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Operator;
 import io.lineal.execution.runtime.PageSource;
+import io.lineal.execution.runtime.RowSizes;
 import io.lineal.execution.runtime.SlicedEvaluation;
 import io.lineal.functions.FunctionRegistry;
 import io.lineal.functions.catalog.FunctionProperties.Trait;
@@ -40,6 +42,12 @@ public final class ProjectOperator implements Operator {
   }
 
   private static boolean mayExpand(Expression expression) {
+    PythonFunction python = PythonFunction.findFunction(expression);
+    if (python != null
+        && python.takesSingleRows()
+        && RowSizes.hasVariableWidth(expression.type())) {
+      return true;
+    }
     return expression instanceof Expression.Call call
         && ((FunctionRegistry.getProperties(call).hasTrait(Trait.EXPANDS_INPUT)
                 && !isSmallSize(call.arguments().get(1)))

@@ -24,6 +24,15 @@ final class OrderAnalyzer {
   /** Resolves the clauses; an ordinal refers to {@code outputs}. */
   OrderAnalyzer(
       Syntax.OrderedQuery clauses, List<ColumnReference> outputs, ExpressionAnalyzer analyzer) {
+    this(clauses, outputs, List.of(), analyzer);
+  }
+
+  /** {@code definitions} are the select items that compute {@code outputs}. */
+  OrderAnalyzer(
+      Syntax.OrderedQuery clauses,
+      List<ColumnReference> outputs,
+      List<Expression> definitions,
+      ExpressionAnalyzer analyzer) {
     this.clauses = clauses;
     this.analyzer = analyzer;
     List<SortItem> items =
@@ -37,7 +46,11 @@ final class OrderAnalyzer {
     sortKeys =
         all
             ? List.copyOf(outputs)
-            : Lists.map(items, item -> analyzeKey(item.key(), outputs, analyzer));
+            : Lists.map(
+                items,
+                item ->
+                    PythonCalls.findEqualItem(
+                        analyzeKey(item.key(), outputs, analyzer), definitions, outputs));
     Grouping.refuseMapKeys(sortKeys, clauses.query());
     // CLUSTER BY uses the same nodes for both lists.
     distributionKeys =

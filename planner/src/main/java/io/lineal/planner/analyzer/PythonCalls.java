@@ -4,6 +4,7 @@ import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PythonFunction;
+import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.TypeKind;
 import io.lineal.planner.logical.Lists;
@@ -82,6 +83,33 @@ final class PythonCalls {
     return createCall(function, arguments, site.node(), analyzer);
   }
 
+  /**
+   * Returns the column of the select item whose movable calls {@code key} repeats, or else the key.
+   */
+  static Expression findEqualItem(
+      Expression key, List<Expression> items, List<ColumnReference> columns) {
+    if (!Expression.hasVolatileCall(key) || PythonFunction.hasImmovableCall(key)) {
+      return key;
+    }
+    int index = Lists.map(items, PythonCalls::removeCallIds).indexOf(removeCallIds(key));
+    return index < 0 ? key : columns.get(index);
+  }
+
+  private static Expression removeCallIds(Expression expression) {
+    return expression instanceof Expression.Call call
+        ? new Expression.Call(
+            call.function(),
+            Lists.map(call.arguments(), PythonCalls::removeCallIds),
+            call.type(),
+            null)
+        : expression;
+  }
+
+  private static boolean containsMonths(DataType type) {
+    return type.kind() == TypeKind.INTERVAL_YEAR_MONTH
+        || type.children().stream().anyMatch(field -> containsMonths(field.type()));
+  }
+
   /** Analyzes {@code python_map(input)(function)(key, ...)(argument, ...)}. */
   static FrameRows mapRows(FrameStep step) {
     FrameRows input = step.readInput();
@@ -137,6 +165,11 @@ final class PythonCalls {
       List<Expression> arguments,
       SqlNode node,
       ExpressionAnalyzer analyzer) {
+    if (containsMonths(function.resultType())
+        || arguments.stream().anyMatch(argument -> containsMonths(argument.type()))) {
+      throw SqlErrors.createUnsupported(
+          node, "INTERVAL YEAR TO MONTH, which pyarrow lacks, in a Python function");
+    }
     PythonState session = analyzer.context().namespace().getPython();
     if (!session.ownsCode(function)) {
       throw SqlErrors.createInvalid(

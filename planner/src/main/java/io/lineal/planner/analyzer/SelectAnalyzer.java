@@ -109,7 +109,9 @@ final class SelectAnalyzer {
     }
     ExpressionAnalyzer orderAnalyzer =
         createAnalyzer(new Clause("ORDER BY", grouping, windows, selectList::resolveOutputFirst));
-    OrderAnalyzer order = new OrderAnalyzer(clauses, selectList.getColumns(), orderAnalyzer);
+    OrderAnalyzer order =
+        new OrderAnalyzer(
+            clauses, selectList.getColumns(), selectList.getExpressions(), orderAnalyzer);
 
     boolean aggregated = isAggregated();
     if (aggregated) {
