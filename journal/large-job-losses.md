@@ -27,6 +27,8 @@ Owners' batches of a large shuffle still pay a read per slice, although a large 
 The prefetch stopped only at the consumer's first batch. By then it had spent the disks' time on a part of the input, and its owners then read the rest in slices of 10 KB. Letting it finish would move each byte over the disk four times, which takes 240 s.
 Now it gives up while the producer still runs, and the leader's existing rule then removes the owners. The last row was measured with a rule that gave up at any backlog of a third. But a producer's first wave can list half of its tasks at once, so the rule now also waits until two thirds are listed.
 
+**It first gave up for any shuffle,** which took 3 TB of short rows on 240 MB/s links from 1,793 to 1,879 s. Two stages read one shuffle there, so each prefetched byte saves a second transfer. Such a prefetch now continues.
+
 ## Readers wait for a small repair
 
 A recomputation cancelled every batch that was still fetching, and let none start. At 30 TB a loss thus cost a wave of fetches, 4 to 13 s, for a quarter percent of the input.

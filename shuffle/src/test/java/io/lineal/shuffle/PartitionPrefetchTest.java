@@ -36,6 +36,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -174,7 +175,8 @@ class PartitionPrefetchTest {
     prefetches = createPrefetches(owner);
     CompletableFuture<PartitionPrefetch.Outcome> outcome = new CompletableFuture<>();
     prefetches.startPrefetching(
-        new CoordinatorMessage.PrefetchPartitions(ShuffleFixture.STAGE, OWNED_PARTITIONS, 1L << 55),
+        new CoordinatorMessage.PrefetchPartitions(
+            ShuffleFixture.STAGE, OWNED_PARTITIONS, 1L << 55, false),
         PREFETCHED_COLUMNS,
         outcome::complete);
 
@@ -194,7 +196,8 @@ class PartitionPrefetchTest {
                 owner.environment, throttle, fixture.segmentList, mayRetainPages()),
             owner.server);
     prefetches.startPrefetching(
-        new CoordinatorMessage.PrefetchPartitions(ShuffleFixture.STAGE, OWNED_PARTITIONS, 4L << 30),
+        new CoordinatorMessage.PrefetchPartitions(
+            ShuffleFixture.STAGE, OWNED_PARTITIONS, 4L << 30, false),
         PREFETCHED_COLUMNS,
         _ -> completion.countDown());
 
@@ -202,20 +205,26 @@ class PartitionPrefetchTest {
     assertThat(budget.getReservedBytes()).isZero();
   }
 
-  @Test
-  void aPrefetchOnDiskThatIsFarBehindIsAbandonedBeforeTheSeal() throws Exception {
-    writeSegment(writer, new TaskRange(2, 5));
+  @ParameterizedTest
+  @CsvSource({"false, 5, ABANDONED", "true, 6, COMPLETE"})
+  void aPrefetchOnDiskThatIsFarBehindIsAbandonedUnlessStagesShareIt(
+      boolean shared, int listedTaskCount, PartitionPrefetch.Outcome expectedOutcome)
+      throws Exception {
+    writeSegment(writer, new TaskRange(2, listedTaskCount));
     budget = new MemoryBudget(1 << 30);
     prefetches = createPrefetches(owner);
     CompletableFuture<PartitionPrefetch.Outcome> outcome = new CompletableFuture<>();
 
     prefetches.startPrefetching(
-        new CoordinatorMessage.PrefetchPartitions(ShuffleFixture.STAGE, OWNED_PARTITIONS, 4L << 30),
+        new CoordinatorMessage.PrefetchPartitions(
+            ShuffleFixture.STAGE, OWNED_PARTITIONS, 4L << 30, shared),
         PREFETCHED_COLUMNS,
         outcome::complete);
 
-    assertThat(outcome.get(1, TimeUnit.MINUTES)).isEqualTo(PartitionPrefetch.Outcome.ABANDONED);
-    writeSegment(writer, new TaskRange(5, 6));
+    assertThat(outcome.get(1, TimeUnit.MINUTES)).isEqualTo(expectedOutcome);
+    if (listedTaskCount < ALL_TASKS.end()) {
+      writeSegment(writer, new TaskRange(listedTaskCount, ALL_TASKS.end()));
+    }
     checkRows(ALL_TASKS, OWNED_PARTITIONS, PREFETCHED_COLUMNS);
   }
 
@@ -251,7 +260,8 @@ class PartitionPrefetchTest {
     budget = new MemoryBudget(budgetBytes);
     prefetches = createPrefetches(owner);
     prefetches.startPrefetching(
-        new CoordinatorMessage.PrefetchPartitions(ShuffleFixture.STAGE, selection.partitions(), 1),
+        new CoordinatorMessage.PrefetchPartitions(
+            ShuffleFixture.STAGE, selection.partitions(), 1, false),
         selection.columns(),
         _ -> completion.countDown());
   }

@@ -122,7 +122,7 @@ class RelayTest {
     prefetches
         .getLast()
         .startPrefetching(
-            new CoordinatorMessage.PrefetchPartitions(ShuffleFixture.STAGE, owned, 1),
+            new CoordinatorMessage.PrefetchPartitions(ShuffleFixture.STAGE, owned, 1, false),
             COLUMNS,
             _ -> completion.countDown());
     assertThat(completion.await(1, TimeUnit.MINUTES)).isTrue();

@@ -51,8 +51,10 @@ public sealed interface CoordinatorMessage {
    * does the end of the connection.
    *
    * @param estimatedBytes the size of those partitions when the attempt is sealed
+   * @param shared whether several stages read them, so that the cache also saves transfers
    */
-  record PrefetchPartitions(StageAttempt stage, TaskRange partitions, long estimatedBytes)
+  record PrefetchPartitions(
+      StageAttempt stage, TaskRange partitions, long estimatedBytes, boolean shared)
       implements CoordinatorMessage {}
 
   /**

@@ -241,6 +241,7 @@ final class Ownership {
     long maxBytes =
         SkewPlanner.getMaxTaskBytes(
             Arrays.stream(bytes).sum(), bytes.length, workers.getPlanningSlotCount());
+    boolean shared = job.state.getGraph().getConsumers(producer.stage.getId()).cardinality() > 1;
     Map<Worker, CoordinatorMessage.PrefetchPartitions> commands = new LinkedHashMap<>();
     for (OwnedRange range : plan) {
       int start = range.tasks().start();
@@ -257,7 +258,7 @@ final class Ownership {
           commands.put(
               range.owner(),
               new CoordinatorMessage.PrefetchPartitions(
-                  producer.getId(), new TaskRange(start, partition + 1), byteCount));
+                  producer.getId(), new TaskRange(start, partition + 1), byteCount, shared));
         }
       }
     }
@@ -309,6 +310,6 @@ final class Ownership {
   private void stopOwners(StageRun producer, Set<Worker> owners) {
     job.channel.multicastMessage(
         new LinkedHashSet<>(owners),
-        new CoordinatorMessage.PrefetchPartitions(producer.getId(), NO_PARTITIONS, 0));
+        new CoordinatorMessage.PrefetchPartitions(producer.getId(), NO_PARTITIONS, 0, false));
   }
 }

@@ -68,7 +68,7 @@ final class TimedPrefetch {
 
   /** Returns whether a prefetch on disk has just fallen so far behind that it gives up. */
   boolean tryAbandon() {
-    if (!usesDisk || unfetchedShare > 0) {
+    if (!usesDisk || command.shared() || unfetchedShare > 0) {
       return false;
     }
     stopIfBehind();

@@ -101,9 +101,15 @@ public final class PartitionPrefetch implements AutoCloseable {
             columns);
   }
 
-  /** Fetches the listed segments in the background. {@code listener} runs at most once. */
-  public void followSegmentList(Consumer<Outcome> listener) {
-    Thread.ofVirtual().name("prefetch").start(() -> requestListedSegments(listener));
+  /**
+   * Fetches the listed segments in the background. {@code listener} runs at most once.
+   *
+   * @param shared whether several stages or workers read each page
+   */
+  public void followSegmentList(boolean shared, Consumer<Outcome> listener) {
+    // For one reader, a second write and read of each byte pay only if they overlap the producer.
+    boolean needsOverlap = !shared && !cache.pages.retainsChunks();
+    Thread.ofVirtual().name("prefetch").start(() -> requestListedSegments(needsOverlap, listener));
   }
 
   public boolean covers(Selection part) {
@@ -165,7 +171,7 @@ public final class PartitionPrefetch implements AutoCloseable {
     cache.close();
   }
 
-  private void requestListedSegments(Consumer<Outcome> listener) {
+  private void requestListedSegments(boolean needsOverlap, Consumer<Outcome> listener) {
     try {
       while (cache.pages.isOpen() && refusal == null && !behind) {
         boolean sealed = segmentList.isSealed();
@@ -176,16 +182,14 @@ public final class PartitionPrefetch implements AutoCloseable {
         }
         for (WorkerAddress peer : listReadyPeers(getMinRequestBytes(sealed))) {
           environment.throttle().awaitCapacity();
-          // A second write and read of each byte pay only if they overlap the producer stage.
-          if (!cache.pages.retainsChunks()) {
+          if (needsOverlap) {
             stopIfBehind();
           }
           requestIfReady(peer, getMinRequestBytes(sealed));
         }
         Thread.sleep(POLL_INTERVAL);
       }
-      if ((behind && !cache.pages.retainsChunks())
-          || (refusal != null && refusal != PageStore.Refusal.NO_MEMORY)) {
+      if ((behind && needsOverlap) || (refusal != null && refusal != PageStore.Refusal.NO_MEMORY)) {
         listener.accept(Outcome.ABANDONED);
       }
     } catch (InterruptedException e) {

@@ -41,7 +41,7 @@ public final class StagePrefetches {
     if (command.partitions().getTaskCount() > 0) {
       ownedPrefetch =
           new PartitionPrefetch(environment, RelayRoutes.createOwnedPart(routes, command), columns);
-      ownedPrefetch.followSegmentList(listener);
+      ownedPrefetch.followSegmentList(command.shared(), listener);
     }
   }
 
@@ -54,7 +54,7 @@ public final class StagePrefetches {
     PrefetchPart part = routes == null ? null : routes.findRelayedPart();
     if (part != null) {
       relayedPrefetch = new PartitionPrefetch(environment, part, columns);
-      relayedPrefetch.followSegmentList(_ -> {});
+      relayedPrefetch.followSegmentList(true, _ -> {});
       relay = new PrefetchRelay(environment, relayedPrefetch);
       server.addRelay(command.stage(), relay);
     }
