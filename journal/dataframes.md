@@ -61,5 +61,7 @@ The machine's load average was about 75, so the wall times do not establish the 
 | The translation, and about 40 added functions | 452 |
 | Spark's names for unnamed columns, such as `SQRT(x)` and `round(x, 0)`; sketches, bitmaps and AES | 560 |
 | Exports, the CSV functions and `spark_partition_id` | 581 |
+| Python functions, with the cache and the function catalog | 589 |
+| `foreach`, the names of registered functions, `collation` | 593 |
 
-The others need variants, XML, Python functions, streaming, Spark's random generator or plan text, other output formats, or a database named `default`.
+The others need variants, XML, Python table functions, barrier mode, streaming, Spark's random generator or plan text, other output formats, or a database named `default`.
