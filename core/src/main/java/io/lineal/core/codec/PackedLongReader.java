@@ -11,6 +11,10 @@ public final class PackedLongReader {
   private int width;
   private long base;
   private long multiplier;
+  
+  /** The next value's bit in the bitmap of runs, or -1. With runs, {@link #bitPosition} is that of the next run's value. */
+  private long runBitPosition;
+
   private long highMask;
   private int gapWidth;
 
@@ -28,6 +32,13 @@ public final class PackedLongReader {
    */
   public void openValues(ByteReader input, int count) {
     int header = input.readByte();
+    int storedCount = count;
+    runBitPosition = -1;
+    if (header == PackedLongWriter.RUNS_HEADER) {
+      runBitPosition = 8L * input.skipBytes(PackedLongWriter.getPackedLength(count, 1));
+      storedCount = input.readVarInt();
+      header = input.readByte();
+    }
     highMask = 0;
     if (header == PackedLongWriter.GAP_HEADER) {
       highMask = -1L << input.readByte();
@@ -39,7 +50,7 @@ public final class PackedLongReader {
     base = (zigZagBase >>> 1) ^ -(zigZagBase & 1);
     multiplier = header == width ? 1 : input.readVarLong();
     bytes = input.getBytes();
-    bitPosition = 8L * input.skipBytes(PackedLongWriter.getPackedLength(count, width));
+    bitPosition = 8L * input.skipBytes(PackedLongWriter.getPackedLength(storedCount, width));
     endOffset = input.getPosition();
   }
 
@@ -54,7 +65,13 @@ public final class PackedLongReader {
   }
 
   public void skipValues(int count) {
-    bitPosition += (long) count * width;
+    if (runBitPosition < 0) {
+      bitPosition += (long) count * width;
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      advanceRun();
+    }
   }
 
   /** Loads the next {@code count} values into the CPU cache, or all that remain. */
@@ -64,14 +81,23 @@ public final class PackedLongReader {
   }
 
   public long readLong() {
-    long word = LittleEndian.getLong(bytes, (int) (bitPosition >>> 3)) >>> (bitPosition & 7);
-    bitPosition += width;
+    if (runBitPosition < 0) {
+      bitPosition += width;
+    } else {
+      advanceRun();
+    }
+    long position = bitPosition - width;
+    long word = LittleEndian.getLong(bytes, (int) (position >>> 3)) >>> (position & 7);
     return insertGap(base + (word & getMask()) * multiplier);
   }
 
   public void readLongs(long[] target, int offset, int count) {
     if (width == 0) {
       Arrays.fill(target, offset, offset + count, base);
+    } else if (runBitPosition >= 0) {
+      for (int i = offset; i < offset + count; i++) {
+        target[i] = readLong();
+      }
     } else if (width == Long.SIZE) {
       readPlain(target, offset, count);
     } else if (width <= PackedLongWriter.MAX_PAIRED_WIDTH && highMask == 0) {
@@ -79,6 +105,11 @@ public final class PackedLongReader {
     } else {
       readCodes(target, offset, count);
     }
+  }
+
+  private void advanceRun() {
+    bitPosition += (long) ((bytes[(int) (runBitPosition >>> 3)] >>> (runBitPosition & 7)) & 1) * width;
+    runBitPosition++;
   }
 
   private void readPlain(long[] target, int offset, int count) {

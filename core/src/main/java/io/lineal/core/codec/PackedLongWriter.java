@@ -1,10 +1,11 @@
 package io.lineal.core.codec;
 
+import io.lineal.core.Heap;
 /**
  * Stores each value as {@code base + multiplier * code}, with codes of one bit width. Width 0 is a
  * constant. The multiplier serves values with fewer digits than their type, such as milliseconds in
  * a timestamp. Values of two fields, such as row ids, first lose the zero bits between those.
- * {@link PackedLongReader} decodes any subrange without reading the rest.
+ * A wide value that often repeats its predecessor is stored once per run. {@link PackedLongReader} decodes any subrange without decoding the rest.
  */
 public final class PackedLongWriter {
   /**
@@ -19,6 +20,12 @@ public final class PackedLongWriter {
 
   /** Precedes the start and the width of a gap, and then the values without it. */
   static final int GAP_HEADER = Long.SIZE + 1;
+
+  /** Precedes a bitmap of the values that differ from their predecessor, and then only those. */
+  static final int RUNS_HEADER = Long.SIZE + 2;
+
+  /** A value of this width repays its bit in the bitmap of runs if a quarter of them repeat. */
+  private static final int MIN_REPEATED_WIDTH = 24;
 
   /** A narrower gap, or one in narrower values, does not repay its header and its search. */
   private static final int MIN_GAP_WIDTH = 8;
@@ -60,6 +67,9 @@ public final class PackedLongWriter {
       setBits |= values[i];
     }
     long range = max - min;
+    if (getBitWidth(range) >= MIN_REPEATED_WIDTH && tryWriteRuns(values, start, end, output)) {
+      return;
+    }
     boolean mayHaveGap =
         min >= 0
             && getBitWidth(range) > MIN_WIDTH_WITH_GAP
@@ -93,6 +103,32 @@ public final class PackedLongWriter {
     } else if (width > 0) {
       writeCodes(values, start, end, Gap.NONE, min, multiplier, width, output);
     }
+  }
+
+  /** A frequent key fills much of its partition, so its rows are often adjacent. */
+  private static boolean tryWriteRuns(long[] values, int start, int end, ByteWriter output) {
+    int runCount = 1;
+    for (int i = start + 1; i < end; i++) {
+      long difference = values[i] ^ values[i - 1];
+      runCount += (int) ((difference | -difference) >>> 63);
+    }
+    if (4L * runCount > 3L * (end - start)) {
+      return false;
+    }
+    byte[] bitmap = new byte[getPackedLength(end - start, 1)];
+    long[] runValues = Heap.allocateLongs(runCount);
+    int run = -1;
+    for (int i = 0; i < end - start; i++) {
+      int isNew = i == 0 || values[start + i] != values[start + i - 1] ? 1 : 0;
+      bitmap[i >>> 3] |= (byte) (isNew << (i & 7));
+      run += isNew;
+      runValues[run] = values[start + i];
+    }
+    output.writeByte(RUNS_HEADER);
+    output.writeBytes(bitmap, 0, bitmap.length);
+    output.writeVarLong(runCount);
+    writeLongs(runValues, 0, runCount, output);
+    return true;
   }
 
   static int getPackedLength(int count, int width) {

@@ -1,5 +1,6 @@
 package io.lineal.core.codec;
 
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.table.RowIds;
@@ -9,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class PackedLongTest {
   @Test
-  void readsAnySubrangeOfValuesWithRandomZeroBits() {
+  void readsAnySubrangeOfValuesWithZeroBitsAndRepeats() {
     Random random = new Random(1);
     PackedLongReader reader = new PackedLongReader();
     for (int i = 0; i < 20_000; i++) {
@@ -17,7 +18,10 @@ class PackedLongTest {
       long mask = ~gap & (-1L >>> random.nextInt(40));
       long base = random.nextBoolean() ? 0 : random.nextLong() & mask;
       long[] values =
-          random.longs(1 + random.nextInt(9)).map(value -> base | (value & mask)).toArray();
+          random.longs(1 + random.nextInt(20)).map(value -> base | (value & mask)).toArray();
+      for (int row = 1; i % 2 == 0 && row < values.length; row++) {
+        values[row] = values[row - random.nextInt(2)];
+      }
       int start = random.nextInt(values.length);
       long[] actual = new long[values.length - start];
 
@@ -37,6 +41,13 @@ class PackedLongTest {
     Arrays.setAll(rowIds, i -> RowIds.createId(50_000 + i % 8, i * 2001L));
 
     assertThat(encodeValues(rowIds).getSize()).isLessThan(3 * rowIds.length + 16);
+  }
+
+  @Test
+  void adjacentEqualValuesAreStoredOnce() {
+    long[] keys = new Random(2).longs(250).flatMap(key -> LongStream.of(key, key, key, key)).toArray();
+
+    assertThat(encodeValues(keys).getSize()).isLessThan(250 * Long.BYTES + keys.length / 8 + 16);
   }
 
   private static ByteWriter encodeValues(long[] values) {

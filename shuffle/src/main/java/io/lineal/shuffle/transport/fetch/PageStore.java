@@ -107,8 +107,10 @@ final class PageStore implements AutoCloseable {
         Heap.createSoftReference(new Content(new BlockArena(pool), new ConcurrentHashMap<>()));
     retainsChunks = mayRetain && hasRoom(estimatedBytes);
     long memoryBytes = Math.min(estimatedBytes, budget.getLimitBytes());
-    int cellCount = Math.clamp(memoryBytes / CHUNKS_PER_CELL / MAX_CHUNK_BYTES, 1, MAX_CELL_COUNT);
-    chunkBytes = Math.clamp(memoryBytes / CHUNKS_PER_CELL, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+    // A read scans whole cells, and only a file needs large chunks.
+    int minFullChunkBytes = retainsChunks ? MIN_CHUNK_BYTES : MAX_CHUNK_BYTES;
+    int cellCount = Math.clamp(memoryBytes / CHUNKS_PER_CELL / minFullChunkBytes, 1, MAX_CELL_COUNT);
+    chunkBytes = Math.clamp(memoryBytes / CHUNKS_PER_CELL / cellCount, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
     minCellBits = countBits(Math.ceilDiv(partitions.getTaskCount(), cellCount) - 1);
   }
 
