@@ -51,3 +51,17 @@ for `distinct_counts.sql`, from 44.0 to 26.2 for `long_string_keys.sql` and from
 G1, with regions of 1 MiB, a young generation of at most 192 MiB per core, and promotion after one collection. Without
 the limit, G1 would cycle through 60% of the heap and touch all of it. A buffer that lives for a whole batch should be
 at least 512 KiB, and 64 bytes short of a whole number of MiB.
+
+## The initial heap of a worker
+
+A local cluster fixes each worker's heap, but `lineal worker` started with 1.5% of the memory. On 400 VMs, marking, its remembered sets and the entry barriers that it arms took 6% of the workers' CPU time.
+Two jobs of 8 million clicks on one core and a heap of at most 2,800 MiB, simultaneously on a loaded machine:
+
+| Heap | Marking cycles | Collector CPU s in the second job | Job CPU s |
+| --- | --- | --- | --- |
+| From 64 MiB | 42 | 1.69 | 39.5 |
+| From 64 MiB, never shrinking | 32 | 1.59 | 40.4 |
+| **Fixed** | 0 | 0.43 | 37.6 |
+
+A fixed heap delays the start by about 7 ms per GB. On a heap of 896 MiB for four cores, marking from a fixed 70% cut 20 cycles to 4 and saved 0.8 of 58 CPU s,
+but had 5 evacuation failures instead of 2, and was not adopted.
