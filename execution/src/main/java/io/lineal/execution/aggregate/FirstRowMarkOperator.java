@@ -98,7 +98,7 @@ public final class FirstRowMarkOperator implements Operator {
   private PageSource markInPartitions(PageSource pages, int level) {
     clearGroups();
     SpillPartitioner partitioner =
-        new SpillPartitioner(resources, node.input().outputTypes(), node.keyColumns(), level);
+        new SpillPartitioner(resources, node.input().outputTypes(), allKeyColumns, level);
     pages.forEachPage(partitioner::addPage);
     List<SpillFile> files = partitioner.finish();
     return PageSource.concatenate(files.size(), i -> markPartition(files.get(i), level + 1));

@@ -26,7 +26,7 @@ public final class RepeatFilter {
   private int shift;
 
   public RepeatFilter(List<DataType> keyTypes) {
-    hasher = new RowHasher(keyTypes);
+    hasher = RowHasher.createCaching(keyTypes);
   }
 
   /** Returns the memory of a filter for {@code rowCount} rows. */

@@ -27,6 +27,11 @@ final class ExceptionPlanner {
   private final StageContext context;
   private final LogicalNode.Exceptions node;
   private final ExceptionCriteria criteria;
+  private final @Nullable DistinctSpeculation speculation;
+
+  /** Those of the criteria, and the ones that a short digest need not cover. */
+  private final List<ColumnReference> duplicateKeys;
+
   private final ColumnReference rowId;
   private final ColumnReference isKept;
   private final ColumnReference survivorId;
@@ -37,10 +42,13 @@ final class ExceptionPlanner {
   /** The marks that can differ between rows with equal closure keys. */
   private final List<Expression> unclosedMarks = new ArrayList<>();
 
-  ExceptionPlanner(StageContext context, LogicalNode.Exceptions node) {
+  /** With {@code speculation}, each dropped duplicate is emitted again, under its survivor's id. */
+  ExceptionPlanner(StageContext context, LogicalNode.Exceptions node, @Nullable DistinctSpeculation speculation) {
+  this.speculation = speculation;
     this.context = context;
     this.node = node;
     criteria = node.criteria();
+    duplicateKeys = speculation == null ? criteria.duplicateKeys() : Lists.concat(criteria.duplicateKeys(), speculation.digest().shuffledKeys());
     rowId = criteria.rows().getRowId();
     isKept = createMark();
     survivorId = context.registry().createAlias(rowId);
@@ -49,17 +57,10 @@ final class ExceptionPlanner {
   /**
    * Returns the exceptions, in which {@code duplicateId} is NULL, and the dropped duplicates, in
    * which it is their row id.
-   *
-   * @param speculation if not null, each dropped duplicate is emitted again, under its survivor's
-   *     id
    */
-  Fragment findExceptions(ColumnReference duplicateId, @Nullable DistinctSpeculation speculation) {
+  Fragment findExceptions(ColumnReference duplicateId) {
     Fragment keys = context.planInput(node.input(), List.of());
-    Fragment rows =
-        speculation == null
-            ? markSurvivors(shuffleKeys(keys), List.of())
-            : markSurvivors(
-                shuffleKeys(speculation.shortenDigest(keys)), speculation.digest().shuffledKeys());
+    Fragment rows = markSurvivors(shuffleKeys(speculation == null ? keys : speculation.shortenDigest(keys)));
     for (Expression condition : criteria.conditions()) {
       addMark(Expressions.createPredicate("<=>", condition, Expressions.TRUE), List.of(condition));
     }
@@ -110,7 +111,7 @@ final class ExceptionPlanner {
     if (!criteria.partitionKeys().isEmpty()) {
       shuffled = shuffleByPartitionKeys(input, size);
     } else if (!criteria.duplicateKeys().isEmpty()) {
-      shuffled = context.graph().shuffleByHash(input, criteria.duplicateKeys(), size);
+      shuffled = context.graph().shuffleByHash(input, duplicateKeys, size);
     } else {
       return input;
     }
@@ -133,7 +134,7 @@ final class ExceptionPlanner {
                 List.of(isSpread),
                 Lists.map(columns, column -> Expressions.createPredicate("is_not_null", column)))));
     List<ColumnReference> spreadKeys =
-        criteria.duplicateKeys().isEmpty() ? List.of(rowId) : criteria.duplicateKeys();
+        duplicateKeys.isEmpty() ? List.of(rowId) : duplicateKeys;
     return context
         .graph()
         .shuffleRows(
@@ -166,22 +167,21 @@ final class ExceptionPlanner {
             size);
   }
 
-  private Fragment markSurvivors(Fragment input, List<ColumnReference> shuffledKeys) {
+  private Fragment markSurvivors(Fragment input) {
     List<ColumnReference> keys = criteria.duplicateKeys();
     if (keys.isEmpty()) {
       return input.addColumns(List.of(new Assignment(isKept, Expressions.TRUE)));
     }
     marks.add(Expressions.createPredicate("not", isKept));
+    // The joins hash the partition keys anyway.
+    List<ColumnReference> filteredKeys = List.copyOf(Expressions.getColumns(Lists.concat(keys, criteria.partitionKeys())));
     List<ColumnReference> columns = Lists.append(input.columns(), survivorId);
     return input
         .withRoot(
             new PlanNode.FirstRowMark(
                 input.root(),
-                input.getIndexes(keys),
-                input.getIndexes(
-                    List.copyOf(
-                        Expressions.getColumns(
-                            Lists.concat(criteria.partitionKeys(), shuffledKeys)))),
+                input.getIndexes(filteredKeys),
+input.getIndexes(Lists.filter(duplicateKeys, key -> !filteredKeys.contains(key))),
                 Fragment.getIndex(criteria.survivorOrder(), input.columns()),
                 Fragment.getIndex(rowId, input.columns()),
                 Fragment.getTypes(columns)),

@@ -125,7 +125,7 @@ final class ScanPlanner {
       speculationsByRowId.put(rowId, speculation);
     }
     ColumnReference duplicateId = context.registry().createAlias(rowId);
-    Fragment found = new ExceptionPlanner(context, node).findExceptions(duplicateId, speculation);
+    Fragment found = new ExceptionPlanner(context, node, speculation).findExceptions(duplicateId);
     Fragment stored =
         shuffleByRowId(context, found, rowId, getScan(rowId), context.estimateSize(node));
     exceptionsByRowId.put(

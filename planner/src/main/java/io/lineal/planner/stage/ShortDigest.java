@@ -1,5 +1,6 @@
 package io.lineal.planner.stage;
 
+import io.lineal.core.type.Layout;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PlanNode;
@@ -57,7 +58,7 @@ record ShortDigest(
         (int) Math.ceil(Math.log(pairCount) / Math.log(2)) + SAFETY_BITS);
   }
 
-  /** Returns {@code root}, which has {@code columns}, with all other bits of the digest zero. */
+  /** Returns {@code root}, which has {@code columns}, with the short digest in place of the full one. */
   PlanNode shortenWords(PlanNode root, List<ColumnReference> columns) {
     // An existing projection is changed, so that it does not compute the words that become zero.
     PlanNode.Project project =
@@ -68,6 +69,9 @@ record ShortDigest(
                 Lists.map(columns, column -> Fragment.bindExpression(column, columns)),
                 root.outputTypes());
     List<Expression> values = new ArrayList<>(project.expressions());
+    // Numbers cost little to hash, and let the digest alone show that most rows have no duplicate.
+    List<Expression> skippedArguments =
+        shuffledKeys.stream().filter(key -> key.type().getLayout() == Layout.BYTES).map(key -> values.get(Fragment.getIndex(key, columns))).toList();
     for (int word = 0; word < words.size(); word++) {
       int index = Fragment.getIndex(words.get(word), columns);
       int wordBitCount = Math.min(bitCount - word * BITS_PER_WORD, BITS_PER_WORD);
@@ -77,10 +81,18 @@ record ShortDigest(
               ? Expressions.createBigint(0)
               : Expressions.createCall(
                   "shiftrightunsigned",
-                  DataType.BIGINT,
-                  values.get(index),
+                  DataType.BIGINT, removeArguments(values.get(index), skippedArguments),
                   Expressions.createInt(Long.SIZE - wordBitCount)));
     }
     return new PlanNode.Project(project.input(), values, root.outputTypes());
+  }
+
+  private static Expression removeArguments(Expression word, List<Expression> skipped) {
+    if (word instanceof Expression.Call call && call.function().equals("keyed_hash")) {
+      List<Expression> arguments = new ArrayList<>(call.arguments());
+      arguments.subList(1, arguments.size()).removeAll(skipped);
+      return new Expression.Call(call.function(), arguments, call.type(), null);
+    }
+    return Expressions.mapArguments(word, argument -> removeArguments(argument, skipped));
   }
 }
