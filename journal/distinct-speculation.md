@@ -36,6 +36,23 @@ The check's cost in the last stage was below the noise. The 0.6 million addition
 
 With one added row that refutes it, the job took 201, 210 and 193 CPU s, against 119, 108 and 90 with `never`, on two workers of a loaded machine. So a refutation costs 1.9 times the exact job.
 
-## What remains
+## The short digest
 
-A verified attempt could also shorten the digest, since a collision only causes a restart. One word instead of two would take 14% from the shuffle of keys, about 2% of all bytes that the job moves.
+On 400 one-core VMs, serving and fetching took 29% of the workers' CPU time. A row of the first shuffle had 57 bytes, of which the digest had 16, and 24 beyond 48 billion rows.
+It also covered both identifiers and the timestamp, which the shuffle has anyway.
+
+| Design | Verdict |
+| --- | --- |
+| No digest | Rejected above: rows that differ only in a narrow column would refute it |
+| A shorter digest as the only key | Any two rows can collide, so it needs 58 bits for 26 million rows, and 84 for 240 billion |
+| **Compare the shuffled keys directly, and digest the others** | Built. Only rows that agree in the shuffled keys can collide, and the lookup compares all other keys of each dropped row |
+| Shuffle a hash of the visitor, and read the exceptions' keys again | Not built. It saves about 21 bytes per row, and reads about 35 from the table |
+| Omit the keys of rows whose visitor has no order | Not built. At 30 TB the filter of those visitors has several GB |
+
+The digest has 16 bits more than the logarithm of the pairs that can collide. Those are all pairs, divided by the square root of the estimated value count of the shuffled keys, and by at most the row count.
+Partition keys are not counted, since one visitor can have half of the rows. That gives 40 bits for 26 million clicks and 53 for 240 billion. A wrong estimate costs a restart, never a row.
+
+| Change, on 7.8 million rows | Its own gain |
+| --- | --- |
+| The short digest | First shuffle 446 to 359 MB |
+| It omits the shuffled strings | Digest 0.98 to 0.41 CPU s, in the profiles of two series on a loaded machine |

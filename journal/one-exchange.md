@@ -102,3 +102,13 @@ Do relays shorten the middle stages, should the wide shuffle of about 220 KB per
 variants="main main,shuffle.relay_threshold=0 main,shuffle.relay_threshold=512k main,shuffle.prefetch=disk main,shuffle.prefetch=never"
 benchmarks/cluster/cluster.sh CONFIG_FILE OWN_HOST jobs exchange HOME $variants $variants $variants
 ```
+
+## After the first run on 400 machines
+
+| Finding | Change | Its own gain |
+| --- | --- | --- |
+| A row id took 46 bits wherever a run had several tasks, since the task index starts at bit 43 | A page omits the widest range of bits that are zero in all its values | With the next change, on 7.8 million rows: first shuffle 359 to 328 MB, exceptions 49 to 41 MB, random stage 46 to 39 MB |
+| Most rows of the random stage have a frequent visitor | Adjacent equal words are stored once, behind a bitmap | Not measured separately. About 3 bytes per row are from the row ids, which leaves about 3 in the random stage and 1 in the first shuffle |
+| Scanning the cells of relays took 3.5% of the workers' CPU time | A prefetch in memory has chunks from 16 KiB, and so up to 16 times as many cells | Not measured; by arithmetic, a batch of the last stage scans 1.5 times its bytes instead of 20 |
+
+A dictionary per page would also find repeats that are not adjacent, but needs a hash table for every wide word.

@@ -16,3 +16,17 @@ A cluster of 400 workers has thousands of runs.
 | **A column with the task's index, among the keys of every operator** | Built. It is a rewrite of the plan on the worker, and no operator knows of it |
 
 Each batch decides for itself, from the bytes and runs that it has fetched. Both forms of a broadcast join share one table, since a second one could exceed the budget.
+
+## Measurements
+
+8 million realistic clicks in 18,462 partitions, which is as many rows per task as 26 million in 60,000. Two builds ran simultaneously on a loaded machine, each with two workers of one core; task CPU s, medians of the second and third job.
+The new build also had the short digest, and was being profiled: its last stage, which neither change speeds up, took 1.11 times as long.
+
+| Stage | Before | Fused |
+| --- | --- | --- |
+| Find exceptions | 4.27 | 3.20 |
+| As-of join | 1.06 | 0.77 |
+| Top 1 per order | 0.57 | 0.43 |
+| Aggregation and outer join | 1.02 | 0.68 |
+
+The limits of 128 KiB per task and 1 MiB per group are reasoned, not tuned.
