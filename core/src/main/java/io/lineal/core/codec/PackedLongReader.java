@@ -11,8 +11,11 @@ public final class PackedLongReader {
   private int width;
   private long base;
   private long multiplier;
-  
-  /** The next value's bit in the bitmap of runs, or -1. With runs, {@link #bitPosition} is that of the next run's value. */
+
+  /**
+   * The next value's bit in the bitmap of runs, or -1. With runs, {@link #bitPosition} is that of
+   * the next run's value.
+   */
   private long runBitPosition;
 
   private long highMask;
@@ -108,7 +111,8 @@ public final class PackedLongReader {
   }
 
   private void advanceRun() {
-    bitPosition += (long) ((bytes[(int) (runBitPosition >>> 3)] >>> (runBitPosition & 7)) & 1) * width;
+    bitPosition +=
+        (long) ((bytes[(int) (runBitPosition >>> 3)] >>> (runBitPosition & 7)) & 1) * width;
     runBitPosition++;
   }
 

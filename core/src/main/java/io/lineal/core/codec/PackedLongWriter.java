@@ -1,11 +1,13 @@
 package io.lineal.core.codec;
 
 import io.lineal.core.Heap;
+
 /**
  * Stores each value as {@code base + multiplier * code}, with codes of one bit width. Width 0 is a
  * constant. The multiplier serves values with fewer digits than their type, such as milliseconds in
- * a timestamp. Values of two fields, such as row ids, first lose the zero bits between those.
- * A wide value that often repeats its predecessor is stored once per run. {@link PackedLongReader} decodes any subrange without decoding the rest.
+ * a timestamp. Values of two fields, such as row ids, first lose the zero bits between those. A
+ * wide value that often repeats its predecessor is stored once per run. {@link PackedLongReader}
+ * decodes any subrange without decoding the rest.
  */
 public final class PackedLongWriter {
   /**

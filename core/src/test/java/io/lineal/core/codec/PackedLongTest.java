@@ -1,11 +1,11 @@
 package io.lineal.core.codec;
 
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.table.RowIds;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class PackedLongTest {
@@ -45,7 +45,8 @@ class PackedLongTest {
 
   @Test
   void adjacentEqualValuesAreStoredOnce() {
-    long[] keys = new Random(2).longs(250).flatMap(key -> LongStream.of(key, key, key, key)).toArray();
+    long[] keys =
+        new Random(2).longs(250).flatMap(key -> LongStream.of(key, key, key, key)).toArray();
 
     assertThat(encodeValues(keys).getSize()).isLessThan(250 * Long.BYTES + keys.length / 8 + 16);
   }

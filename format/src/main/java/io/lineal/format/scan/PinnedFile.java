@@ -18,7 +18,8 @@ public final class PinnedFile implements AutoCloseable {
   public record Identity(RangeReader store, String uri, long size, @Nullable String version) {}
 
   /** The most that a reader holds of the ranges that it consumes side by side. */
-  public static final int MAX_OPEN_BYTES = 32 << 20;
+  public static final int MAX_OPEN_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 16, 8 << 20, 32 << 20);
 
   private static final int MAX_TAIL_BYTES = 256 << 10;
 

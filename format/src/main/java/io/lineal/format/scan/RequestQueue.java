@@ -25,8 +25,11 @@ final class RequestQueue {
     void fetchRange(long offset, ByteBuffer target);
   }
 
-  /** Held without a reservation: what a reader has open, and one more request. */
-  static final long UNRESERVED_BYTES = PinnedFile.MAX_OPEN_BYTES + (8 << 20);
+  /**
+   * Held without a reservation, so less on a small heap: what a reader has open, and a quarter
+   * more.
+   */
+  static final long UNRESERVED_BYTES = PinnedFile.MAX_OPEN_BYTES / 4 * 5L;
 
   /** Bounds what is fetched in vain if the reader stops early, as under a LIMIT. */
   private static final long MAX_HELD_BYTES = 128 << 20;

@@ -43,12 +43,18 @@ final class ExceptionPlanner {
   private final List<Expression> unclosedMarks = new ArrayList<>();
 
   /** With {@code speculation}, each dropped duplicate is emitted again, under its survivor's id. */
-  ExceptionPlanner(StageContext context, LogicalNode.Exceptions node, @Nullable DistinctSpeculation speculation) {
-  this.speculation = speculation;
+  ExceptionPlanner(
+      StageContext context,
+      LogicalNode.Exceptions node,
+      @Nullable DistinctSpeculation speculation) {
+    this.speculation = speculation;
     this.context = context;
     this.node = node;
     criteria = node.criteria();
-    duplicateKeys = speculation == null ? criteria.duplicateKeys() : Lists.concat(criteria.duplicateKeys(), speculation.digest().shuffledKeys());
+    duplicateKeys =
+        speculation == null
+            ? criteria.duplicateKeys()
+            : Lists.concat(criteria.duplicateKeys(), speculation.digest().shuffledKeys());
     rowId = criteria.rows().getRowId();
     isKept = createMark();
     survivorId = context.registry().createAlias(rowId);
@@ -60,7 +66,8 @@ final class ExceptionPlanner {
    */
   Fragment findExceptions(ColumnReference duplicateId) {
     Fragment keys = context.planInput(node.input(), List.of());
-    Fragment rows = markSurvivors(shuffleKeys(speculation == null ? keys : speculation.shortenDigest(keys)));
+    Fragment rows =
+        markSurvivors(shuffleKeys(speculation == null ? keys : speculation.shortenDigest(keys)));
     for (Expression condition : criteria.conditions()) {
       addMark(Expressions.createPredicate("<=>", condition, Expressions.TRUE), List.of(condition));
     }
@@ -133,8 +140,7 @@ final class ExceptionPlanner {
             Lists.concat(
                 List.of(isSpread),
                 Lists.map(columns, column -> Expressions.createPredicate("is_not_null", column)))));
-    List<ColumnReference> spreadKeys =
-        duplicateKeys.isEmpty() ? List.of(rowId) : duplicateKeys;
+    List<ColumnReference> spreadKeys = duplicateKeys.isEmpty() ? List.of(rowId) : duplicateKeys;
     return context
         .graph()
         .shuffleRows(
@@ -174,14 +180,15 @@ final class ExceptionPlanner {
     }
     marks.add(Expressions.createPredicate("not", isKept));
     // The joins hash the partition keys anyway.
-    List<ColumnReference> filteredKeys = List.copyOf(Expressions.getColumns(Lists.concat(keys, criteria.partitionKeys())));
+    List<ColumnReference> filteredKeys =
+        List.copyOf(Expressions.getColumns(Lists.concat(keys, criteria.partitionKeys())));
     List<ColumnReference> columns = Lists.append(input.columns(), survivorId);
     return input
         .withRoot(
             new PlanNode.FirstRowMark(
                 input.root(),
                 input.getIndexes(filteredKeys),
-input.getIndexes(Lists.filter(duplicateKeys, key -> !filteredKeys.contains(key))),
+                input.getIndexes(Lists.filter(duplicateKeys, key -> !filteredKeys.contains(key))),
                 Fragment.getIndex(criteria.survivorOrder(), input.columns()),
                 Fragment.getIndex(rowId, input.columns()),
                 Fragment.getTypes(columns)),

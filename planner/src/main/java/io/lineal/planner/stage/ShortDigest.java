@@ -1,10 +1,10 @@
 package io.lineal.planner.stage;
 
-import io.lineal.core.type.Layout;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.type.DataType;
+import io.lineal.core.type.Layout;
 import io.lineal.planner.logical.ExceptionCriteria;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
@@ -58,7 +58,10 @@ record ShortDigest(
         (int) Math.ceil(Math.log(pairCount) / Math.log(2)) + SAFETY_BITS);
   }
 
-  /** Returns {@code root}, which has {@code columns}, with the short digest in place of the full one. */
+  /**
+   * Returns {@code root}, which has {@code columns}, with the short digest in place of the full
+   * one.
+   */
   PlanNode shortenWords(PlanNode root, List<ColumnReference> columns) {
     // An existing projection is changed, so that it does not compute the words that become zero.
     PlanNode.Project project =
@@ -71,7 +74,10 @@ record ShortDigest(
     List<Expression> values = new ArrayList<>(project.expressions());
     // Numbers cost little to hash, and let the digest alone show that most rows have no duplicate.
     List<Expression> skippedArguments =
-        shuffledKeys.stream().filter(key -> key.type().getLayout() == Layout.BYTES).map(key -> values.get(Fragment.getIndex(key, columns))).toList();
+        shuffledKeys.stream()
+            .filter(key -> key.type().getLayout() == Layout.BYTES)
+            .map(key -> values.get(Fragment.getIndex(key, columns)))
+            .toList();
     for (int word = 0; word < words.size(); word++) {
       int index = Fragment.getIndex(words.get(word), columns);
       int wordBitCount = Math.min(bitCount - word * BITS_PER_WORD, BITS_PER_WORD);
@@ -81,7 +87,8 @@ record ShortDigest(
               ? Expressions.createBigint(0)
               : Expressions.createCall(
                   "shiftrightunsigned",
-                  DataType.BIGINT, removeArguments(values.get(index), skippedArguments),
+                  DataType.BIGINT,
+                  removeArguments(values.get(index), skippedArguments),
                   Expressions.createInt(Long.SIZE - wordBitCount)));
     }
     return new PlanNode.Project(project.input(), values, root.outputTypes());

@@ -109,8 +109,10 @@ final class PageStore implements AutoCloseable {
     long memoryBytes = Math.min(estimatedBytes, budget.getLimitBytes());
     // A read scans whole cells, and only a file needs large chunks.
     int minFullChunkBytes = retainsChunks ? MIN_CHUNK_BYTES : MAX_CHUNK_BYTES;
-    int cellCount = Math.clamp(memoryBytes / CHUNKS_PER_CELL / minFullChunkBytes, 1, MAX_CELL_COUNT);
-    chunkBytes = Math.clamp(memoryBytes / CHUNKS_PER_CELL / cellCount, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+    int cellCount =
+        Math.clamp(memoryBytes / CHUNKS_PER_CELL / minFullChunkBytes, 1, MAX_CELL_COUNT);
+    chunkBytes =
+        Math.clamp(memoryBytes / CHUNKS_PER_CELL / cellCount, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
     minCellBits = countBits(Math.ceilDiv(partitions.getTaskCount(), cellCount) - 1);
   }
 
