@@ -43,6 +43,14 @@ class RandomScheduleTest {
         .isEmpty();
   }
 
+  @Test
+  void theWaitAfterASilentDeathIsNoStall() {
+    assertThat(
+            ScheduleSummary.runSchedules(835_015_214, 1, 1, RemovedProtection.NONE, true)
+                .getFailures())
+        .isEmpty();
+  }
+
   /** Without the fix, only the last two seeds still reach the deadlock. */
   @ParameterizedTest
   @ValueSource(longs = {52_163_367, 52_095_114, 52_993_506})

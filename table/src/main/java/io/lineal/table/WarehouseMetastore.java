@@ -1,5 +1,7 @@
 package io.lineal.table;
 
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.CatalogUpdate;
 import io.lineal.core.table.Metastore;
@@ -88,16 +90,28 @@ public final class WarehouseMetastore implements Metastore {
    */
   public List<CatalogChange.CreateNamespace> createNamespacesEarly(ChangeContext submit) {
     List<CatalogChange.CreateNamespace> creations = namespaces.listEarlyCreations();
-    creations.forEach(
-        creation ->
-            resolver
-                .getWarehouse()
-                .getClient()
-                .createNamespace(
-                    CatalogNames.createNamespace(creation.levels()),
-                    creation.properties(),
-                    submit.withChangeIndex(creation.levels().hashCode() & Integer.MAX_VALUE)));
+    creations.forEach(creation -> createNamespaceEarly(creation, submit));
     return creations;
+  }
+
+  private void createNamespaceEarly(CatalogChange.CreateNamespace creation, ChangeContext submit) {
+    try {
+      resolver
+          .getWarehouse()
+          .getClient()
+          .createNamespace(
+              CatalogNames.createNamespace(creation.levels()),
+              creation.properties(),
+              submit.withChangeIndex(creation.levels().hashCode() & Integer.MAX_VALUE));
+    } catch (LinealException e) {
+      throw e.getCode() != ErrorCode.OUTCOME_UNKNOWN
+          ? e
+          : new LinealException(
+              e.getCode(),
+              "%s failed: %s. No job was started, and this submission key will not send the request again; create the namespace in a separate job, or use another key"
+                  .formatted(creation.describeChange(), e.getMessage()),
+              e);
+    }
   }
 
   public void addEarlyCreations(List<CatalogChange.CreateNamespace> creations) {

@@ -184,7 +184,8 @@ class DelayedCatalogRequestTest extends CatalogFixture {
     delayChange(1);
 
     assertThatThrownBy(() -> warehouse.runJob(request)).hasMessageContaining("HTTP 503");
-    assertThatThrownBy(() -> warehouse.runJob(request)).hasMessageContaining("may still apply");
+    assertThatThrownBy(() -> warehouse.runJob(request))
+        .hasMessageContainingAll(namespace + ".sub", "may still apply", "No job was started");
 
     assertThat(readRows("SHOW NAMESPACES IN $N")).isEmpty();
     forwardDelayedChange();

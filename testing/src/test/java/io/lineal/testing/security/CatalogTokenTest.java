@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -74,9 +75,10 @@ class CatalogTokenTest {
   @Test
   void renewedTokenCompletesADeniedCommit() throws Exception {
     AtomicBoolean expired = new AtomicBoolean();
+    var commitMatcher = createCommitMatcher("renewed");
     catalog.setGate(
         request -> {
-          if (isCommit(request, "renewed") && !expired.getAndSet(true)) {
+          if (commitMatcher.test(request) && !expired.getAndSet(true)) {
             writeToken("new\n");
           }
           return request.authorization().equals(expired.get() ? "Bearer new" : "Bearer old")
@@ -94,7 +96,12 @@ class CatalogTokenTest {
   @Test
   void denialThatTheTableCannotConfirmEndsTheJobWithAnUnknownOutcome() throws Exception {
     String table = "unconfirmed";
-    denyFromFirstCommit(table, true, () -> 401);
+    // A denied rename would need no confirmation.
+    denyFromFirstCommit(
+        request ->
+            request.method().equals("POST") && request.path().contains("/tables/_lineal_new_"),
+        true,
+        () -> 401);
 
     JobStatus status = client.waitForJob(submitWrite(table), TIMEOUT);
 
@@ -107,7 +114,7 @@ class CatalogTokenTest {
   @ValueSource(ints = {401, 403})
   void lastingDenialEndsTheJobAndDeletesItsFiles(int statusCode) throws Exception {
     String table = "denied_" + statusCode;
-    denyFromFirstCommit(table, false, () -> statusCode);
+    denyFromFirstCommit(createCommitMatcher(table), false, () -> statusCode);
 
     JobStatus status = client.waitForJob(submitWrite(table), TIMEOUT);
 
@@ -136,7 +143,7 @@ class CatalogTokenTest {
     AtomicBoolean answered = new AtomicBoolean();
     Semaphore denials = new Semaphore(0);
     denyFromFirstCommit(
-        "unknown",
+        createCommitMatcher("unknown"),
         false,
         () -> {
           denials.release();
@@ -155,20 +162,26 @@ class CatalogTokenTest {
   }
 
   private static void denyFromFirstCommit(
-      String table, boolean deniesReads, IntSupplier statusCode) {
+      Predicate<RestCatalogServer.Request> commitMatcher,
+      boolean deniesReads,
+      IntSupplier statusCode) {
     AtomicBoolean committing = new AtomicBoolean();
     catalog.setGate(
         request -> {
-          committing.compareAndSet(false, isCommit(request, table));
-          return isCommit(request, table) || (deniesReads && committing.get())
-              ? statusCode.getAsInt()
-              : 0;
+          boolean isCommit = commitMatcher.test(request);
+          committing.compareAndSet(false, isCommit);
+          return isCommit || (deniesReads && committing.get()) ? statusCode.getAsInt() : 0;
         });
   }
 
-  private static boolean isCommit(RestCatalogServer.Request request, String table) {
-    return request.method().equals("POST")
-        && request.path().matches(".*/tables/(_lineal_new_.*|" + table + ")");
+  /** A new table is published by the rename that follows its creation; other renames are probes. */
+  private static Predicate<RestCatalogServer.Request> createCommitMatcher(String table) {
+    AtomicBoolean hasTransitTable = new AtomicBoolean();
+    return request ->
+        request.method().equals("POST")
+            && (hasTransitTable.getAndSet(request.path().contains("/tables/_lineal_new_"))
+                ? request.path().endsWith("/tables/rename")
+                : request.path().endsWith("/tables/" + table));
   }
 
   private static void writeToken(String token) {
