@@ -1,5 +1,9 @@
 package io.lineal.format;
 
+import java.util.function.BiConsumer;
+import io.lineal.core.table.InputFile;
+import io.lineal.format.scan.FileRange;
+import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
@@ -51,6 +55,17 @@ public final class FileScans {
             scan,
             splits,
             keyedScan -> openFiles(store, keyedScan, splits, taskCount, tasks, memory));
+  }
+
+  /**
+   * Gives {@code visitor} the ranges that a scan of {@code tasks} would request from remote Parquet
+   * files. Only their footers and indexes are read from {@code store}.
+   */
+  public static void visitRanges(RangeReader store, TableScan scan, SplitCursor splits, int taskCount, TaskRange tasks, BiConsumer<InputFile, FileRange> visitor) {
+    ScanMemory withoutReadAhead = new ScanMemory(Long.MAX_VALUE, ScanMemory.UNLIMITED.spillFiles(), new MemoryBudget(0));
+    try (ScanInput input = openFiles(store, scan, splits, taskCount, tasks, withoutReadAhead)) {
+      input.visitRanges(visitor);
+    }
   }
 
   private static ScanInput openFiles(

@@ -217,6 +217,7 @@ final class BatchExecution {
     TaskResults results = stage.getExecutor().executeBatch(context);
     inputs.close();
     checkNotCancelled();
+    inputs.recordFinishedScans();
     return results.withMalformedCounts(inputs.listMalformedCounts());
   }
 

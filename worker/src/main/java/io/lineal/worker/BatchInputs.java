@@ -76,6 +76,7 @@ final class BatchInputs implements AutoCloseable {
     this.scanMemory = scanMemory;
     this.cancellationCheck = cancellationCheck;
     stage = job.getPlan().getStage(command.batch().stage().stageId());
+    tableReaders.recordBatch(stage);
     command
         .inputs()
         .forEach(input -> producers.put(input.stageId(), job.getExchange().getStage(input)));
@@ -123,6 +124,11 @@ final class BatchInputs implements AutoCloseable {
     return shuffleInputs.entrySet().stream()
         .flatMap(entry -> entry.getKey().listWaits(entry.getValue(), interval).stream())
         .toList();
+  }
+
+  /** Called once all tasks have succeeded. */
+  void recordFinishedScans() {
+    openScans.forEach(open -> tableReaders.recordFinishedScan(stage, open.scan(), command.getPartitions()));
   }
 
   long getRowCount() {

@@ -47,6 +47,10 @@ final class CpuClock {
     accounts.remove(Thread.currentThread());
   }
 
+  synchronized boolean hasRunningBatch() {
+    return !accounts.isEmpty();
+  }
+
   /** Returns the share of the batch on {@code thread} so far, or 0 if it runs none. */
   synchronized long getProcessNanos(Thread thread) {
     if (thread.equals(Thread.currentThread())

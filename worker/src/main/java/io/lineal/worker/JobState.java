@@ -52,8 +52,7 @@ final class JobState {
         new TableReaders(
             plan,
             JobLayout.getSplitDirectory(message.rootUri(), message.jobId()),
-            resources.store(),
-            resources.exchange());
+            resources);
     this.exchange = exchange;
   }
 

@@ -1,5 +1,7 @@
 package io.lineal.worker;
 
+import io.lineal.core.plan.StagePlan;
+import io.lineal.format.splits.SplitCursor;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.table.SplitManifest;
@@ -19,14 +21,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Where the scans of one job get their bytes. A remote table whose columns a lookup reads again
+ * Where the scans of one job get their bytes. A remote table that a lookup reads again
  * passes through a cache on the worker's disk.
  */
 final class TableReaders implements AutoCloseable {
@@ -38,18 +39,27 @@ final class TableReaders implements AutoCloseable {
   /** The leader treats a disk as nearly full when less than an eighth of its segments is free. */
   private static final int SEGMENT_RESERVE_DIVISOR = 4;
 
+  /** Beyond this fraction of the heap's size, prefetched bytes could evict segments from the page cache. */
+  private static final int PREFETCH_HEAP_DIVISOR = 4;
+
   private final Store store;
   private final SplitReader splitReader;
   private final InputCache cache;
   private final RangeReader firstReader;
   private final RangeReader lookupReader;
+  private final LookupPrefetcher prefetcher;
   private final Set<String> cachedLocations = new HashSet<>();
+
+  /** The cached locations in which a lookup reads a column of the first scan again. */
+  private final Set<String> rereadLocations = new HashSet<>();
+
   private final CountDownLatch closeSignal = new CountDownLatch(1);
 
-  TableReaders(JobPlan plan, String splitDirectoryUri, Store store, Exchange exchange) {
+  TableReaders(JobPlan plan, String splitDirectoryUri, WorkerResources resources) {
+    store = resources.store();
     splitReader = new SplitReader(store, splitDirectoryUri);
-    this.store = store;
-    cache = new InputCache(store, new DataDisk(exchange), System::nanoTime);
+    cache = new InputCache(store, new DataDisk(resources.exchange()), System::nanoTime);
+    prefetcher = new LookupPrefetcher(plan, cache, this::openSplits, resources.cpuClock()::hasRunningBatch, Runtime.getRuntime().maxMemory() / PREFETCH_HEAP_DIVISOR);
     firstReader = cache::readAndKeepRange;
     lookupReader = cache::readRange;
     plan.stages().forEach(stage -> addCachedLocations(stage.root()));
@@ -65,24 +75,45 @@ final class TableReaders implements AutoCloseable {
         : FileScans.open(getReader(scan), scan, taskCount, tasks, memory);
   }
 
+  void recordBatch(StagePlan stage) {
+    prefetcher.recordBatch(stage);
+  }
+
+  void recordFinishedScan(StagePlan stage, TableScan scan, TaskRange tasks) {
+    if (isFirstScan(scan) && cachedLocations.contains(scan.location())) {
+      prefetcher.recordScan(stage, scan.location(), tasks);
+    }
+  }
+
+  private SplitCursor openSplits(TableScan scan) {
+    return scan.splits() instanceof SplitManifest manifest
+        ? splitReader.openCursor(manifest)
+        : SplitCursor.openList(scan.getFileList());
+  }
+
   private RangeReader getReader(TableScan scan) {
     if (!cachedLocations.contains(scan.location())) {
       return store;
     }
-    return List.of().equals(scan.pairedColumns()) ? firstReader : lookupReader;
+    return isFirstScan(scan) && rereadLocations.contains(scan.location()) ? firstReader : lookupReader;
+  }
+
+  private static boolean isFirstScan(TableScan scan) {
+    return scan.hasRowIds() && !scan.isLookup();
   }
 
   /** Deletes the cache's files in the background. */
   @Override
   public void close() {
+    prefetcher.close();
     closeSignal.countDown();
   }
 
   private void addCachedLocations(PlanNode node) {
-    if (node instanceof PlanNode.Scan(TableScan scan, var _) && scan.isLookup()) {
-      if (!scan.location().startsWith(Uris.FILE_PREFIX)
-          && !Collections.disjoint(scan.columns(), Objects.requireNonNull(scan.pairedColumns()))) {
-        cachedLocations.add(scan.location());
+    if (node instanceof PlanNode.Scan(TableScan scan, var _) && scan.isLookup() && !scan.location().startsWith(Uris.FILE_PREFIX)) {
+      cachedLocations.add(scan.location());
+      if (!Collections.disjoint(scan.columns(), Objects.requireNonNull(scan.pairedColumns()))) {
+        rereadLocations.add(scan.location());
       }
     }
     node.getInputs().forEach(this::addCachedLocations);

@@ -1,5 +1,6 @@
 package io.lineal.format.scan;
 
+import java.util.function.Consumer;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.storage.RangeReader;
@@ -29,6 +30,8 @@ public final class PinnedFile implements AutoCloseable {
 
   /** The end of a remote file. The read of a footer also covers the indexes that precede it. */
   private ByteBuffer tail = ByteBuffer.allocate(0);
+
+  private @Nullable Consumer<FileRange> requestVisitor;
 
   /** Creates a file with little read-ahead, which need not be closed. */
   public PinnedFile(RangeReader store, InputFile file) {
@@ -67,14 +70,24 @@ public final class PinnedFile implements AutoCloseable {
    * @param expectedShare how much of each range the caller expects to need, from 0 to 1
    */
   public void announceRanges(List<FileRange> ranges, double expectedShare) {
-    if (isRemote()) {
-      requests.addRequests(
-          PlannedRequest.planRequests(
-              ranges.stream()
-                  .filter(range -> needsRequest(range) && !requests.hasRequest(range.start()))
-                  .toList()),
-          expectedShare);
+    if (!isRemote()) {
+      return;
     }
+    List<PlannedRequest> plans =
+        PlannedRequest.planRequests(
+            ranges.stream()
+                .filter(range -> needsRequest(range) && !requests.hasRequest(range.start()))
+                .toList());
+    if (requestVisitor == null) {
+      requests.addRequests(plans, expectedShare);
+    } else {
+      plans.stream().filter(plan -> plan.progress() <= expectedShare).map(PlannedRequest::range).forEach(requestVisitor);
+    }
+  }
+
+  /** Gives {@code visitor} the requests for announced ranges, instead of starting them. */
+  void redirectRequests(Consumer<FileRange> visitor) {
+    requestVisitor = visitor;
   }
 
   /** Starts to read a range of a remote file now. It is kept until it is read, or discarded. */

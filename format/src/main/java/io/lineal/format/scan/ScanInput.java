@@ -1,5 +1,6 @@
 package io.lineal.format.scan;
 
+import java.util.function.BiConsumer;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.FlatColumn;
@@ -148,6 +149,21 @@ public final class ScanInput implements TaskInput {
       advanceFile();
     }
     return null;
+  }
+
+  /** Consumes the batch without decoding it, and gives {@code visitor} the ranges of its rows. */
+  public void visitRanges(BiConsumer<InputFile, FileRange> visitor) {
+    for (; Math.max(fileStart, batchStart) < batchEnd; advanceFile()) {
+      InputFile file = splits.getFile(fileIndex);
+      if (file.size() <= MAX_PREFETCHED_FILE_BYTES) {
+        visitor.accept(file, new FileRange(0, file.size()));
+      } else {
+        getFile(fileIndex).redirectRequests(range -> visitor.accept(file, range));
+        try (FileReader opened = readerFactory.apply(createRequest(fileIndex, fileStart))) {
+          opened.prefetchRows();
+        }
+      }
+    }
   }
 
   @Override

@@ -62,6 +62,32 @@ public final class InputCache implements AutoCloseable {
     readRange(new ObjectKey(uri, expectedVersion), offset, target, false);
   }
 
+  /**
+   * Adds the first missing bytes of an object between two offsets, with at most one request of at
+   * most {@code buffer}'s capacity. Returns the offset at which to continue.
+   */
+  public long fillRange(String uri, @Nullable String expectedVersion, long startOffset, long endOffset, ByteBuffer buffer) {
+    ObjectKey key = new ObjectKey(uri, expectedVersion);
+    CachedRange cached = index.findRange(key, startOffset);
+    if (cached != null) {
+      return cached.getEndOffset();
+    }
+    long missingBytes = Math.min(index.getNextStart(key, startOffset), endOffset) - startOffset;
+    int length = (int) Math.min(missingBytes, buffer.capacity());
+    readRange(key, startOffset, buffer.slice(0, length), true);
+    return startOffset + length;
+  }
+
+  /**
+   * Returns whether {@code byteCount} further bytes would be kept, and the bytes written so far
+   * would then be at most {@code maxTotalBytes}.
+   */
+  public boolean hasRoom(int byteCount, long maxTotalBytes) {
+    return diskWrites.getTotalBytes() + byteCount <= maxTotalBytes
+        && isFasterThanStore(diskWrites, 2)
+        && disk.getSpareBytes() >= byteCount;
+  }
+
   /** Gives back the disk space that other files need. The owner calls it periodically. */
   public void evictExcess() {
     deleteFiles(index.removeBytes(-disk.getSpareBytes()));

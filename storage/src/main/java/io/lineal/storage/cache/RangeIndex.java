@@ -29,6 +29,13 @@ final class RangeIndex {
     return entry != null && offset < entry.getValue().getEndOffset() ? entry.getValue() : null;
   }
 
+  /** Returns the start of the first range after {@code offset}, or {@code Long.MAX_VALUE}. */
+  synchronized long getNextStart(ObjectKey key, long offset) {
+    NavigableMap<Long, CachedRange> ranges = objects.get(key);
+    Long start = ranges == null ? null : ranges.higherKey(offset);
+    return start == null ? Long.MAX_VALUE : start;
+  }
+
   /** Returns the ranges that are now redundant, which can be {@code range} itself. */
   synchronized List<CachedRange> addRange(ObjectKey key, CachedRange range) {
     CachedRange previous = findRange(key, range.getStartOffset());
