@@ -40,6 +40,17 @@ public final class ObjectPlacement {
         .toList();
   }
 
+  /**
+   * Returns those of {@code directoryUris} over which to spread objects for S3's request limit per
+   * prefix. A sharded bucket spreads them by their keys, and lists each directory on every server,
+   * so it gets one.
+   */
+  public static List<String> selectDirectories(Store store, List<String> directoryUris) {
+    return directoryUris.size() > 1 && store.getServerCount(directoryUris.getFirst()) > 1
+        ? directoryUris.subList(0, 1)
+        : directoryUris;
+  }
+
   /** Selects among {@code prefix + extension} and the same with a number between the two. */
   public static String selectUri(Store store, long serverNumber, String prefix, String extension) {
     IntFunction<String> candidates = index -> prefix + (index == 0 ? "" : "-" + index) + extension;

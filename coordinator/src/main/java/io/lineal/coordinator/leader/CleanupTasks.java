@@ -1,5 +1,6 @@
 package io.lineal.coordinator.leader;
 
+import io.lineal.storage.ObjectPlacement;
 import com.google.common.cache.CacheBuilder;
 import io.lineal.client.JobState;
 import io.lineal.coordinator.common.StateLayout;
@@ -74,13 +75,17 @@ final class CleanupTasks {
 
   void deleteJobFiles(EndedJob job, boolean deleteResult, boolean areEarlierLeadersDead) {
     String jobId = job.status().jobId();
-    List<String> directoryUris =
-        new ArrayList<>(JobLayout.listCheckpointDirectories(job.rootUri(), jobId));
-    directoryUris.add(JobLayout.getLegacyCheckpointDirectory(job.rootUri(), jobId));
+    boolean isOwnJob = submittedJobIds.contains(jobId);
+    List<String> directoryUris = new ArrayList<>(JobLayout.listCheckpointDirectories(job.rootUri(), jobId));
+    if (isOwnJob) {
+      directoryUris.retainAll(List.copyOf(ObjectPlacement.selectDirectories(store, directoryUris)));
+    } else {
+      // An earlier release may have run the job, and used any of the directories.
+      directoryUris.add(JobLayout.getLegacyCheckpointDirectory(job.rootUri(), jobId));
+    }
     if (deleteResult) {
       directoryUris.add(JobLayout.getResultDirectory(job.rootUri(), jobId));
     }
-    boolean isOwnJob = submittedJobIds.contains(jobId);
     ErrorCode code = job.status().errorCode();
     JobCleaner.LogState logState =
         job.status().state() == JobState.SUCCEEDED

@@ -1,5 +1,6 @@
 package io.lineal.shuffle.api;
 
+import io.lineal.storage.ObjectPlacement;
 import io.lineal.core.DiskSpace;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.message.BatchId;
@@ -95,7 +96,7 @@ public final class Exchange implements AutoCloseable {
         job,
         new ReadEnvironment(
             self, segments, client, pool, config.fetchBudget(), transferCost, reporter::accept),
-        new Checkpoints(store, job.checkpointDirectories()),
+        new Checkpoints(store, ObjectPlacement.selectDirectories(store, job.checkpointDirectories())),
         reporter);
   }
 
