@@ -1,5 +1,6 @@
 package io.lineal.coordinator.leader;
 
+import io.lineal.table.manifest.ManifestPrefetcher;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.JobStatus;
 import io.lineal.coordinator.common.Futures;
@@ -99,11 +100,13 @@ public final class Leader implements AutoCloseable {
             context.layout(),
             () -> runQuery((state, _) -> streamRunningJobIds(state).collect(Collectors.toSet())),
             this::checkLeadership);
-    this.connections = new WorkerConnections(events::postEvent);
+    ExecutorService prefetchExecutor = term.createExecutor("manifest-prefetch", 16);
+    ManifestPrefetcher manifestPrefetcher = new ManifestPrefetcher(context.store(), task -> term.executeTask(prefetchExecutor, task), Runtime.getRuntime().maxMemory() / 64);
+    this.connections = new WorkerConnections(events::postEvent, manifestPrefetcher);
     this.context = context;
     // Shared, so that stopping a job whose volume has timed out does not wait again.
     CommitTimeouts timeouts = new CommitTimeouts();
-    this.transactionTasks = new TransactionTasks(context, this::isOwnerAlive, timeouts);
+    this.transactionTasks = new TransactionTasks(context, this::isOwnerAlive, timeouts, manifestPrefetcher);
     this.commitExecutor =
         new CommitExecutor(
             term, events, context, transactionTasks, timeouts, this::checkLeadership);

@@ -1,5 +1,6 @@
 package io.lineal.coordinator.leader;
 
+import io.lineal.table.manifest.ManifestPrefetcher;
 import com.google.common.base.Suppliers;
 import io.lineal.coordinator.history.JobIdentities;
 import io.lineal.core.Digests;
@@ -39,10 +40,12 @@ final class TransactionTasks {
   private final LeaderContext context;
   private final Predicate<JobIdentity> isOwnerAlive;
   private final CommitTimeouts timeouts;
+  private final ManifestPrefetcher manifestPrefetcher;
   private final Map<String, OpenTransaction> transactionsByJobId = new ConcurrentHashMap<>();
 
   TransactionTasks(
-      LeaderContext context, Predicate<JobIdentity> isOwnerAlive, CommitTimeouts timeouts) {
+      LeaderContext context, Predicate<JobIdentity> isOwnerAlive, CommitTimeouts timeouts, ManifestPrefetcher manifestPrefetcher) {
+    this.manifestPrefetcher = manifestPrefetcher;
     this.context = context;
     this.isOwnerAlive = isOwnerAlive;
     this.timeouts = timeouts;
@@ -134,7 +137,7 @@ final class TransactionTasks {
         command.updates().stream()
             .map(
                 update ->
-                    BatchManifests.concatenateManifests(getJobStore(job), job.jobId(), update))
+                    BatchManifests.concatenateManifests(getJobStore(job), job.jobId(), update, manifestPrefetcher))
             .toList(),
         scans,
         command.earlierCommits());

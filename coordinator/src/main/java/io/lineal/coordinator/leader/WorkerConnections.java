@@ -1,5 +1,6 @@
 package io.lineal.coordinator.leader;
 
+import io.lineal.table.manifest.ManifestPrefetcher;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.protocol.MessageChannel;
@@ -37,6 +38,7 @@ final class WorkerConnections implements ControlServer.Handler {
   }
 
   private final Consumer<Event> eventSink;
+  private final ManifestPrefetcher manifestPrefetcher;
   private final AtomicLong lastConnectionId = new AtomicLong();
   private final Map<MessageChannel, Long> connectionIds = new ConcurrentHashMap<>();
   private final Map<Long, MessageChannel> channels = new ConcurrentHashMap<>();
@@ -45,7 +47,8 @@ final class WorkerConnections implements ControlServer.Handler {
   private final IdentityHashMap<CoordinatorMessage, SharedEncoding> encodings =
       new IdentityHashMap<>();
 
-  WorkerConnections(Consumer<Event> eventSink) {
+  WorkerConnections(Consumer<Event> eventSink, ManifestPrefetcher manifestPrefetcher) {
+    this.manifestPrefetcher = manifestPrefetcher;
     this.eventSink = eventSink;
   }
 
@@ -55,6 +58,8 @@ final class WorkerConnections implements ControlServer.Handler {
     eventSink.accept(new Event.MessageReceived(connectionId, message));
     if (message instanceof WorkerMessage.BatchFailed failure) {
       JobLogger.logBatchFailure(failure);
+    } else if (message instanceof WorkerMessage.BatchSucceeded success) {
+      success.files().manifests().forEach(manifestPrefetcher::prefetchManifest);
     }
   }
 

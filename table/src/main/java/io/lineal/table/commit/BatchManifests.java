@@ -1,5 +1,6 @@
 package io.lineal.table.commit;
 
+import io.lineal.table.manifest.ManifestPrefetcher;
 import io.lineal.core.Digests;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.DataFile;
@@ -63,7 +64,7 @@ public final class BatchManifests {
    *
    * @throws LinealException COMMIT_CONFLICT if a batch's manifest is missing or damaged
    */
-  public static TableUpdate concatenateManifests(Store store, String jobId, TableUpdate update) {
+  public static TableUpdate concatenateManifests(Store store, String jobId, TableUpdate update, ManifestPrefetcher prefetcher) {
     if (!(update instanceof TableUpdate.DataChange change)
         || change.files().manifests().isEmpty()) {
       return update;
@@ -77,7 +78,7 @@ public final class BatchManifests {
                     store,
                     change.files().manifests(),
                     PartitionSpecs.getWriteSpec(target),
-                    JobLayout.getMetadataDirectory(target, jobId)));
+                    JobLayout.getMetadataDirectory(target, jobId), prefetcher::takeContent));
     return new TableUpdate.DataChange(
         target,
         OutputFiles.createForTable(manifests, change.files().removedFileKeys()),

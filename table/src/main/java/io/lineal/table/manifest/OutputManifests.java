@@ -1,5 +1,6 @@
 package io.lineal.table.manifest;
 
+import java.util.Objects;
 import io.lineal.core.table.OutputManifest;
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
@@ -39,17 +40,18 @@ public final class OutputManifests {
    * Returns manifests of about the target size with the same entries in the same order. All are in
    * {@code directoryUri} and have {@code spec} in their headers.
    *
+   * @param prefetched returns the verified content of a manifest, or null to read it from the store
    * @throws ObjectChangedException if a manifest is missing or damaged
    */
   public static List<OutputManifest> concatenateManifests(
-      Store store, List<OutputManifest> manifests, PartitionSpec spec, String directoryUri) {
-    return rewriteGroups(store, groupBySize(manifests), spec, directoryUri);
+      Store store, List<OutputManifest> manifests, PartitionSpec spec, String directoryUri, Function<OutputManifest, byte @Nullable []> prefetched) {
+    return rewriteGroups(store, groupBySize(manifests), spec, directoryUri, prefetched);
   }
 
   /** Copies the manifests whose header has another id or other field ids than {@code spec}. */
   public static List<OutputManifest> applySpec(
       Store store, List<OutputManifest> manifests, PartitionSpec spec, String directoryUri) {
-    return rewriteGroups(store, manifests.stream().map(List::of).toList(), spec, directoryUri);
+    return rewriteGroups(store, manifests.stream().map(List::of).toList(), spec, directoryUri, _ -> null);
   }
 
   /**
@@ -76,8 +78,7 @@ public final class OutputManifests {
   }
 
   private static List<OutputManifest> rewriteGroups(
-      Store store, List<List<OutputManifest>> groups, PartitionSpec spec, String directoryUri) {
-
+      Store store, List<List<OutputManifest>> groups, PartitionSpec spec, String directoryUri, Function<OutputManifest, byte @Nullable []> prefetched) {
     int specChecksum = ManifestEncoder.computeSpecChecksum(spec);
     Function<List<OutputManifest>, OutputManifest> rewrite =
         parts ->
@@ -86,21 +87,21 @@ public final class OutputManifests {
                     && parts.getFirst().uri().startsWith(directoryUri + "/")
                 ? parts.getFirst()
                 : new ManifestEncoder(store, spec, directoryUri, parts.getFirst().snapshotId())
-                    .writeConcatenation(parts, readContents(store, parts));
+                    .writeConcatenation(parts, readContents(store, parts, prefetched));
     return groups.stream()
         .gather(Gatherers.mapConcurrent(CONCURRENT_MANIFEST_COUNT, rewrite))
         .toList();
   }
 
-  private static List<byte[]> readContents(Store store, List<OutputManifest> manifests) {
+  private static List<byte[]> readContents(Store store, List<OutputManifest> manifests, Function<OutputManifest, byte @Nullable []> prefetched) {
     return manifests.stream()
         .gather(
             Gatherers.mapConcurrent(
-                CONCURRENT_PART_COUNT, manifest -> readContent(store, manifest)))
+                CONCURRENT_PART_COUNT, manifest -> Objects.requireNonNullElseGet(prefetched.apply(manifest), () -> readContent(store, manifest))))
         .toList();
   }
 
-  private static byte[] readContent(Store store, OutputManifest manifest) {
+  static byte[] readContent(Store store, OutputManifest manifest) {
     byte[] content =
         StoreErrors.<byte @Nullable []>fetchResult(
             manifest.uri(), () -> store.readObject(manifest.uri()));
