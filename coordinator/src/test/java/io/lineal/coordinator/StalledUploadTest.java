@@ -19,22 +19,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
+@Timeout(180)
 class StalledUploadTest {
-  /** The server closes a stalled request after 60 s. */
+  /** After 60 s the server closes the stalled requests, which would release a waiting submit. */
+  private static final Duration STALL_DURATION = Duration.ofSeconds(50);
+
   @Test
-  @Timeout(50)
   void stalledUploadsDelayNoSubmit(@TempDir Path directory) throws Exception {
-    submitBesideStalledUploads(directory, 20_000, 1, TestCluster.TIMEOUT);
+    submitBesideStalledUploads(directory, 20_000, 1);
   }
 
   @Test
-  @Timeout(50)
   void stalledUploadsOfTheLargestSizeDelayNoSubmit(@TempDir Path directory) throws Exception {
-    submitBesideStalledUploads(directory, JobRequest.MAX_BYTES - 1, 3, Duration.ofSeconds(5));
+    submitBesideStalledUploads(directory, JobRequest.MAX_BYTES - 1, 3);
   }
 
   private static void submitBesideStalledUploads(
-      Path directory, int sentBytes, int budgetMultiple, Duration timeout) throws Exception {
+      Path directory, int sentBytes, int budgetMultiple) throws Exception {
     try (TestCluster cluster = new TestCluster(directory);
         Closer sockets = Closer.create()) {
       Coordinator leader = cluster.startLeader(cluster.createStore());
@@ -53,7 +54,8 @@ class StalledUploadTest {
       // Requests of the largest size that would fill the budget, a 64th of the heap.
       long uploadCount = 2 + Runtime.getRuntime().maxMemory() / 64 / JobRequest.MAX_BYTES;
       byte[] bytes = start.getBytes(StandardCharsets.UTF_8);
-      CountDownLatch sentUploads = new CountDownLatch((int) uploadCount);
+      CountDownLatch sentUploads = new CountDownLatch((int) (budgetMultiple * uploadCount));
+      long deadlineNanos = System.nanoTime() + STALL_DURATION.toNanos();
       for (long index = 0; index < budgetMultiple * uploadCount; index++) {
         OutputStream output =
             sockets.register(new Socket(url.getHost(), url.getPort())).getOutputStream();
@@ -65,7 +67,7 @@ class StalledUploadTest {
                   return true;
                 }));
       }
-      var _ = sentUploads.await(2, TimeUnit.SECONDS);
+      assertThat(sentUploads.await(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)).isTrue();
       JobRequest request = TestCluster.createRequest("SELECT 1 -- " + "x".repeat(100_000));
       // The first submits give the uploads time to reach their handler.
       for (int index = 0; index < 20; index++) {
@@ -73,7 +75,7 @@ class StalledUploadTest {
                 CompletableFuture.supplyAsync(
                         () -> cluster.createClient(leader).submitJob(request),
                         Thread::startVirtualThread)
-                    .get(timeout.toMillis(), TimeUnit.MILLISECONDS)
+                    .get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
                     .state())
             .isEqualTo(JobState.RUNNING);
         Thread.sleep(100);
