@@ -2,14 +2,67 @@ package io.lineal.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.client.JobService;
+import io.lineal.client.JobState;
 import io.lineal.storage.file.Directories;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CheckpointDirectoryTest {
   @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({"/checkpoints/, 1", "/other/, 16"})
+  void cleanupListsEachPrefixThatWorkersUse(String shardedUriPart, int expectedPrefixCount)
+      throws Exception {
+    Pattern prefixPattern = Pattern.compile("/state/checkpoints/(\\p{XDigit})/");
+    Set<String> listedPrefixes = ConcurrentHashMap.newKeySet();
+    Set<String> writtenPrefixes = ConcurrentHashMap.newKeySet();
+    try (TestCluster cluster = new TestCluster(directory)) {
+      Function<Set<String>, FaultyStore> storeFactory =
+          prefixes -> {
+            FaultyStore store = cluster.createStore();
+            store.shardUris(shardedUriPart);
+            store.setRequestListener(
+                uri ->
+                    prefixPattern
+                        .matcher(uri)
+                        .results()
+                        .forEach(match -> prefixes.add(match.group(1))));
+            return store;
+          };
+      Coordinator leader = cluster.startLeader(storeFactory.apply(listedPrefixes));
+      cluster.startWorker(storeFactory.apply(writtenPrefixes), leader);
+      JobService service = leader.getJobService();
+      String sql =
+          "INSERT INTO t SELECT id % 50 AS k, SUM(RAND()) AS n FROM range(5000) GROUP BY id % 50";
+
+      String jobId =
+          service
+              .submitJob(
+                  TestCluster.createRequest(sql).withSettings(Map.of("checkpoint", "always")))
+              .jobId();
+
+      assertThat(service.waitForJob(jobId, TestCluster.TIMEOUT).state())
+          .isEqualTo(JobState.SUCCEEDED);
+      TestCluster.waitUntil(
+          "the checkpoints are deleted",
+          () ->
+              listedPrefixes.size() >= expectedPrefixCount
+                  && cluster.listFiles("state/checkpoints").isEmpty());
+    }
+    assertThat(writtenPrefixes).isNotEmpty().isSubsetOf(listedPrefixes);
+    assertThat(listedPrefixes).hasSize(expectedPrefixCount);
+  }
 
   @Test
   void jobsRunAfterTheDirectoryIsEmptied() throws Exception {

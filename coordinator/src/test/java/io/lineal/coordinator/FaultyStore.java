@@ -33,6 +33,7 @@ final class FaultyStore {
   private volatile Predicate<byte[]> isEntryRejected = _ -> false;
   private volatile Consumer<String> requestListener = _ -> {};
   private volatile UnaryOperator<byte[]> contentMapper = content -> content;
+  private volatile String shardedUriPart = "\0";
   private volatile boolean crashed;
   private volatile boolean unavailable;
 
@@ -46,6 +47,10 @@ final class FaultyStore {
             Store.class.getClassLoader(),
             new Class<?>[] {Store.class},
             (_, method, arguments) -> {
+              if (method.getName().startsWith("getServer")
+                  && arguments[0].toString().contains(shardedUriPart)) {
+                return method.getName().equals("getServerCount") ? 2 : arguments[0].hashCode() & 1;
+              }
               if (arguments != null) {
                 requestListener.accept(String.valueOf(arguments[0]));
               }
@@ -121,6 +126,11 @@ final class FaultyStore {
             new String(content, StandardCharsets.ISO_8859_1)
                 .replace(text, replacement)
                 .getBytes(StandardCharsets.ISO_8859_1);
+  }
+
+  /** Reports two servers for the URIs that contain {@code uriPart}. */
+  void shardUris(String uriPart) {
+    shardedUriPart = uriPart;
   }
 
   void setMaxEntryBytes(int byteCount) {

@@ -34,8 +34,8 @@ class StalledUploadTest {
     submitBesideStalledUploads(directory, JobRequest.MAX_BYTES - 1, 3);
   }
 
-  private static void submitBesideStalledUploads(
-      Path directory, int sentBytes, int budgetMultiple) throws Exception {
+  private static void submitBesideStalledUploads(Path directory, int sentBytes, int budgetMultiple)
+      throws Exception {
     try (TestCluster cluster = new TestCluster(directory);
         Closer sockets = Closer.create()) {
       Coordinator leader = cluster.startLeader(cluster.createStore());
@@ -67,7 +67,8 @@ class StalledUploadTest {
                   return true;
                 }));
       }
-      assertThat(sentUploads.await(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)).isTrue();
+      assertThat(sentUploads.await(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS))
+          .isTrue();
       JobRequest request = TestCluster.createRequest("SELECT 1 -- " + "x".repeat(100_000));
       // The first submits give the uploads time to reach their handler.
       for (int index = 0; index < 20; index++) {

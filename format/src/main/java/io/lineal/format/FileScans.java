@@ -1,10 +1,8 @@
 package io.lineal.format;
 
-import java.util.function.BiConsumer;
 import io.lineal.core.table.InputFile;
-import io.lineal.format.scan.FileRange;
-import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.table.TableScan;
+import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.format.avro.AvroReader;
@@ -12,12 +10,14 @@ import io.lineal.format.csv.CsvReader;
 import io.lineal.format.deletes.DeleteFilter;
 import io.lineal.format.json.JsonReader;
 import io.lineal.format.parquet.read.ParquetReader;
+import io.lineal.format.scan.FileRange;
 import io.lineal.format.scan.ScanInput;
 import io.lineal.format.scan.ScanMemory;
 import io.lineal.format.splits.SplitCursor;
 import io.lineal.format.text.LineReader;
 import io.lineal.format.text.TolerantReader;
 import io.lineal.storage.RangeReader;
+import java.util.function.BiConsumer;
 
 /** Reads the files of a {@link TableScan}. */
 public final class FileScans {
@@ -61,8 +61,15 @@ public final class FileScans {
    * Gives {@code visitor} the ranges that a scan of {@code tasks} would request from remote Parquet
    * files. Only their footers and indexes are read from {@code store}.
    */
-  public static void visitRanges(RangeReader store, TableScan scan, SplitCursor splits, int taskCount, TaskRange tasks, BiConsumer<InputFile, FileRange> visitor) {
-    ScanMemory withoutReadAhead = new ScanMemory(Long.MAX_VALUE, ScanMemory.UNLIMITED.spillFiles(), new MemoryBudget(0));
+  public static void visitRanges(
+      RangeReader store,
+      TableScan scan,
+      SplitCursor splits,
+      int taskCount,
+      TaskRange tasks,
+      BiConsumer<InputFile, FileRange> visitor) {
+    ScanMemory withoutReadAhead =
+        new ScanMemory(Long.MAX_VALUE, ScanMemory.UNLIMITED.spillFiles(), new MemoryBudget(0));
     try (ScanInput input = openFiles(store, scan, splits, taskCount, tasks, withoutReadAhead)) {
       input.visitRanges(visitor);
     }

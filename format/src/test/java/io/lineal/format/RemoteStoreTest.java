@@ -17,11 +17,14 @@ import io.lineal.core.task.TaskRange;
 import io.lineal.core.text.TypeParser;
 import io.lineal.format.scan.DecodingErrors;
 import io.lineal.format.scan.ScanMemory;
+import io.lineal.format.splits.SplitCursor;
+import io.lineal.storage.RangeReader;
 import io.lineal.storage.Store;
 import io.lineal.testsupport.KnownIssue;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -85,6 +88,34 @@ class RemoteStoreTest {
     while (budget.getReservedBytes() > 0) {
       Thread.sleep(10);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,7", "2,3", "1,5"})
+  void visitedRangesCoverTheRequestsOfTheScan(int startTask, int endTask) {
+    Path path = writeNumbers("parquet", 400_000);
+    TableScan scan = moveToRemoteStore(planScan(path, path, path)).withColumns(List.of(1));
+    TaskRange tasks = new TaskRange(startTask, endTask);
+    RecordingStore store = new RecordingStore();
+    BitSet visitedBytes = new BitSet();
+    BitSet requestedBytes = new BitSet();
+
+    FileScans.visitRanges(
+        recordBytes(store, visitedBytes),
+        scan,
+        SplitCursor.openList(scan.getFileList()),
+        7,
+        tasks,
+        (_, range) -> visitedBytes.set((int) range.start(), (int) range.end()));
+
+    assertThat(store.getReadLengths().stream().mapToLong(length -> length).sum())
+        .isLessThan(500_000);
+    try (TaskInput input = FileScans.open(recordBytes(store, requestedBytes), scan, 7, tasks)) {
+      for (int task = startTask; task < endTask; task++) {
+        assertThat(readFirstColumn(input, task)).isNotEmpty();
+      }
+    }
+    assertThat(visitedBytes.equals(requestedBytes)).as("the same bytes").isTrue();
   }
 
   @Test
@@ -221,6 +252,15 @@ class RemoteStoreTest {
       assertFailure(writer::finish, ErrorCode.STORE_UNAVAILABLE, "PUT failed");
     }
     assertThat(budget.getReservedBytes()).isZero();
+  }
+
+  private static RangeReader recordBytes(Store store, BitSet bytes) {
+    return (uri, version, offset, target) -> {
+      synchronized (bytes) {
+        bytes.set((int) offset, (int) offset + target.remaining());
+      }
+      store.readRange(uri, version, offset, target);
+    };
   }
 
   private Path writeNumbers(String format, int rowCount) {

@@ -4,7 +4,6 @@ import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static io.lineal.core.table.TableTarget.WriteMode.REPLACE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lineal.table.manifest.ManifestPrefetcher;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.OutputFiles;
@@ -17,6 +16,7 @@ import io.lineal.storage.MemoryStore;
 import io.lineal.table.commit.BatchManifests;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.Manifests;
+import io.lineal.table.manifest.ManifestPrefetcher;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -102,14 +102,19 @@ class BatchManifestsTest {
         () -> commitBatches(target, manifests));
     ManifestPrefetcher prefetcher = new ManifestPrefetcher(warehouse.store, Runnable::run, 1 << 20);
     manifests.forEach(prefetcher::prefetchManifest);
-    TestWarehouse.assertFailure(ErrorCode.COMMIT_CONFLICT, manifests.getFirst().uri(), () -> commitBatches(target, manifests, prefetcher));
+    TestWarehouse.assertFailure(
+        ErrorCode.COMMIT_CONFLICT,
+        manifests.getFirst().uri(),
+        () -> commitBatches(target, manifests, prefetcher));
   }
 
   @Test
   void commitReadsOnlyTheManifestsThatThePrefetcherHasEvicted() {
     TableTarget target = warehouse.planWrite(CREATE, "region");
     List<OutputManifest> manifests = stageBatches(target, "a", "b", "c");
-    ManifestPrefetcher prefetcher = new ManifestPrefetcher(warehouse.store, Runnable::run, manifests.get(1).length() + manifests.get(2).length());
+    ManifestPrefetcher prefetcher =
+        new ManifestPrefetcher(
+            warehouse.store, Runnable::run, manifests.get(1).length() + manifests.get(2).length());
     manifests.forEach(prefetcher::prefetchManifest);
     assertThat(prefetcher.takeContent(manifests.getFirst())).isNull();
     warehouse.store.deleteObjects(List.of(manifests.get(1).uri(), manifests.get(2).uri()));
@@ -132,15 +137,18 @@ class BatchManifestsTest {
   }
 
   private TableCommit commitBatches(TableTarget target, List<OutputManifest> manifests) {
-    return commitBatches(target, manifests, new ManifestPrefetcher(warehouse.store, Runnable::run, 0));
+    return commitBatches(
+        target, manifests, new ManifestPrefetcher(warehouse.store, Runnable::run, 0));
   }
 
-  private TableCommit commitBatches(TableTarget target, List<OutputManifest> manifests, ManifestPrefetcher prefetcher) {
+  private TableCommit commitBatches(
+      TableTarget target, List<OutputManifest> manifests, ManifestPrefetcher prefetcher) {
     TableUpdate update =
         BatchManifests.concatenateManifests(
             warehouse.store,
             "a",
-            TestWarehouse.createUpdate(target, OutputFiles.createForTable(manifests, List.of())), prefetcher);
+            TestWarehouse.createUpdate(target, OutputFiles.createForTable(manifests, List.of())),
+            prefetcher);
     return warehouse
         .commitRecord(warehouse.createRecord("a", List.of(), update))
         .commits()

@@ -128,7 +128,8 @@ final class BatchInputs implements AutoCloseable {
 
   /** Called once all tasks have succeeded. */
   void recordFinishedScans() {
-    openScans.forEach(open -> tableReaders.recordFinishedScan(stage, open.scan(), command.getPartitions()));
+    openScans.forEach(
+        open -> tableReaders.recordFinishedScan(stage, open.scan(), command.getPartitions()));
   }
 
   long getRowCount() {

@@ -50,9 +50,7 @@ final class JobState {
     mountCheck = new MountCheck(resources.store(), message.rootUri(), resources.mountHistory());
     tableReaders =
         new TableReaders(
-            plan,
-            JobLayout.getSplitDirectory(message.rootUri(), message.jobId()),
-            resources);
+            plan, JobLayout.getSplitDirectory(message.rootUri(), message.jobId()), resources);
     this.exchange = exchange;
   }
 

@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * missing from the store. See journal/lookup-prefetch.md. Thread-safe.
  */
 final class LookupPrefetcher implements AutoCloseable {
-  private record Prefetch(int scanStageId, StagePlan lookupStage, TableScan lookup, TaskRange tasks) {}
+  private record Prefetch(
+      int scanStageId, StagePlan lookupStage, TableScan lookup, TaskRange tasks) {}
 
   private static final System.Logger LOG = System.getLogger(LookupPrefetcher.class.getName());
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
@@ -47,6 +49,7 @@ final class LookupPrefetcher implements AutoCloseable {
   private final Function<TableScan, SplitCursor> splitOpener;
   private final BooleanSupplier isWorkerBusy;
   private final long maxCacheBytes;
+  private final Executor executor;
   private final List<Prefetch> prefetches = new ArrayList<>();
   private final Set<Integer> startedStageIds = ConcurrentHashMap.newKeySet();
   private final Set<Integer> finishedStageIds = new HashSet<>();
@@ -54,7 +57,14 @@ final class LookupPrefetcher implements AutoCloseable {
   private volatile boolean isClosed;
 
   /** Nothing is added once the job has written {@code maxCacheBytes} to {@code cache}. */
-  LookupPrefetcher(JobPlan plan, InputCache cache, Function<TableScan, SplitCursor> splitOpener, BooleanSupplier isWorkerBusy, long maxCacheBytes) {
+  LookupPrefetcher(
+      JobPlan plan,
+      InputCache cache,
+      Function<TableScan, SplitCursor> splitOpener,
+      BooleanSupplier isWorkerBusy,
+      long maxCacheBytes,
+      Executor executor) {
+    this.executor = executor;
     this.plan = plan;
     this.cache = cache;
     this.splitOpener = splitOpener;
@@ -62,7 +72,9 @@ final class LookupPrefetcher implements AutoCloseable {
     this.maxCacheBytes = maxCacheBytes;
   }
 
-  /** Called once {@code tasks} of {@code stage} have given row ids to the rows at {@code location}. */
+  /**
+   * Called once {@code tasks} of {@code stage} have given row ids to the rows at {@code location}.
+   */
   synchronized void recordScan(StagePlan stage, String location, TaskRange tasks) {
     for (StagePlan later : plan.stages()) {
       if (later.id() > stage.id() && later.taskCount() == stage.taskCount()) {
@@ -79,7 +91,7 @@ final class LookupPrefetcher implements AutoCloseable {
       addAncestors(stage);
       if (!isRunning && !prefetches.isEmpty()) {
         isRunning = true;
-        Thread.ofPlatform().name("lookup-prefetch").daemon().start(this::runPrefetches);
+        executor.execute(this::runPrefetches);
       }
     }
   }
@@ -120,19 +132,20 @@ final class LookupPrefetcher implements AutoCloseable {
   }
 
   private void runPrefetch(Prefetch prefetch, ByteBuffer buffer) {
-    var _ = Cancellation.runWithCheck(
-        () -> checkNeeded(prefetch),
-        () -> {
-          awaitIdleWorker(prefetch);
-          FileScans.visitRanges(
-              cache::readAndKeepRange,
-              prefetch.lookup(),
-              splitOpener.apply(prefetch.lookup()),
-              prefetch.lookupStage().taskCount(),
-              prefetch.tasks(),
-              (file, range) -> fillRange(prefetch, file, range, buffer));
-          return true;
-        });
+    var _ =
+        Cancellation.runWithCheck(
+            () -> checkNeeded(prefetch),
+            () -> {
+              awaitIdleWorker(prefetch);
+              FileScans.visitRanges(
+                  cache::readAndKeepRange,
+                  prefetch.lookup(),
+                  splitOpener.apply(prefetch.lookup()),
+                  prefetch.lookupStage().taskCount(),
+                  prefetch.tasks(),
+                  (file, range) -> fillRange(prefetch, file, range, buffer));
+              return true;
+            });
   }
 
   private void fillRange(Prefetch prefetch, InputFile file, FileRange range, ByteBuffer buffer) {
@@ -154,7 +167,8 @@ final class LookupPrefetcher implements AutoCloseable {
 
   private void checkNeeded(Prefetch prefetch) {
     if (isObsolete(prefetch)) {
-      throw new LinealException(ErrorCode.CANCELLED, "The lookup has started, the job has ended, or the cache is full");
+      throw new LinealException(
+          ErrorCode.CANCELLED, "The lookup has started, the job has ended, or the cache is full");
     }
   }
 

@@ -1,15 +1,15 @@
 package io.lineal.worker;
 
-import io.lineal.core.plan.StagePlan;
-import io.lineal.format.splits.SplitCursor;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.SplitManifest;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.format.FileScans;
 import io.lineal.format.scan.ScanMemory;
+import io.lineal.format.splits.SplitCursor;
 import io.lineal.format.splits.SplitReader;
 import io.lineal.shuffle.api.Exchange;
 import io.lineal.storage.RangeReader;
@@ -27,8 +27,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Where the scans of one job get their bytes. A remote table that a lookup reads again
- * passes through a cache on the worker's disk.
+ * Where the scans of one job get their bytes. A remote table that a lookup reads again passes
+ * through a cache on the worker's disk.
  */
 final class TableReaders implements AutoCloseable {
   private static final Duration EVICTION_INTERVAL = Duration.ofMillis(100);
@@ -39,7 +39,10 @@ final class TableReaders implements AutoCloseable {
   /** The leader treats a disk as nearly full when less than an eighth of its segments is free. */
   private static final int SEGMENT_RESERVE_DIVISOR = 4;
 
-  /** Beyond this fraction of the heap's size, prefetched bytes could evict segments from the page cache. */
+  /**
+   * Beyond this fraction of the heap's size, prefetched bytes could evict segments from the page
+   * cache.
+   */
   private static final int PREFETCH_HEAP_DIVISOR = 4;
 
   private final Store store;
@@ -59,7 +62,14 @@ final class TableReaders implements AutoCloseable {
     store = resources.store();
     splitReader = new SplitReader(store, splitDirectoryUri);
     cache = new InputCache(store, new DataDisk(resources.exchange()), System::nanoTime);
-    prefetcher = new LookupPrefetcher(plan, cache, this::openSplits, resources.cpuClock()::hasRunningBatch, Runtime.getRuntime().maxMemory() / PREFETCH_HEAP_DIVISOR);
+    prefetcher =
+        new LookupPrefetcher(
+            plan,
+            cache,
+            this::openSplits,
+            resources.cpuClock()::hasRunningBatch,
+            Runtime.getRuntime().maxMemory() / PREFETCH_HEAP_DIVISOR,
+            task -> Thread.ofPlatform().name("lookup-prefetch").daemon().start(task));
     firstReader = cache::readAndKeepRange;
     lookupReader = cache::readRange;
     plan.stages().forEach(stage -> addCachedLocations(stage.root()));
@@ -95,7 +105,9 @@ final class TableReaders implements AutoCloseable {
     if (!cachedLocations.contains(scan.location())) {
       return store;
     }
-    return isFirstScan(scan) && rereadLocations.contains(scan.location()) ? firstReader : lookupReader;
+    return isFirstScan(scan) && rereadLocations.contains(scan.location())
+        ? firstReader
+        : lookupReader;
   }
 
   private static boolean isFirstScan(TableScan scan) {
@@ -110,7 +122,9 @@ final class TableReaders implements AutoCloseable {
   }
 
   private void addCachedLocations(PlanNode node) {
-    if (node instanceof PlanNode.Scan(TableScan scan, var _) && scan.isLookup() && !scan.location().startsWith(Uris.FILE_PREFIX)) {
+    if (node instanceof PlanNode.Scan(TableScan scan, var _)
+        && scan.isLookup()
+        && !scan.location().startsWith(Uris.FILE_PREFIX)) {
       cachedLocations.add(scan.location());
       if (!Collections.disjoint(scan.columns(), Objects.requireNonNull(scan.pairedColumns()))) {
         rereadLocations.add(scan.location());

@@ -1,6 +1,5 @@
 package io.lineal.coordinator.leader;
 
-import io.lineal.storage.ObjectPlacement;
 import com.google.common.cache.CacheBuilder;
 import io.lineal.client.JobState;
 import io.lineal.coordinator.common.StateLayout;
@@ -15,6 +14,7 @@ import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.EndedJob;
 import io.lineal.scheduler.api.Event;
 import io.lineal.storage.MountedStore;
+import io.lineal.storage.ObjectPlacement;
 import io.lineal.storage.Store;
 import io.lineal.storage.Volumes;
 import io.lineal.table.JobCleaner;
@@ -76,7 +76,8 @@ final class CleanupTasks {
   void deleteJobFiles(EndedJob job, boolean deleteResult, boolean areEarlierLeadersDead) {
     String jobId = job.status().jobId();
     boolean isOwnJob = submittedJobIds.contains(jobId);
-    List<String> directoryUris = new ArrayList<>(JobLayout.listCheckpointDirectories(job.rootUri(), jobId));
+    List<String> directoryUris =
+        new ArrayList<>(JobLayout.listCheckpointDirectories(job.rootUri(), jobId));
     if (isOwnJob) {
       directoryUris.retainAll(List.copyOf(ObjectPlacement.selectDirectories(store, directoryUris)));
     } else {

@@ -1,6 +1,5 @@
 package io.lineal.coordinator.leader;
 
-import io.lineal.table.manifest.ManifestPrefetcher;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.JobStatus;
 import io.lineal.coordinator.common.Futures;
@@ -16,6 +15,7 @@ import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.log.FencedLog;
 import io.lineal.storage.log.ReservedRecord;
 import io.lineal.table.iceberg.VendedCredentials;
+import io.lineal.table.manifest.ManifestPrefetcher;
 import io.lineal.transaction.JobIdentity;
 import java.time.Duration;
 import java.util.HashMap;
@@ -101,12 +101,17 @@ public final class Leader implements AutoCloseable {
             () -> runQuery((state, _) -> streamRunningJobIds(state).collect(Collectors.toSet())),
             this::checkLeadership);
     ExecutorService prefetchExecutor = term.createExecutor("manifest-prefetch", 16);
-    ManifestPrefetcher manifestPrefetcher = new ManifestPrefetcher(context.store(), task -> term.executeTask(prefetchExecutor, task), Runtime.getRuntime().maxMemory() / 64);
+    ManifestPrefetcher manifestPrefetcher =
+        new ManifestPrefetcher(
+            context.store(),
+            task -> term.executeTask(prefetchExecutor, task),
+            Runtime.getRuntime().maxMemory() / 64);
     this.connections = new WorkerConnections(events::postEvent, manifestPrefetcher);
     this.context = context;
     // Shared, so that stopping a job whose volume has timed out does not wait again.
     CommitTimeouts timeouts = new CommitTimeouts();
-    this.transactionTasks = new TransactionTasks(context, this::isOwnerAlive, timeouts, manifestPrefetcher);
+    this.transactionTasks =
+        new TransactionTasks(context, this::isOwnerAlive, timeouts, manifestPrefetcher);
     this.commitExecutor =
         new CommitExecutor(
             term, events, context, transactionTasks, timeouts, this::checkLeadership);

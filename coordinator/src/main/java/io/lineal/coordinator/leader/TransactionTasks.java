@@ -1,6 +1,5 @@
 package io.lineal.coordinator.leader;
 
-import io.lineal.table.manifest.ManifestPrefetcher;
 import com.google.common.base.Suppliers;
 import io.lineal.coordinator.history.JobIdentities;
 import io.lineal.core.Digests;
@@ -20,6 +19,7 @@ import io.lineal.table.commit.BatchManifests;
 import io.lineal.table.commit.IcebergCatalog;
 import io.lineal.table.commit.InputLists;
 import io.lineal.table.commit.LegacyIntents;
+import io.lineal.table.manifest.ManifestPrefetcher;
 import io.lineal.transaction.JobIdentity;
 import io.lineal.transaction.StepResult;
 import io.lineal.transaction.TransactionContext;
@@ -44,7 +44,10 @@ final class TransactionTasks {
   private final Map<String, OpenTransaction> transactionsByJobId = new ConcurrentHashMap<>();
 
   TransactionTasks(
-      LeaderContext context, Predicate<JobIdentity> isOwnerAlive, CommitTimeouts timeouts, ManifestPrefetcher manifestPrefetcher) {
+      LeaderContext context,
+      Predicate<JobIdentity> isOwnerAlive,
+      CommitTimeouts timeouts,
+      ManifestPrefetcher manifestPrefetcher) {
     this.manifestPrefetcher = manifestPrefetcher;
     this.context = context;
     this.isOwnerAlive = isOwnerAlive;
@@ -137,7 +140,8 @@ final class TransactionTasks {
         command.updates().stream()
             .map(
                 update ->
-                    BatchManifests.concatenateManifests(getJobStore(job), job.jobId(), update, manifestPrefetcher))
+                    BatchManifests.concatenateManifests(
+                        getJobStore(job), job.jobId(), update, manifestPrefetcher))
             .toList(),
         scans,
         command.earlierCommits());

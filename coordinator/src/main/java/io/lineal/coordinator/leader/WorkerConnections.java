@@ -1,11 +1,11 @@
 package io.lineal.coordinator.leader;
 
-import io.lineal.table.manifest.ManifestPrefetcher;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.protocol.MessageChannel;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;
+import io.lineal.table.manifest.ManifestPrefetcher;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Objects;

@@ -1,6 +1,5 @@
 package io.lineal.format.scan;
 
-import java.util.function.Consumer;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.storage.RangeReader;
@@ -8,6 +7,7 @@ import io.lineal.storage.StoreErrors;
 import io.lineal.storage.StoreWaits;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +81,10 @@ public final class PinnedFile implements AutoCloseable {
     if (requestVisitor == null) {
       requests.addRequests(plans, expectedShare);
     } else {
-      plans.stream().filter(plan -> plan.progress() <= expectedShare).map(PlannedRequest::range).forEach(requestVisitor);
+      plans.stream()
+          .filter(plan -> plan.progress() <= expectedShare)
+          .map(PlannedRequest::range)
+          .forEach(requestVisitor);
     }
   }
 

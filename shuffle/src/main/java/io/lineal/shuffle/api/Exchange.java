@@ -1,6 +1,5 @@
 package io.lineal.shuffle.api;
 
-import io.lineal.storage.ObjectPlacement;
 import io.lineal.core.DiskSpace;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.message.BatchId;
@@ -24,6 +23,7 @@ import io.lineal.shuffle.transport.store.Checkpoints;
 import io.lineal.shuffle.transport.store.LocalSegment;
 import io.lineal.shuffle.transport.store.LocalSegments;
 import io.lineal.shuffle.transport.store.MemoryCopies;
+import io.lineal.storage.ObjectPlacement;
 import io.lineal.storage.Store;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -96,7 +96,8 @@ public final class Exchange implements AutoCloseable {
         job,
         new ReadEnvironment(
             self, segments, client, pool, config.fetchBudget(), transferCost, reporter::accept),
-        new Checkpoints(store, ObjectPlacement.selectDirectories(store, job.checkpointDirectories())),
+        new Checkpoints(
+            store, ObjectPlacement.selectDirectories(store, job.checkpointDirectories())),
         reporter);
   }
 

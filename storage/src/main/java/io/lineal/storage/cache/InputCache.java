@@ -66,7 +66,12 @@ public final class InputCache implements AutoCloseable {
    * Adds the first missing bytes of an object between two offsets, with at most one request of at
    * most {@code buffer}'s capacity. Returns the offset at which to continue.
    */
-  public long fillRange(String uri, @Nullable String expectedVersion, long startOffset, long endOffset, ByteBuffer buffer) {
+  public long fillRange(
+      String uri,
+      @Nullable String expectedVersion,
+      long startOffset,
+      long endOffset,
+      ByteBuffer buffer) {
     ObjectKey key = new ObjectKey(uri, expectedVersion);
     CachedRange cached = index.findRange(key, startOffset);
     if (cached != null) {

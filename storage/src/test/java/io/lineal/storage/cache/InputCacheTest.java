@@ -95,6 +95,35 @@ class InputCacheTest {
   }
 
   @Test
+  void fillingRequestsEachMissingByteOnce() {
+    assertRange(cache::readAndKeepRange, "a", 1000, 500);
+    assertRange(cache::readAndKeepRange, "a", 700_000, 900_000);
+    ByteBuffer buffer = ByteBuffer.allocate(300_000);
+
+    for (long offset = 0; offset < OBJECT_BYTES; ) {
+      offset = cache.fillRange("a", "v1", offset, OBJECT_BYTES, buffer);
+    }
+
+    assertThat(storeBytes).hasValue(OBJECT_BYTES);
+    readRandomRanges(cache::readRange, 2);
+    assertThat(storeBytes).hasValue(OBJECT_BYTES);
+  }
+
+  @Test
+  void hasNoRoomBeyondItsLimitOrOnASmallOrSlowDisk() {
+    assertRange(cache::readAndKeepRange, "a", 0, 1000);
+    assertThat(cache.hasRoom(500, 1500)).isTrue();
+    assertThat(cache.hasRoom(501, 1500)).isFalse();
+    diskCapacityBytes = 1499;
+    assertThat(cache.hasRoom(500, 1500)).isFalse();
+
+    diskCapacityBytes = Long.MAX_VALUE;
+    writeNanosPerRange = 1_000_000_000;
+    assertRange(cache::readAndKeepRange, "a", 1000, 1000);
+    assertThat(cache.hasRoom(500, Long.MAX_VALUE)).isFalse();
+  }
+
+  @Test
   void otherObjectsAndVersionsAreMisses() {
     scanObject(cache::readAndKeepRange, "a");
     new Random(2).nextBytes(content);

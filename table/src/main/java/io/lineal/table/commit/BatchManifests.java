@@ -1,6 +1,5 @@
 package io.lineal.table.commit;
 
-import io.lineal.table.manifest.ManifestPrefetcher;
 import io.lineal.core.Digests;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.DataFile;
@@ -15,6 +14,7 @@ import io.lineal.core.type.Field;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
 import io.lineal.table.manifest.ManifestEncoder;
+import io.lineal.table.manifest.ManifestPrefetcher;
 import io.lineal.table.manifest.OutputManifests;
 import java.util.HexFormat;
 import java.util.List;
@@ -64,7 +64,8 @@ public final class BatchManifests {
    *
    * @throws LinealException COMMIT_CONFLICT if a batch's manifest is missing or damaged
    */
-  public static TableUpdate concatenateManifests(Store store, String jobId, TableUpdate update, ManifestPrefetcher prefetcher) {
+  public static TableUpdate concatenateManifests(
+      Store store, String jobId, TableUpdate update, ManifestPrefetcher prefetcher) {
     if (!(update instanceof TableUpdate.DataChange change)
         || change.files().manifests().isEmpty()) {
       return update;
@@ -78,7 +79,8 @@ public final class BatchManifests {
                     store,
                     change.files().manifests(),
                     PartitionSpecs.getWriteSpec(target),
-                    JobLayout.getMetadataDirectory(target, jobId), prefetcher::takeContent));
+                    JobLayout.getMetadataDirectory(target, jobId),
+                    prefetcher::takeContent));
     return new TableUpdate.DataChange(
         target,
         OutputFiles.createForTable(manifests, change.files().removedFileKeys()),

@@ -31,7 +31,9 @@ public final class ManifestPrefetcher {
     this.maxBytes = maxBytes;
   }
 
-  /** Skips a manifest in a file system, which is read quickly and only through its mount's guard. */
+  /**
+   * Skips a manifest in a file system, which is read quickly and only through its mount's guard.
+   */
   public void prefetchManifest(OutputManifest manifest) {
     if (!manifest.uri().startsWith(Uris.FILE_PREFIX) && manifest.length() <= maxBytes) {
       executor.execute(() -> readManifest(manifest));

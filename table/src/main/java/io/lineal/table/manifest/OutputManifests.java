@@ -1,6 +1,5 @@
 package io.lineal.table.manifest;
 
-import java.util.Objects;
 import io.lineal.core.table.OutputManifest;
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -44,14 +44,19 @@ public final class OutputManifests {
    * @throws ObjectChangedException if a manifest is missing or damaged
    */
   public static List<OutputManifest> concatenateManifests(
-      Store store, List<OutputManifest> manifests, PartitionSpec spec, String directoryUri, Function<OutputManifest, byte @Nullable []> prefetched) {
+      Store store,
+      List<OutputManifest> manifests,
+      PartitionSpec spec,
+      String directoryUri,
+      Function<OutputManifest, byte @Nullable []> prefetched) {
     return rewriteGroups(store, groupBySize(manifests), spec, directoryUri, prefetched);
   }
 
   /** Copies the manifests whose header has another id or other field ids than {@code spec}. */
   public static List<OutputManifest> applySpec(
       Store store, List<OutputManifest> manifests, PartitionSpec spec, String directoryUri) {
-    return rewriteGroups(store, manifests.stream().map(List::of).toList(), spec, directoryUri, _ -> null);
+    return rewriteGroups(
+        store, manifests.stream().map(List::of).toList(), spec, directoryUri, _ -> null);
   }
 
   /**
@@ -78,7 +83,11 @@ public final class OutputManifests {
   }
 
   private static List<OutputManifest> rewriteGroups(
-      Store store, List<List<OutputManifest>> groups, PartitionSpec spec, String directoryUri, Function<OutputManifest, byte @Nullable []> prefetched) {
+      Store store,
+      List<List<OutputManifest>> groups,
+      PartitionSpec spec,
+      String directoryUri,
+      Function<OutputManifest, byte @Nullable []> prefetched) {
     int specChecksum = ManifestEncoder.computeSpecChecksum(spec);
     Function<List<OutputManifest>, OutputManifest> rewrite =
         parts ->
@@ -93,11 +102,17 @@ public final class OutputManifests {
         .toList();
   }
 
-  private static List<byte[]> readContents(Store store, List<OutputManifest> manifests, Function<OutputManifest, byte @Nullable []> prefetched) {
+  private static List<byte[]> readContents(
+      Store store,
+      List<OutputManifest> manifests,
+      Function<OutputManifest, byte @Nullable []> prefetched) {
     return manifests.stream()
         .gather(
             Gatherers.mapConcurrent(
-                CONCURRENT_PART_COUNT, manifest -> Objects.requireNonNullElseGet(prefetched.apply(manifest), () -> readContent(store, manifest))))
+                CONCURRENT_PART_COUNT,
+                manifest ->
+                    Objects.requireNonNullElseGet(
+                        prefetched.apply(manifest), () -> readContent(store, manifest))))
         .toList();
   }
 

@@ -1,0 +1,1 @@
+# Prefetching for the lookup and the commit

@@ -1,0 +1,186 @@
+package io.lineal.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.plan.Determinism;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.Settings;
+import io.lineal.core.plan.StageInput;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.plan.StagePlan;
+import io.lineal.core.table.FileFormat;
+import io.lineal.core.table.InputFile;
+import io.lineal.core.table.TableScan;
+import io.lineal.core.task.TaskRange;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import io.lineal.format.splits.SplitCursor;
+import io.lineal.storage.RangeReader;
+import io.lineal.storage.cache.InputCache;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each of the four tasks has one file, which is so small that it is fetched without parsing. */
+@Timeout(60)
+class LookupPrefetcherTest {
+  private static final int TASK_COUNT = 4;
+  private static final int FILE_BYTES = 1 << 20;
+  private static final String LOCATION = "s3://bucket/t";
+  private static final TableScan TABLE =
+      new TableScan(
+          "t",
+          LOCATION,
+          null,
+          FileFormat.PARQUET,
+          Map.of(),
+          List.of(new Field("id", DataType.BIGINT), new Field("url", DataType.STRING)),
+          Map.of(),
+          IntStream.range(0, TASK_COUNT)
+              .mapToObj(index -> new InputFile(LOCATION + "/" + index, FILE_BYTES, null, Map.of()))
+              .toList(),
+          List.of(0),
+          null);
+  private static final StagePlan SCAN = createStage(1, TABLE.withRowIds(List.of(0), List.of()));
+  private static final StagePlan MIDDLE = createStage(2, TABLE);
+  private static final StagePlan LOOKUP = createStage(3, TABLE.withRowIds(List.of(1), List.of(0)));
+
+  @TempDir Path directory;
+  private final List<String> requestedFiles = new ArrayList<>();
+  private Runnable requestListener = () -> {};
+  private BooleanSupplier isWorkerBusy = () -> false;
+  private InputCache cache;
+
+  @Test
+  void fetchesTheScannedTasksOnceTheScanStageHasFinished() {
+    LookupPrefetcher prefetcher = scanTasks(Long.MAX_VALUE);
+    assertThat(requestedFiles).isEmpty();
+
+    prefetcher.recordBatch(MIDDLE);
+
+    cache.readRange(LOCATION + "/2", null, 0, ByteBuffer.allocate(FILE_BYTES));
+    assertThat(requestedFiles).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void requestsNothingWhileTheWorkerHasABatch() {
+    AtomicInteger busyCheckCount = new AtomicInteger(3);
+    isWorkerBusy = () -> busyCheckCount.getAndUpdate(count -> Math.max(count - 1, 0)) > 0;
+    List<Integer> remainingCounts = new ArrayList<>();
+    requestListener = () -> remainingCounts.add(busyCheckCount.getAndSet(3));
+
+    scanTasks(Long.MAX_VALUE).recordBatch(MIDDLE);
+
+    assertThat(remainingCounts).containsExactly(0, 0, 0);
+  }
+
+  @Test
+  void stopsWhenTheLookupStarts() {
+    LookupPrefetcher prefetcher = scanTasks(Long.MAX_VALUE);
+    requestListener = () -> prefetcher.recordBatch(LOOKUP);
+
+    prefetcher.recordBatch(MIDDLE);
+
+    assertThat(requestedFiles).containsExactly("1");
+  }
+
+  @Test
+  void stopsWaitingWhenTheJobEnds() {
+    LookupPrefetcher prefetcher = scanTasks(Long.MAX_VALUE);
+    isWorkerBusy =
+        () -> {
+          prefetcher.close();
+          return true;
+        };
+
+    prefetcher.recordBatch(MIDDLE);
+
+    assertThat(requestedFiles).isEmpty();
+  }
+
+  @Test
+  void addsNothingBeyondItsLimit() {
+    LookupPrefetcher prefetcher = scanTasks(5 * FILE_BYTES);
+    cache.readAndKeepRange("s3://bucket/t/first", null, 0, ByteBuffer.allocate(3 * FILE_BYTES));
+
+    prefetcher.recordBatch(MIDDLE);
+
+    assertThat(requestedFiles).containsExactly("first", "1");
+  }
+
+  @Test
+  void failedRequestSkipsOnlyItsBatch() {
+    requestListener =
+        () -> {
+          if (requestedFiles.size() == 1) {
+            throw new IllegalStateException("Simulated outage");
+          }
+        };
+
+    scanTasks(Long.MAX_VALUE).recordBatch(MIDDLE);
+
+    assertThat(requestedFiles).containsExactly("1", "3");
+  }
+
+  /** Returns a prefetcher that runs on the calling thread, after two batches of the first scan. */
+  private LookupPrefetcher scanTasks(long maxCacheBytes) {
+    RangeReader store =
+        (uri, _, _, target) -> {
+          requestedFiles.add(uri.substring(LOCATION.length() + 1));
+          requestListener.run();
+          target.position(target.limit());
+        };
+    InputCache.Disk disk =
+        new InputCache.Disk() {
+          @Override
+          public Path allocatePath() {
+            return directory.resolve(UUID.randomUUID().toString());
+          }
+
+          @Override
+          public long getSpareBytes() {
+            return Long.MAX_VALUE;
+          }
+        };
+    cache = new InputCache(store, disk, () -> 0);
+    LookupPrefetcher prefetcher =
+        new LookupPrefetcher(
+            new JobPlan("", List.of(SCAN, MIDDLE, LOOKUP), Settings.DEFAULT, 0, List.of()),
+            cache,
+            scan -> SplitCursor.openList(scan.getFileList()),
+            () -> isWorkerBusy.getAsBoolean(),
+            maxCacheBytes,
+            Runnable::run);
+    for (TaskRange tasks : List.of(new TaskRange(1, 3), new TaskRange(3, 4))) {
+      prefetcher.recordBatch(SCAN);
+      prefetcher.recordScan(SCAN, LOCATION, tasks);
+    }
+    return prefetcher;
+  }
+
+  private static StagePlan createStage(int id, TableScan scan) {
+    return new StagePlan(
+        id,
+        "",
+        new PlanNode.Scan(scan, List.of()),
+        TASK_COUNT,
+        id == 1 ? List.of() : List.of(new StageInput(id - 1, false, false)),
+        new StageOutput.Result(List.of()),
+        0,
+        Determinism.DETERMINISTIC,
+        Determinism.DETERMINISTIC,
+        List.of(),
+        List.of(),
+        0);
+  }
+}
