@@ -132,7 +132,7 @@ class IdleClusterTest {
         uri -> {
           if (uri.endsWith("/coordinators-v1") && hasHeartbeats.get()) {
             heartbeats.drainPermits();
-            Uninterruptibles.tryAcquireUninterruptibly(heartbeats, Duration.ofSeconds(10));
+            var _ = Uninterruptibles.tryAcquireUninterruptibly(heartbeats, Duration.ofSeconds(10));
             pollCount.incrementAndGet();
           }
         });
