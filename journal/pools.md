@@ -43,6 +43,7 @@ The ideal for 80% is 1.25. Planning, compilation and the clients run outside the
 The 50 clients pay for it: their p50 rises from 3 s alone to about 7 s.
 
 With three workers of one slot, three runs gave 3.06, 7.69 and 0.90 by default, and 1.67, 5.38 and 0.89 with the minimum share. The machine's load rose to 230 meanwhile, and the job alone took 10 to 45 s, so they resolve nothing.
+A repetition at a load of 50 to 90 gave 1.77, 1.52 and 1.85 by default, and 1.07, 1.12 and 1.75 with the minimum share; the job alone fell from 16.6 to 11.6 s meanwhile.
 
 A lone job takes the same path as before: it is one group, and no other competes. On alternating warm clusters from before pools and after the diagnosis changes, the main job's
 last five runs used 28.2, 30.8, 28.6, 28.0 and 28.0 CPU s in its tasks before, and 30.6, 29.4, 28.7, 26.9 and 28.3 after. Wall times varied from 13 to 25 s with the machine's load, and resolve nothing.

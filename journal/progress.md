@@ -18,7 +18,7 @@ Errors are the largest from a third of the job on, relative to its time. The inp
 - The previous run of the same script would predict a nightly job better, but says nothing about a first run, or a changed plan. It was not built.
 
 In `benchmarks/run pools`, five warm runs of the main job alone had errors of 7% to 17%. The first job of a process without the start-up cache had 74%: its early stages are slow only because they are not compiled yet.
-Three one-slot workers gave 13% to 27% warm, on a more heavily loaded machine.
+Three one-slot workers gave 9% to 27% warm, on a more heavily loaded machine. Beside 50 clients without a minimum share, the errors were 19% to 46%.
 
 ## Error positions
 
