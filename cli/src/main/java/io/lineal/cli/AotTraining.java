@@ -36,6 +36,13 @@ public final class AotTraining {
         AND NOT EXISTS (SELECT 1 FROM hot_visitors h WHERE h.visitor_id = c.visitor_id)
       GROUP BY 1, 2, 3 ORDER BY net DESC LIMIT 10""";
 
+  /** Most other engines write Snappy. */
+  private static final String SNAPPY_SCRIPT =
+      """
+      CREATE TABLE snappy_clicks TBLPROPERTIES ('write.parquet.compression-codec' = 'snappy') AS SELECT * FROM clicks;
+      COMMIT;
+      INSERT OVERWRITE valid_clicks SELECT * FROM snappy_clicks WHERE is_valid""";
+
   private AotTraining() {}
 
   /** The training run of the client's cache. */
@@ -76,6 +83,7 @@ public final class AotTraining {
             report);
       }
       runCommand(options, "query", REPORT_QUERY);
+      runCommand(options, "run", Files.writeString(data.resolve("snappy.sql"), SNAPPY_SCRIPT).toString());
       List<String> clientCommand = new ArrayList<>(List.of(arguments));
       clientCommand.addAll(List.of(Client.class.getName(), job, report));
       clientCommand.addAll(options);

@@ -9,14 +9,16 @@ LEFT JOIN (SELECT visitor_id, COUNT(*) AS order_count, SUM(revenue) AS revenue,
                   MIN(order_ts) AS first_order_ts, MAX(order_ts) AS last_order_ts
            FROM orders WHERE status <> 'cancelled' GROUP BY visitor_id) o ON c.visitor_id = o.visitor_id;
 
--- The first row of each key, after a join with a residual condition.
-INSERT OVERWRITE next_visits
-SELECT order_id, click_id, click_ts, revenue FROM (
-  SELECT o.order_id, c.click_id, c.click_ts, o.revenue,
-         ROW_NUMBER() OVER (PARTITION BY o.order_id ORDER BY c.click_ts, c.click_id) AS position
-  FROM orders o JOIN clicks c
-  ON o.visitor_id = c.visitor_id AND c.click_ts > o.order_ts AND c.click_ts < o.order_ts + INTERVAL '10' DAY)
-WHERE position = 1;
+-- An as-of join, whose matches return to the rows of a shared view.
+INSERT OVERWRITE return_visits
+WITH visits AS (SELECT DISTINCT * EXCEPT (user_agent, is_valid) FROM clicks WHERE is_valid),
+next_visits AS (
+  SELECT v.visitor_id, v.click_id, o.order_id, o.revenue,
+         ROW_NUMBER() OVER (PARTITION BY o.order_id ORDER BY v.click_ts, v.click_id) AS position
+  FROM orders o JOIN visits v
+  ON o.visitor_id = v.visitor_id AND v.click_ts > o.order_ts AND v.click_ts < o.order_ts + INTERVAL '10' DAY)
+SELECT v.*, n.order_id, n.revenue
+FROM visits v LEFT JOIN next_visits n ON v.visitor_id = n.visitor_id AND v.click_id = n.click_id AND n.position = 1;
 
 -- A random stage with a broadcast join and two consumers, and composite keys.
 CREATE TEMPORARY VIEW assignments AS
