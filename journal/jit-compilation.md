@@ -147,3 +147,25 @@ All settings above were tuned on one to four cores. The main job on 26 million r
 
 The stage that finds exceptions showed the cause best: 17 to 25 CPU s against 13. Its loops are short and shared by all threads, which increment the same profile counters until C2 replaces the code.
 The launcher sets the last row from 8 cores per worker. The JDK's defaults were as good there, but they also apply to the coordinator, and delayed the first stage by 0.15 s.
+
+## What a fresh worker still pays
+
+One worker of 4 cores, 6.5 million realistic clicks, on a loaded machine. Profile samples in CPU s, scaled so that native zstd takes 8 s; one or two runs each.
+
+| Variant | C1 | C2 | Interpreter | C1 code | Page faults | Sum |
+| --- | --- | --- | --- | --- | --- | --- |
+| The first job | 1.4 | 3.5 | 2.4 | 5.2 | 0.9 | 13.3 |
+| The fourth job | 0.9 with C2 | | 0.6 | 2.1 | 0 | 3.7 |
+| **Training with an as-of join in an exception stage, and with Snappy** | 1.7, 1.3 | 3.3, 3.1 | 2.7, 2.1 | 4.9, 4.9 | 0.9, 1.0 | 13.5, 12.3 |
+| `-XX:+SkipTier2IfPossible` | 1.2 | 4.6 | 4.2 | 3.4 | 1.0 | 14.5 |
+| Tier 2 notifications at 2^13 calls and 2^17 iterations | 1.6 | 5.3 | 2.5 | 3.7 | 0.5 | 13.5 |
+| Six compiler threads | 1.5 | 3.5 | 1.8 | 4.8 | 0.4 | 11.9 |
+| The 133 methods with hot loops, taken from a run of the job itself, compiled early and without on-stack copies | 2.2, 1.6 | 2.9, 2.5 | 2.8, 2.4 | 4.4, 3.6 | 1.0, 0.7 | 13.3, 10.7 |
+
+The wider training lowered the methods that are profiled again at tier 3 from 433 to 332, but its gain in time is within the noise.
+The last row is the most that a list of hot methods could gain: about 1 s of 34, which does not pay for a generated list.
+
+**Compiling while the worker waits for its first batch failed.** `-XX:+AOTCompileEagerly` looked like a gain on a new cluster, but only because the workers had compiled before the submit.
+In `lineal run`, with a thread that initializes the engine's classes at the start, the job took 72 to 94 CPU s against 35 to 38: the JVMs compile everything that the training has compiled.
+
+So each JVM pays about 9 CPU s in its first job, whatever the options, and four workers pay it four times.

@@ -47,7 +47,7 @@ record FrequentKeyPlanner(StageContext context) {
     // A sample has few rows, so an explicit scan.tasks would only add empty tasks.
     TaskCount taskCount = TaskCount.createForScan(0);
     taskCount.markBroadcast();
-    taskCount.raiseEstimate(context.sizing().countForInput(byteCount));
+    taskCount.raiseEstimate(context.sizing().countForSample(byteCount));
     ColumnReference draw = context.registry().createColumn("", DataType.BIGINT, List.of());
     List<ColumnReference> drawnColumns = Lists.append(columns, draw);
     PlanNode drawKey =

@@ -155,7 +155,7 @@ final class StageGraph {
     addSortCost(producer, size);
     taskCount.raiseEstimate(sizing.countForInput(byteCount));
     if (!(producer.root() instanceof PlanNode.Aggregate
-        || producer.root() instanceof PlanNode.TopN)) {
+        || (producer.root() instanceof PlanNode.TopN top && top.partitionColumns().isEmpty()))) {
       // If filters and joins keep far more rows than estimated, the consumer still runs in
       // parallel.
       taskCount.raiseEstimate(

@@ -21,6 +21,7 @@ record TaskSizing(int slotCount) {
   private static final double MIN_BYTES_PER_TASK = 1 << 20;
   private static final double MIN_PYTHON_BYTES_PER_TASK = 32 << 10;
   private static final double MAX_INPUT_BYTES_PER_TASK = 16 << 20;
+  private static final double MAX_SAMPLED_BYTES_PER_TASK = 128 << 20;
 
   /** A hash table of this size stays in the CPU cache. */
   private static final double STATE_BYTES_PER_TASK = 2 << 20;
@@ -29,6 +30,16 @@ record TaskSizing(int slotCount) {
   int countForInput(double byteCount) {
     return Math.max(
         countForParallelism(byteCount), limitCount(byteCount / MAX_INPUT_BYTES_PER_TASK));
+  }
+
+  /**
+   * Returns the task count for a sample of the keys in files of {@code byteCount}. The round trips to
+   * the store outweigh its work, and every later stage waits for it, so it runs in one wave.
+   */
+  int countForSample(double byteCount) {
+    return Math.max(
+        Math.min(slotCount, countForParallelism(byteCount)),
+        limitCount(byteCount / MAX_SAMPLED_BYTES_PER_TASK));
   }
 
   /** Returns the task count that keeps all slots busy, if there is enough work for them. */
