@@ -1,5 +1,6 @@
 package io.lineal.planner;
 
+import java.util.stream.Stream;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
@@ -124,6 +125,7 @@ public final class Planner {
               List<QueryOutput> outputs = analyzer.createOutputs();
               LayoutCheck.checkOutputs(outputs);
               TextOrderCheck.checkOutputs(outputs);
+              prefetchStatistics(outputs);
               List<QueryOutput> optimized =
                   new Optimizer(registry, factory.withScript(outputs), settings)
                       .optimizeOutputs(
@@ -177,6 +179,18 @@ public final class Planner {
               analyzer.getSession(),
               analyzer.describeCacheUsage());
         });
+  }
+
+  /** A single table has no other to overlap with, and its plan may need no statistics. */
+  private static void prefetchStatistics(List<QueryOutput> outputs) {
+    List<Catalog.Table> tables =
+        Plans.listAllNodes(Lists.map(outputs, QueryOutput::plan)).stream()
+            .flatMap(node -> node instanceof LogicalNode.Scan scan ? Stream.of(scan.table()) : Stream.empty())
+            .distinct()
+            .toList();
+    if (tables.size() > 1) {
+      tables.forEach(Catalog.Table::prefetchStatistics);
+    }
   }
 
   private static ExpressionFactory createFactory(

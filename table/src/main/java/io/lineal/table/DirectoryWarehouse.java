@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import java.util.Optional;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
@@ -22,6 +23,9 @@ final class DirectoryWarehouse implements Warehouse {
 
   /** The directories of the names resolved so far and of their namespaces, existing or not. */
   private final Set<String> resolvedUris = new TreeSet<>();
+
+  /** An instance serves one planning or one check, so it lists each directory once. */
+  private final SharedLoads<List<String>> listings = new SharedLoads<>();
 
   DirectoryWarehouse(Store store, String rootUri) {
     this.store = store;
@@ -152,9 +156,25 @@ final class DirectoryWarehouse implements Warehouse {
         uris.size() > 1 ? exactUri : uris.getFirst(), parts.subList(partCount, parts.size()));
   }
 
+  /** Returns the directory with exactly this name, if there is one. Any thread may call this. */
+  Optional<String> findExistingTable(String name) {
+    String uri = rootUri;
+    for (String part : name.split("\\.", -1)) {
+      List<String> childUris = listChildren(uri);
+      uri = Uris.resolveUri(uri, part);
+      if (!childUris.contains(uri)) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(uri);
+  }
+
+  private List<String> listChildren(String directoryUri) {
+    return listings.loadOnce(directoryUri, () -> store.listDirectory(directoryUri).directoryUris());
+  }
+
   Stream<String> findChildren(String directoryUri, String name) {
-    return Stream.concat(
-            store.listDirectory(directoryUri).directoryUris().stream(), resolvedUris.stream())
+    return Stream.concat(listChildren(directoryUri).stream(), resolvedUris.stream())
         .filter(uri -> Uris.getFileName(uri).equalsIgnoreCase(name))
         .filter(uri -> uri.equals(Uris.resolveUri(directoryUri, Uris.getFileName(uri))))
         .distinct();

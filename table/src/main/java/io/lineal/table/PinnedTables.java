@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import java.util.function.Supplier;
 import io.lineal.core.table.TableBase;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.MarkerProperties;
@@ -71,6 +72,13 @@ final class PinnedTables {
   private final Map<String, PinnedTable> tablesByAddress = new HashMap<>();
   private final List<FirstUse> firstUses = new ArrayList<>();
 
+  private final SharedLoads<@Nullable TableMetadata> metadataLoads = new SharedLoads<>();
+
+  /** Returns the version that {@link #pinTable} will pin. Any thread may call this. */
+  @Nullable TableMetadata loadMetadata(String address, Supplier<@Nullable TableMetadata> load) {
+    return metadataLoads.loadOnce(address, load);
+  }
+
   Collection<PinnedTable> getTables() {
     return tablesByAddress.values();
   }
@@ -81,7 +89,7 @@ final class PinnedTables {
   }
 
   private PinnedTable loadTable(MetadataCatalog catalog) {
-    TableMetadata metadata = catalog.loadMetadata();
+    TableMetadata metadata = loadMetadata(catalog.getAddress(), catalog::loadMetadata);
     // A copy of a table, or one of its metadata files, has its UUID but does not follow its writes.
     if (metadata == null
         || metadata.uuid() == null

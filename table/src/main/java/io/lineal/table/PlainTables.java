@@ -15,12 +15,33 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the tables that consist of plain files. */
-record PlainTables(Store store, TableResolver resolver, Settings settings) {
+final class PlainTables {
+  private final Store store;
+  private final TableResolver resolver;
+  private final Settings settings;
+  private final SharedLoads<Catalog.@Nullable Table> tables = new SharedLoads<>();
+
+  PlainTables(Store store, TableResolver resolver, Settings settings) {
+    this.store = store;
+    this.resolver = resolver;
+    this.settings = settings;
+  }
+
   /**
    * Returns null if there is no file. {@code isDirectory} tells whether an Iceberg table could be
-   * at the path.
+   * at the path. Any thread may call this.
    */
   Catalog.@Nullable Table openTable(
+      String name,
+      TableDefinition definition,
+      boolean isDirectory,
+      @Nullable TableVersion version) {
+    return version == null
+        ? tables.loadOnce(name, () -> readTable(name, definition, isDirectory, null))
+        : readTable(name, definition, isDirectory, version);
+  }
+
+  private Catalog.@Nullable Table readTable(
       String name,
       TableDefinition definition,
       boolean isDirectory,

@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import java.util.concurrent.ConcurrentSkipListMap;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class TableResolver {
   private final Store store;
   private final Map<String, TableDefinition> definitions =
-      new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+      new ConcurrentSkipListMap<>(String.CASE_INSENSITIVE_ORDER);
   private final Map<String, TableDefinition> warehouseTables =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final Map<TableDefinition, String> generatedNames = new HashMap<>();

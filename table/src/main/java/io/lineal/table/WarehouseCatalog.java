@@ -69,6 +69,7 @@ public final class WarehouseCatalog implements Catalog {
   /** By the name in lower case. */
   private final Map<String, PinnedTable> writtenTables = new LinkedHashMap<>();
 
+  private final PlainTables plainTables;
   private final TargetLocator locator;
   private final PlannedExports exports;
 
@@ -90,11 +91,17 @@ public final class WarehouseCatalog implements Catalog {
     this.resolver = new TableResolver(store, definitions, warehouse);
     this.locator = new TargetLocator(store, resolver);
     this.settings = settings;
+    this.plainTables = new PlainTables(store, resolver, settings);
     this.exports =
         new PlannedExports(store, pinnedTables, this::checkWritable, checks.exportCheck());
     this.metastore =
         new WarehouseMetastore(
             this, resolver, exports, settings.getValue(SqlSettings.CATALOG_NAME));
+  }
+
+  /** Starts to load the tables that {@code sql} probably names. */
+  public void prefetchTables(String sql) {
+    new TablePrefetcher(store, resolver, pinnedTables, plainTables).startLoads(sql);
   }
 
   @Override
@@ -411,8 +418,7 @@ public final class WarehouseCatalog implements Catalog {
       return null;
     }
     exports.addUses(definition.getUris());
-    return new PlainTables(store, resolver, settings)
-        .openTable(name, definition, catalog != null, version);
+    return plainTables.openTable(name, definition, catalog != null, version);
   }
 
   private static Map<String, String> checkIcebergOptions(String name, TableDefinition definition) {

@@ -186,6 +186,7 @@ public final class JobPlanner {
       Consumer<PinnedVersions> versionListener)
       throws IOException {
     List<WarehouseCatalog> catalogs = new ArrayList<>(List.of(openCatalog(request, session)));
+    catalogs.getFirst().prefetchTables(request.sql());
     Function<FunctionRegistry, JobPlan> planning =
         functions -> {
           JobPlan plan =

@@ -219,6 +219,15 @@ final class PlanningRun {
     }
 
     @Override
+    public void prefetchStatistics() {
+      readCatalog(
+          () -> {
+            table.prefetchStatistics();
+            return table;
+          });
+    }
+
+    @Override
     public @Nullable Function<InputFile, String> findFileNamer() {
       return table.findFileNamer();
     }

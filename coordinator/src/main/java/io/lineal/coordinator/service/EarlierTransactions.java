@@ -106,9 +106,14 @@ final class EarlierTransactions {
         }
       }
       boolean isStale = false;
+      // The tables of one transaction all have its marker, and are judged alike once it has ended.
+      Set<String> currentUris = new HashSet<>();
       for (Marker marker : markers) {
         boolean hasSameKey = keyDigest != null && keyDigest.equals(marker.keyDigest());
         if (marker.wholeJob() && !hasSameKey && !recoveredUris.contains(marker.uri())) {
+          continue;
+        }
+        if (marker.state() == Marker.State.PUBLISHED && currentUris.contains(marker.uri())) {
           continue;
         }
         Recovery recovery = endedUris.contains(marker.uri()) ? null : awaitEnd(marker);
@@ -128,6 +133,9 @@ final class EarlierTransactions {
                     && (recovery == Recovery.ENDED
                         || (recovery == Recovery.ALREADY_ENDED
                             && isPinnedBeforeCommit(marker, versions))));
+        if (!isStale && !hasSameKey && recovery == Recovery.ALREADY_ENDED) {
+          currentUris.add(marker.uri());
+        }
       }
       if (isStale) {
         markers.forEach(marker -> endedUris.add(marker.uri()));

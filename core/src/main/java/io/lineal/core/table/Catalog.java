@@ -27,6 +27,9 @@ public interface Catalog {
 
     ColumnStatistics estimateStatistics(int column);
 
+    /** Starts the requests that {@link #estimateStatistics} needs, beside those of other tables. */
+    default void prefetchStatistics() {}
+
     /**
      * Returns what names the files of a scan for {@code input_file_name()}; null if unsupported.
      */

@@ -154,8 +154,12 @@ final class StageGraph {
     shuffledBytes += byteCount;
     addSortCost(producer, size);
     taskCount.raiseEstimate(sizing.countForInput(byteCount));
-    if (!(producer.root() instanceof PlanNode.Aggregate
-        || (producer.root() instanceof PlanNode.TopN top && top.partitionColumns().isEmpty()))) {
+    if (producer.root() instanceof PlanNode.TopN top) {
+      // Keys are often nearly unique, and the estimate of a join below them far too low.
+      if (!top.partitionColumns().isEmpty()) {
+        taskCount.raiseEstimate(sizing.countForOneWave(producer.traits().inputBytes()));
+      }
+    } else if (!(producer.root() instanceof PlanNode.Aggregate)) {
       // If filters and joins keep far more rows than estimated, the consumer still runs in
       // parallel.
       taskCount.raiseEstimate(

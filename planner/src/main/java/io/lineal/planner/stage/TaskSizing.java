@@ -38,8 +38,13 @@ record TaskSizing(int slotCount) {
    */
   int countForSample(double byteCount) {
     return Math.max(
-        Math.min(slotCount, countForParallelism(byteCount)),
+        countForOneWave(byteCount),
         limitCount(byteCount / MAX_SAMPLED_BYTES_PER_TASK));
+  }
+
+  /** Returns at most one task per slot. */
+  int countForOneWave(double byteCount) {
+    return Math.min(slotCount, countForParallelism(byteCount));
   }
 
   /** Returns the task count that keeps all slots busy, if there is enough work for them. */

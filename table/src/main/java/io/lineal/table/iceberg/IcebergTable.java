@@ -1,5 +1,7 @@
 package io.lineal.table.iceberg;
 
+import io.lineal.core.task.Cancellation;
+import io.lineal.storage.BackgroundRequest;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
@@ -70,7 +72,7 @@ public final class IcebergTable implements Catalog.Table {
   private final Map<String, String> locationsByUri = new ConcurrentHashMap<>();
 
   private @Nullable Long rowCount;
-  private @Nullable FileSample sample;
+  private @Nullable BackgroundRequest<FileSample> sample;
 
   /**
    * Pins a snapshot.
@@ -130,7 +132,7 @@ public final class IcebergTable implements Catalog.Table {
   @Override
   public Catalog.ColumnStatistics estimateStatistics(int column) {
     Field field = schema.get(column);
-    FileSample fileSample = getSample();
+    FileSample fileSample = startSample().awaitResult();
     int index = fileSample.schema().indexOf(field);
     if (index < 0 || fileSample.rowCount() == 0) {
       return new Catalog.ColumnStatistics(estimateRowCount() * Long.BYTES, null, null, null);
@@ -247,21 +249,32 @@ public final class IcebergTable implements Catalog.Table {
         .sum();
   }
 
-  /** Samples footers, which unlike manifests give uncompressed sizes and distinct counts. */
-  private FileSample getSample() {
+  @Override
+  public void prefetchStatistics() {
+    var _ = startSample();
+  }
+
+  private BackgroundRequest<FileSample> startSample() {
     if (sample == null) {
-      // Samples match columns by name, so after a schema change only the newest file is used.
-      boolean hasOneSchema = metadata.schemas().size() == 1;
-      List<ManifestFile> sampledManifests =
-          hasOneSchema
-              ? Samples.selectEvenly(liveManifests, countSampledManifests())
-              : liveManifests.stream().limit(1).toList();
-      List<InputFile> files =
-          manifests.mapDataFiles(sampledManifests, file -> convertFile(file, null));
+      Runnable check = Cancellation.getCheck();
       sample =
-          files.isEmpty() ? EMPTY_SAMPLE : sampleFiles(hasOneSchema ? files : files.subList(0, 1));
+          BackgroundRequest.start(
+              manifests.getRelocation().resolveDirectory(metadata),
+              () -> Cancellation.runWithCheck(check, this::readSample));
     }
     return sample;
+  }
+
+  /** Samples footers, which unlike manifests give uncompressed sizes and distinct counts. */
+  private FileSample readSample() {
+    // Samples match columns by name, so after a schema change only the newest file is used.
+    boolean hasOneSchema = metadata.schemas().size() == 1;
+    List<ManifestFile> sampledManifests =
+        hasOneSchema
+            ? Samples.selectEvenly(liveManifests, countSampledManifests())
+            : liveManifests.stream().limit(1).toList();
+    List<InputFile> files = manifests.mapDataFiles(sampledManifests, file -> convertFile(file, null));
+    return files.isEmpty() ? EMPTY_SAMPLE : sampleFiles(hasOneSchema ? files : files.subList(0, 1));
   }
 
   private int countSampledManifests() {
