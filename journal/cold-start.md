@@ -30,6 +30,8 @@ Jackson builds each record's codec at its first use, on the log writer and then 
 
 The expected gain of 0.3 s in one process did not appear: the first stage ran sooner, but planning ended 0.25 s later, and the difference is within the noise. Preloading only the codecs gave 1.45 and 2.19. With worker processes, which are idle until the submit, the first stage ended at 0.54 s instead of 0.85 s, so it stays. That work is moved before the submit, not saved.
 
+A run with worker processes also plans a sample script while it waits for them. PLANNING
+
 ## A cluster's first job
 
 A new cluster's first job runs nine stages in turn, each in code that no process has linked or compiled. `cluster start` now has

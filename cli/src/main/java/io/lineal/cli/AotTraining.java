@@ -83,7 +83,8 @@ public final class AotTraining {
             report);
       }
       runCommand(options, "query", REPORT_QUERY);
-      runCommand(options, "run", Files.writeString(data.resolve("snappy.sql"), SNAPPY_SCRIPT).toString());
+      runCommand(
+          options, "run", Files.writeString(data.resolve("snappy.sql"), SNAPPY_SCRIPT).toString());
       List<String> clientCommand = new ArrayList<>(List.of(arguments));
       clientCommand.addAll(List.of(Client.class.getName(), job, report));
       clientCommand.addAll(options);

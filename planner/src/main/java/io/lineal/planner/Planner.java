@@ -1,6 +1,5 @@
 package io.lineal.planner;
 
-import java.util.stream.Stream;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
@@ -38,6 +37,7 @@ import io.lineal.planner.stage.StagePlanner;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a SQL script to a graph of stages. */
@@ -185,7 +185,11 @@ public final class Planner {
   private static void prefetchStatistics(List<QueryOutput> outputs) {
     List<Catalog.Table> tables =
         Plans.listAllNodes(Lists.map(outputs, QueryOutput::plan)).stream()
-            .flatMap(node -> node instanceof LogicalNode.Scan scan ? Stream.of(scan.table()) : Stream.empty())
+            .flatMap(
+                node ->
+                    node instanceof LogicalNode.Scan scan
+                        ? Stream.of(scan.table())
+                        : Stream.empty())
             .distinct()
             .toList();
     if (tables.size() > 1) {

@@ -1,6 +1,5 @@
 package io.lineal.table;
 
-import java.util.Optional;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
@@ -11,6 +10,7 @@ import io.lineal.table.catalog.DirectoryCatalogClient;
 import io.lineal.table.files.Globs;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;

@@ -1,6 +1,5 @@
 package io.lineal.table;
 
-import java.util.function.Supplier;
 import io.lineal.core.table.TableBase;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.MarkerProperties;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package io.lineal.table;
 
 import io.lineal.core.task.Cancellation;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.MetadataCatalog;
-import io.lineal.storage.Store;
-import io.lineal.storage.Uris;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Set;
@@ -33,13 +33,18 @@ record TablePrefetcher(
   /** Returns at once. The loads end with the caller's {@link Cancellation}. */
   void startLoads(String sql) {
     Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    CANDIDATE.matcher(sql).results().limit(MAX_CANDIDATE_COUNT).forEach(match -> names.add(match.group(1)));
+    CANDIDATE
+        .matcher(sql)
+        .results()
+        .limit(MAX_CANDIDATE_COUNT)
+        .forEach(match -> names.add(match.group(1)));
     names.stream()
         .filter(resolver::isDeclared)
         .limit(MAX_TABLE_COUNT)
         .forEach(name -> startLoad(name, resolver.getDefinition(name)));
     List<String> otherNames = names.stream().filter(name -> !resolver.isDeclared(name)).toList();
-    if (resolver.findWarehouse() instanceof DirectoryWarehouse warehouse && isRemote(warehouse.getUri())) {
+    if (resolver.findWarehouse() instanceof DirectoryWarehouse warehouse
+        && isRemote(warehouse.getUri())) {
       startTask(
           () ->
               otherNames.stream()
@@ -50,7 +55,8 @@ record TablePrefetcher(
   }
 
   private void startLoad(String name, TableDefinition definition) {
-    if (TableDefinition.isCatalogUrl(definition.path()) || !definition.getUris().stream().allMatch(TablePrefetcher::isRemote)) {
+    if (TableDefinition.isCatalogUrl(definition.path())
+        || !definition.getUris().stream().allMatch(TablePrefetcher::isRemote)) {
       return;
     }
     MetadataCatalog catalog = resolver.findCatalog(name, definition);
@@ -70,7 +76,9 @@ record TablePrefetcher(
               TableMetadata metadata = new DirectoryCatalog(store, uri).loadMetadata();
               if (metadata != null) {
                 runOptionalTask(
-                    () -> new Manifests(store, metadata).listLiveManifests(metadata.currentSnapshot()));
+                    () ->
+                        new Manifests(store, metadata)
+                            .listLiveManifests(metadata.currentSnapshot()));
               }
               return metadata;
             })

@@ -68,12 +68,14 @@ class TablePrefetcherTest {
     failed.await();
 
     assertThat(catalog.findTable("first", null)).isNotNull();
-    assertThatThrownBy(() -> catalog.findTable("missing", null)).hasMessageContaining("no data file");
+    assertThatThrownBy(() -> catalog.findTable("missing", null))
+        .hasMessageContaining("no data file");
   }
 
   private static WarehouseCatalog createCatalog(RequestListener listener) {
     Store objects = new MemoryStore();
-    for (String path : List.of("warehouse/first", "warehouse/db/second", "warehouse/unused", "logs")) {
+    for (String path :
+        List.of("warehouse/first", "warehouse/db/second", "warehouse/unused", "logs")) {
       objects.putIfAbsent(
           "s3://lake/" + path + "/part.json", "{\"id\": 1}\n".getBytes(StandardCharsets.UTF_8));
     }

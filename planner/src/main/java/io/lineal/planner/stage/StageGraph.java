@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class StageGraph {
   private static final int MAX_STAGE_COUNT = 2000;
   private static final int MAX_TRUSTED_REDUCTION = 32;
+  private static final int MAX_TRUSTED_TOP_REDUCTION = 4;
   private static final int MAX_STEP_COUNT = 5;
 
   /** Writing a byte to a shuffle costs about as much as reading this many. */
@@ -157,7 +158,8 @@ final class StageGraph {
     if (producer.root() instanceof PlanNode.TopN top) {
       // Keys are often nearly unique, and the estimate of a join below them far too low.
       if (!top.partitionColumns().isEmpty()) {
-        taskCount.raiseEstimate(sizing.countForOneWave(producer.traits().inputBytes()));
+        taskCount.raiseEstimate(
+            sizing.countForOneWave(producer.traits().inputBytes() / MAX_TRUSTED_TOP_REDUCTION));
       }
     } else if (!(producer.root() instanceof PlanNode.Aggregate)) {
       // If filters and joins keep far more rows than estimated, the consumer still runs in

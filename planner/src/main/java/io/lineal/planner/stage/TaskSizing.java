@@ -33,13 +33,11 @@ record TaskSizing(int slotCount) {
   }
 
   /**
-   * Returns the task count for a sample of the keys in files of {@code byteCount}. The round trips to
-   * the store outweigh its work, and every later stage waits for it, so it runs in one wave.
+   * Returns the task count for a sample of the keys in files of {@code byteCount}. The round trips
+   * to the store outweigh its work, and every later stage waits for it, so it runs in one wave.
    */
   int countForSample(double byteCount) {
-    return Math.max(
-        countForOneWave(byteCount),
-        limitCount(byteCount / MAX_SAMPLED_BYTES_PER_TASK));
+    return Math.max(countForOneWave(byteCount), limitCount(byteCount / MAX_SAMPLED_BYTES_PER_TASK));
   }
 
   /** Returns at most one task per slot. */

@@ -1,7 +1,5 @@
 package io.lineal.table.iceberg;
 
-import io.lineal.core.task.Cancellation;
-import io.lineal.storage.BackgroundRequest;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
@@ -11,9 +9,11 @@ import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.FileList;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.TableScan;
+import io.lineal.core.task.Cancellation;
 import io.lineal.core.type.Field;
 import io.lineal.format.FileSample;
 import io.lineal.format.schema.Samples;
+import io.lineal.storage.BackgroundRequest;
 import io.lineal.storage.Store;
 import io.lineal.table.files.ReadableSample;
 import java.time.ZoneOffset;
@@ -273,7 +273,8 @@ public final class IcebergTable implements Catalog.Table {
         hasOneSchema
             ? Samples.selectEvenly(liveManifests, countSampledManifests())
             : liveManifests.stream().limit(1).toList();
-    List<InputFile> files = manifests.mapDataFiles(sampledManifests, file -> convertFile(file, null));
+    List<InputFile> files =
+        manifests.mapDataFiles(sampledManifests, file -> convertFile(file, null));
     return files.isEmpty() ? EMPTY_SAMPLE : sampleFiles(hasOneSchema ? files : files.subList(0, 1));
   }
 
