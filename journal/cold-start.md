@@ -30,7 +30,8 @@ Jackson builds each record's codec at its first use, on the log writer and then 
 
 The expected gain of 0.3 s in one process did not appear: the first stage ran sooner, but planning ended 0.25 s later, and the difference is within the noise. Preloading only the codecs gave 1.45 and 2.19. With worker processes, which are idle until the submit, the first stage ended at 0.54 s instead of 0.85 s, so it stays. That work is moved before the submit, not saved.
 
-A run with worker processes also plans a sample script while it waits for them. PLANNING
+Planning a sample script while a run waits for its workers was tried and removed. On 4 loaded cores the job's planning took 0.69 s with it and 0.57 s without (medians of 7, builds with other changes too).
+It was not tried with idle cores.
 
 ## A cluster's first job
 

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Loads on idle cores the classes that the first job would otherwise load on its critical path. */
-public final class Warmup {
+final class Warmup {
   private static final AtomicBoolean STARTED = new AtomicBoolean();
 
   private Warmup() {}
@@ -30,13 +30,8 @@ public final class Warmup {
                 JobPlan.class, WorkerMessage.class, CoordinatorMessage.class, LogRecord.class));
     startTask(CommitWarmup::preloadClasses);
     if (!standalone) {
-      startPlannerWarmup();
+      startTask(Warmup::planSample);
     }
-  }
-
-  /** For a process that has to wait before it can plan its first job. */
-  public static void startPlannerWarmup() {
-    startTask(Warmup::planSample);
   }
 
   /**
@@ -59,12 +54,8 @@ public final class Warmup {
   private static void planSample() {
     String sql =
         """
-        WITH t AS (
-          SELECT DISTINCT id % 7 AS k, CASE WHEN id > 9 THEN FLOOR(RAND() * 9) END AS r, CAST(id AS STRING) AS s,
-                 timestamp_seconds(id) - INTERVAL '1' DAY AS ts
-          FROM range(100000000))
-        SELECT a.k, COUNT(*), SUM(a.r), MAX(COALESCE(b.s, '')), ROW_NUMBER() OVER (ORDER BY a.k)
-        FROM t a LEFT JOIN t b ON a.k = b.k AND a.ts < b.ts WHERE a.r IS NOT NULL GROUP BY a.k
+        WITH t AS (SELECT 1 AS k, RAND() AS r UNION ALL SELECT 2, 0.5D)
+        SELECT a.k, COUNT(*) FROM t a LEFT JOIN t b ON a.k = b.k WHERE a.r < 1 GROUP BY a.k
         """;
     JobPlanner.explainJob(new JobRequest(sql, Map.of(), null), ExplainFormat.JSON, 1);
   }

@@ -6,7 +6,6 @@ import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
 import io.lineal.coordinator.Coordinator;
-import io.lineal.coordinator.Warmup;
 import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -121,7 +120,6 @@ public final class StandaloneEngine implements Engine {
         worker.startSupervising(List.of(), RESTART_DELAY, () -> {});
         engine.workerProcesses.add(worker);
       }
-      Warmup.startPlannerWarmup();
       engine.waitForWorkers();
     } catch (IOException | RuntimeException e) {
       engine.close();
