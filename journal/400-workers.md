@@ -61,3 +61,7 @@ The filter's removal saves about 1 s of the draw.
 With the bypass (`d2dd0f15`, whose start-up cache was empty by a bug, so that every process started cold), the first job took 86.6 s and the next one, under repeated losses, 107.3 s.
 The job started 6 s late, so its bursts were at seconds -2 to 37. The four stages after the deduplication took 19 s in place of 49, without the waits of 4 s; no burst fell into them this time.
 The deduplication took 45 s, because each repair of its input lasted about as long as the interval between bursts.
+
+## Second series
+
+**Question.** Do the bypass and the faster repairs bring repeated losses, a loss of 30% and a leader kill near 1.3, 1.35 and 1.1? A hundred workers are the fewest on which every small stage uses relays and 5% are several machines.
