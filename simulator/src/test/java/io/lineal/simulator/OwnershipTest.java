@@ -17,6 +17,7 @@ import io.lineal.scheduler.api.Command;
 import io.lineal.shuffle.routing.SegmentList;
 import io.lineal.simulator.ManualCluster.Assignment;
 import io.lineal.simulator.plan.PlanBuilder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -311,6 +312,30 @@ class OwnershipTest {
         assertThat(assignment.workerId()).isEqualTo(writerIds[task * ratio + ratio / 2]);
       }
     }
+  }
+
+  @Test
+  void aNewProcessOwnsNoTaskOfAStageWithSpareSlots() {
+    PlanBuilder plan = new PlanBuilder(TASK_COUNT).setSetting("checkpoint", "never");
+    plan.addStage(DETERMINISTIC).setEstimatedBytes(TASK_COUNT * TASK_BYTES).setPartitionCount(3);
+    plan.addStage(DETERMINISTIC, 1).setTaskCount(3).writeTable("output", 0);
+    cluster.submitJob(plan);
+    PartitionSizes sizes =
+        PartitionSizes.summarize(new long[] {TASK_BYTES, TASK_BYTES, TASK_BYTES});
+    List<Long> newWorkerIds = new ArrayList<>();
+    while (cluster.findAssignment(next -> next.getStageId() == 1).isPresent()) {
+      Assignment assignment = cluster.findAssignment(next -> next.getStageId() == 1).orElseThrow();
+      int taskCount = assignment.getBatch().tasks().getTaskCount();
+      cluster.reportSuccess(
+          assignment, new TaskResults(new long[taskCount], new long[taskCount]), sizes);
+      while (newWorkerIds.size() < 15) {
+        newWorkerIds.add(cluster.addWorker());
+      }
+    }
+
+    assertThat(cluster.assignments)
+        .isNotEmpty()
+        .noneMatch(assignment -> newWorkerIds.contains(assignment.workerId()));
   }
 
   private void submitJob(Determinism determinism) {

@@ -297,7 +297,7 @@ final class OwnerPlanner {
   /** Gives each worker one range, whose bytes are in proportion to the worker's throughput. */
   private List<OwnedRange> dividePartitions(long[] bytes) {
     job.getRuns().forEach(run -> run.speedSamples.updateSpeeds());
-    List<Worker> owners = listCandidates();
+    List<Worker> owners = selectOwners(bytes.length);
     double remainingSpeed = owners.stream().mapToDouble(this::getThroughput).sum();
     long remainingBytes = Arrays.stream(bytes).sum() + bytes.length;
     List<OwnedRange> ranges = new ArrayList<>();
@@ -315,6 +315,21 @@ final class OwnerPlanner {
       }
     }
     return ranges;
+  }
+
+  /** With fewer tasks than slots, a stage ends with its slowest owner, such as a new process. */
+  private List<Worker> selectOwners(int taskCount) {
+    List<Worker> owners = new ArrayList<>(listCandidates());
+    int spareSlotCount = owners.stream().mapToInt(Worker::getSlotCount).sum() - taskCount;
+    double speedLimit = owners.stream().mapToDouble(workers::getSpeed).average().orElse(0);
+    for (Worker worker :
+        owners.stream().sorted(Comparator.comparingDouble(workers::getSpeed)).toList()) {
+      if (worker.getSlotCount() <= spareSlotCount && workers.getSpeed(worker) < speedLimit) {
+        owners.remove(worker);
+        spareSlotCount -= worker.getSlotCount();
+      }
+    }
+    return owners;
   }
 
   private List<Worker> listCandidates() {
