@@ -108,3 +108,47 @@ The following verdicts come from the diffs and the code. No fix was removed to s
 | A probe for the only throttled worker | Right. It adds at most one execution per server |
 | Reports of all damaged checkpoints; an owner that dropped its input | Right. Both change only the order or the worker of a retry |
 | Relay timeouts relative to other peers | No effect on results. If over three quarters of the peers are silent, none counts as late until the leader or the connection gives it up |
+
+## A third review
+
+A model that wrote none of this code checked transit names, the DataFrame cache, named tokens, redaction, the short digest, task fusion and the changes to recovery, on real processes. All runs shared three cores of a loaded machine.
+
+| Find | Kind | Outcome |
+| --- | --- | --- |
+| An equal `randomSplit` after the session's `INSERT` returned 100 of 200 rows | Wrong result | [Fixed](spark-connect-cache.md#randomsplit) |
+| A write whose client had disconnected left a cached table stale | Wrong result | [Fixed](spark-connect-cache.md#invalidation) |
+| After a 503 for a namespace that a submit creates, its key gets `OUTCOME_UNKNOWN` for as long as the namespace is missing, although no job exists | Unclear error | The message now says so, and names the namespace and the remedy |
+
+The at-most-once rule for namespaces weakens no released promise, because 0.3.0 has no namespace statements. That for a catalog without renames does cost availability: a kill between the record of a creation and its arrival now needs an operator, as the manual says.
+
+| Subject | Check | Result |
+| --- | --- | --- |
+| New REST tables | A standalone run with two new tables and an existing one was killed at its changing requests, which applied at once or after a later `DROP TABLE` | 15 kills: all tables or none, and no table came back |
+| The same without renames | 10 kills | All or none after 8. The two delayed creations blocked the transaction |
+| Competing creators | Three jobs created or appended to three tables in different orders, while 12% of the changing requests failed or lost their reply | 10 rounds: each table had exactly the rows of the successful jobs, and no transit table remained |
+| Cache keys | 37 cached DataFrames, 11 of them with a Python function whose pickle changed between actions | Each kept its rows |
+| Cache under faults | Random Python functions, with a worker, the leader or both killed during the fill, and again before later reads and between the parts of a split | The same rows; splits were disjoint and complete |
+| The role `read` | 24 spellings of paths in three positions, 54 statements, jars, another token's jobs, and Connect's caches and functions | No foreign row, changed file or cancelled job. The UI was not driven; it uses the same routes |
+| Redaction | 22 scripts with the setting and with `job redact`, then a search of all files, also inside zstd, gzip and base64 | Only the process log's lines from before a `job redact` had a value, as documented |
+| The short digest | 106 scripts with a `DuplicateCheck` on a build whose digest had 0, 4 or 8 bits. Near duplicates differed in one column, in NULL, in letter case or in the sign of zero | 70 speculations were refuted, and every table equalled DuckDB's |
+| Task fusion and the other rules | 284 further scripts with up to 3,000 partitions, half of them on that build; `DifferentialTest` and `EnrichmentDifferentialTest` from seed 911000 | Equal to DuckDB |
+| History under faults | 108 jobs and 49 faults with a REST catalog; 53 jobs and 41 faults on MinIO. A third of the jobs had `shuffle.relay_threshold=512k` | No violation |
+| An idle cluster | The leader was paused twice and killed once | Takeovers in 1.4 to 2.2 s. The resumed leader answered 503 |
+
+`bin/fault-test --rest-catalog --seed 91277` with three commit faults **did not complete**. A job whose commit the gateway rejected ended after 242 s, and the harness allows 180 s.
+The 20 s timeout of a rejected commit starts again with each leader. That job had seven failovers, with up to a minute between two, because other clusters ran on the same cores. It ended with the expected `OUTCOME_UNKNOWN`. The other 14 jobs succeeded, and the recorded history has no violation apart from that job, whose fault the aborted run did not record.
+
+| Changed test | Verdict |
+| --- | --- |
+| `CatalogTokenTest` | It denied only the creation of the transit table, and no longer the request that publishes. All cases but one now deny the rename, and pass |
+| `StandaloneRunTest` | It too stops at the transit table, and asserts that with a latch. `RestCreationTest` covers a kill at the rename |
+| `RandomScheduleTest` | The seed of a fixed known issue had been removed. It passes, and is back |
+| `CatalogUpdateFaultTest` | As strict for 14 changes, with an exact request count. The drop of the namespace now expects `OUTCOME_UNKNOWN` in `DelayedCatalogRequestTest` |
+| `RestCommitTest` | The winner of a delayed creation changed with the protocol. The cleanup case is stricter: the row must appear once |
+| `CatalogGateway` | It hands over the rename, which is the commit. It cannot delay the creation of a transit table; `RestCreationTest` does |
+| `RealisticWorkerLossTest` | It repeats a run only if the kill lost no needed salts, checks every run's output, and fails if no run reaches the trigger |
+| `ExportPublisherTest` | Stricter: each case asserts its kill. The remaining known issue is a missing `_SUCCESS` |
+| `FaultTest` of `test_cache.py` | It asserts that the job runs at each fault, but not that the kill loses needed output. The runs above had rollbacks |
+| `FencedLogScheduleTest`, the simulator | They run a snapshot's deletion at once, so neither overlaps it with the same leader's appends. By the code, it deletes only covered entries and temporary files, whose writer starts again |
+| `WorkerTest`, `SlotSharingTest`, `PartitionPrefetchTest`, `IdleClusterTest` | As strict, by their diffs |
+| `StalledUploadTest` | Looser: 50 s for all submits instead of 5 s for each. It still detects the wait for the 60 s timeout, and now asserts that all uploads were sent |
