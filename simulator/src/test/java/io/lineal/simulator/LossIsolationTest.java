@@ -115,6 +115,28 @@ class LossIsolationTest {
     assertThat(listSources()).allMatch(source -> source.worker() != null);
   }
 
+  @ParameterizedTest
+  @CsvSource({"8, true", "100, false"})
+  void readersOfAFewRestoredSegmentsUseTheStoreOnlyOnASmallCluster(int workerCount, boolean expectedDirectReads) {
+    ManualCluster sized = new ManualCluster(workerCount);
+    PlanBuilder plan = new PlanBuilder(100 * workerCount).setSetting("checkpoint", "always");
+    plan.addStage(DETERMINISTIC).setTaskCount(2 * workerCount);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    sized.submitJob(plan);
+    sized.completeStagesBelow(2);
+    sized.completeCheckpoints();
+
+    sized.pauseWorker(1);
+    sized.advanceTime(1250);
+
+    assertThat(sized.getMessages(CoordinatorMessage.CopySegment.class)).hasSizeBetween(2, 4);
+    assertThat(
+            sized.getMessages(CoordinatorMessage.UpdateSegments.class).stream()
+                .flatMap(update -> update.sources().stream())
+                .anyMatch(source -> source.worker() == null))
+        .isEqualTo(expectedDirectReads);
+  }
+
   @Test
   void readersGetTheCheckpointsOnceTheRestoresHaveFailed() {
     silenceHolderOfManyCheckpoints(TASK_COUNT);

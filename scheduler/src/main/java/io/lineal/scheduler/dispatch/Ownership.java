@@ -130,8 +130,7 @@ final class Ownership {
       boolean prefetched = prefetch != null && prefetch.hasPartitions(worker, tasks);
       if (!prefetched
           && (!replicas.isReadable(producer)
-              || replicas.getStage(producer).countDirectReads()
-                  > ReplicaMap.MAX_DIRECT_READ_COUNT)) {
+              || replicas.exceedsDirectReadLimit(replicas.getStage(producer).countDirectReads(), run.attempt.getTaskCount()))) {
         return false;
       }
     }

@@ -98,7 +98,7 @@ public final class Leader {
     detector = new FailureDetector(config, timers::getNowMillis);
     CopySpeeds copySpeeds = new CopySpeeds(nowMillis);
     jobs = new RunningJobs(config, planSizer, coordinatorCpu, outbox, timers, workers);
-    replicas = new ReplicaMap(timers, jobs);
+    replicas = new ReplicaMap(timers, workers, jobs);
     peerCopies = new PeerCopies(timers, workers, jobs, replicas);
     scopes = new CheckpointScopes(config, timers, workers, jobs, replicas, copySpeeds);
     reports = new ReplicaReports(config, outbox, timers, jobs, replicas, scopes, copySpeeds);

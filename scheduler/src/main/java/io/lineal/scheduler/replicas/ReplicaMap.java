@@ -1,5 +1,6 @@
 package io.lineal.scheduler.replicas;
 
+import io.lineal.scheduler.workers.WorkerPool;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.settings.RecoverySettings;
@@ -29,7 +30,10 @@ import org.jspecify.annotations.Nullable;
  * copy or deletion: it collects the changes for {@link ReplicaReconciler}.
  */
 public final class ReplicaMap {
-  public static final int MAX_DIRECT_READ_COUNT = 16;
+  private static final int MAX_DIRECT_READ_COUNT = 16;
+
+  /** All readers ask the same few servers, whose overload would delay the restores too. */
+  private static final int MAX_TOTAL_DIRECT_READ_COUNT = 256;
 
   /**
    * A stage's last tasks start during restores. On a cluster that loses workers faster than a
@@ -38,12 +42,14 @@ public final class ReplicaMap {
   private static final double MAX_EARLY_READER_SHARE = 0.1;
 
   private final Timers timers;
+  private final WorkerPool pool;
   private final RunningJobs jobs;
   private final Map<StageRun, StageReplicas> stages = new LinkedHashMap<>();
   private final Map<Worker, WorkerReplicas> workers = new HashMap<>();
   private ReplicaChanges changes = new ReplicaChanges();
 
-  public ReplicaMap(Timers timers, RunningJobs jobs) {
+  public ReplicaMap(Timers timers, WorkerPool workers, RunningJobs jobs) {
+    this.pool = workers;
     this.timers = timers;
     this.jobs = jobs;
   }
@@ -139,7 +145,7 @@ public final class ReplicaMap {
       count +=
           getStage(Objects.requireNonNull(run.job.findRun(input.stageId()))).countDirectReads();
     }
-    return count > MAX_DIRECT_READ_COUNT
+    return exceedsDirectReadLimit(count, run.attempt.getTaskCount() - run.attempt.getAcceptedTaskCount() + run.getMissingTaskCount())
         || isAnyInputBeingVerified(run)
         || (isAnyInput(run, StageReplicas::isBeingRestored)
             && run.claims.pending.getCount() > MAX_EARLY_READER_SHARE * run.attempt.getTaskCount());
@@ -151,6 +157,12 @@ public final class ReplicaMap {
    */
   boolean isAnyInputAwaited(StageRun run) {
     return isAnyInput(run, input -> input.isBeingRestored() || input.isRepairAwaited());
+  }
+
+  /** Returns whether so many tasks should not each read {@code segmentCount} checkpoints. */
+  public boolean exceedsDirectReadLimit(int segmentCount, int taskCount) {
+    return segmentCount > MAX_DIRECT_READ_COUNT
+        || segmentCount * Math.min(taskCount, pool.getPlanningSlotCount()) > MAX_TOTAL_DIRECT_READ_COUNT;
   }
 
   public boolean isAnyInputBeingVerified(StageRun run) {

@@ -353,7 +353,7 @@ public final class StageReplicas {
 
   /** Returns whether its readers should wait for the restores. */
   boolean isBeingRestored() {
-    return awaitedRestoreCount > ReplicaMap.MAX_DIRECT_READ_COUNT;
+    return map.exceedsDirectReadLimit(awaitedRestoreCount, Integer.MAX_VALUE);
   }
 
   boolean isUnreadable(Segment segment) {
