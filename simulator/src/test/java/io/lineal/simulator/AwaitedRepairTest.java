@@ -11,6 +11,8 @@ import io.lineal.simulator.plan.PlanBuilder;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Readers keep their slots and their input during a repair that needs no further slot. */
 class AwaitedRepairTest {
@@ -32,6 +34,12 @@ class AwaitedRepairTest {
     cluster.advanceTime(1500);
   }
 
+  private void submitOtherJob() {
+    PlanBuilder other = new PlanBuilder(1);
+    other.addStage(DETERMINISTIC).writeTable("other", 0);
+    cluster.submitJob("other", other);
+  }
+
   private void reportWait(Assignment reader) {
     cluster.reportProgress(reader, 0, 0, new BatchProgress.SourceWait(1, "w1", 1, true));
   }
@@ -49,7 +57,12 @@ class AwaitedRepairTest {
   }
 
   private List<Assignment> listRepairs() {
-    return cluster.assignments.stream().filter(next -> next.getStageId() == 1).toList();
+    return cluster.assignments.stream()
+        .filter(
+            next ->
+                next.getStageId() == 1
+                    && next.getBatch().stage().jobId().equals(ManualCluster.JOB_ID))
+        .toList();
   }
 
   @Test
@@ -79,8 +92,9 @@ class AwaitedRepairTest {
     assertThat(listCancelledBatches()).contains(readers.getFirst().getBatch());
   }
 
-  @Test
-  void aShortRepairRunsOnNoNewWorker() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aShortRepairRunsOnANewWorkerOnlyBesideAnotherJob(boolean hasOtherJob) {
     cluster.advanceTime(60_000);
     long newWorkerId = cluster.addWorker();
     cluster.pauseWorker(newWorkerId);
@@ -88,12 +102,17 @@ class AwaitedRepairTest {
     loseWorkers(0);
     cluster.resumeWorker(newWorkerId);
     cluster.advanceTime(250);
-    cluster.completeBatches(next -> next.workerId() == newWorkerId);
+    if (hasOtherJob) {
+      submitOtherJob();
+    }
+    cluster.completeBatches(next -> next.workerId() == newWorkerId && next.getStageId() == 2);
 
     cluster.disconnectWorker(1);
 
     assertThat(cluster.getWorkerStates().getLast()).isEqualTo("ACTIVE");
-    assertThat(listRepairs()).isNotEmpty().noneMatch(next -> next.workerId() == newWorkerId);
+    assertThat(listRepairs()).isNotEmpty();
+    assertThat(listRepairs().stream().anyMatch(next -> next.workerId() == newWorkerId))
+        .isEqualTo(hasOtherJob);
   }
 
   @Test
@@ -101,10 +120,8 @@ class AwaitedRepairTest {
     loseWorkers(1);
     cluster.advanceTime(11_000);
     assertThat(isAnySegmentListedAsLost()).isFalse();
-    PlanBuilder other = new PlanBuilder(1);
-    other.addStage(DETERMINISTIC).writeTable("other", 0);
 
-    cluster.submitJob("other", other);
+    submitOtherJob();
     cluster.advanceTime(250);
 
     assertThat(isAnySegmentListedAsLost()).isTrue();

@@ -117,7 +117,8 @@ class LossIsolationTest {
 
   @ParameterizedTest
   @CsvSource({"8, true", "100, false"})
-  void readersOfAFewRestoredSegmentsUseTheStoreOnlyOnASmallCluster(int workerCount, boolean expectedDirectReads) {
+  void readersOfAFewRestoredSegmentsUseTheStoreOnlyOnASmallCluster(
+      int workerCount, boolean expectedDirectReads) {
     ManualCluster sized = new ManualCluster(workerCount);
     PlanBuilder plan = new PlanBuilder(100 * workerCount).setSetting("checkpoint", "always");
     plan.addStage(DETERMINISTIC).setTaskCount(2 * workerCount);

@@ -262,7 +262,9 @@ public final class Dispatcher {
       // Other jobs hold the faster workers.
       return permitted;
     }
-    boolean avoidsNewWorkers = run.attempt.isSealed() && endsSoonerWithoutNewWorkers(run);
+    // Other jobs may hold every slot of the older workers for long.
+    boolean avoidsNewWorkers =
+        jobs.getCount() == 1 && run.attempt.isSealed() && endsSoonerWithoutNewWorkers(run);
     Predicate<Worker> fast =
         permitted.and(
             worker ->

@@ -130,7 +130,8 @@ final class Ownership {
       boolean prefetched = prefetch != null && prefetch.hasPartitions(worker, tasks);
       if (!prefetched
           && (!replicas.isReadable(producer)
-              || replicas.exceedsDirectReadLimit(replicas.getStage(producer).countDirectReads(), run.attempt.getTaskCount()))) {
+              || replicas.exceedsDirectReadLimit(
+                  replicas.getStage(producer).countDirectReads(), run.attempt.getTaskCount()))) {
         return false;
       }
     }

@@ -1,6 +1,5 @@
 package io.lineal.scheduler.replicas;
 
-import io.lineal.scheduler.workers.WorkerPool;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.settings.RecoverySettings;
@@ -12,6 +11,7 @@ import io.lineal.scheduler.policy.RecomputationCost;
 import io.lineal.scheduler.state.Segment;
 import io.lineal.scheduler.workers.Execution;
 import io.lineal.scheduler.workers.Worker;
+import io.lineal.scheduler.workers.WorkerPool;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -145,7 +145,11 @@ public final class ReplicaMap {
       count +=
           getStage(Objects.requireNonNull(run.job.findRun(input.stageId()))).countDirectReads();
     }
-    return exceedsDirectReadLimit(count, run.attempt.getTaskCount() - run.attempt.getAcceptedTaskCount() + run.getMissingTaskCount())
+    return exceedsDirectReadLimit(
+            count,
+            run.attempt.getTaskCount()
+                - run.attempt.getAcceptedTaskCount()
+                + run.getMissingTaskCount())
         || isAnyInputBeingVerified(run)
         || (isAnyInput(run, StageReplicas::isBeingRestored)
             && run.claims.pending.getCount() > MAX_EARLY_READER_SHARE * run.attempt.getTaskCount());
@@ -162,7 +166,8 @@ public final class ReplicaMap {
   /** Returns whether so many tasks should not each read {@code segmentCount} checkpoints. */
   public boolean exceedsDirectReadLimit(int segmentCount, int taskCount) {
     return segmentCount > MAX_DIRECT_READ_COUNT
-        || segmentCount * Math.min(taskCount, pool.getPlanningSlotCount()) > MAX_TOTAL_DIRECT_READ_COUNT;
+        || segmentCount * Math.min(taskCount, pool.getPlanningSlotCount())
+            > MAX_TOTAL_DIRECT_READ_COUNT;
   }
 
   public boolean isAnyInputBeingVerified(StageRun run) {
