@@ -74,6 +74,17 @@ class TransientColumnsTest {
     assertThat(new TransientColumns(union, false).getColumns(scan)).isEmpty();
   }
 
+  @Test
+  void enlargesOnlyTheScanBelowAClusteredExceptionMerge() {
+    PlanNode input = new PlanNode.ShuffleRead(1, List.of(0, 1), createTypes(2));
+    PlanNode merge = new PlanNode.ExceptionMerge(input, 0, input, scan, createTypes(6));
+    PlanNode lookup = new PlanNode.RowLookup(input, 0, scan, createTypes(6));
+
+    assertThat(new TransientColumns(merge, false, true).isClustered(scan)).isTrue();
+    assertThat(new TransientColumns(merge, false, false).isClustered(scan)).isFalse();
+    assertThat(new TransientColumns(lookup, false, true).isClustered(scan)).isFalse();
+  }
+
   private static PlanNode createProject(PlanNode input, Expression... expressions) {
     return new PlanNode.Project(input, List.of(expressions), createTypes(expressions.length));
   }

@@ -170,6 +170,25 @@ class DataFileWriterTest {
   }
 
   @Test
+  void omitsADictionaryThatSavedNothingInThePreviousRowGroup() {
+    Random random = new Random(1);
+    List<Page> pages = new ArrayList<>();
+    for (int page = 0; page < 70; page++) {
+      long[] ids =
+          random.longs(16_384).map(id -> random.nextInt(6) == 0 ? id % 100 : id).toArray();
+      pages.add(new Page(ids.length, new Column[] {new LongColumn(ids.length, ids, null)}));
+    }
+
+    DataFile file = writeTable(directory, TypeParser.parseSchema("id BIGINT"), pages).getFirst();
+
+    assertThat(
+            runDuckDb(
+                "SELECT encodings FROM parquet_metadata('%s')"
+                    .formatted(Uris.convertToPath(file.uri()))))
+        .containsExactly("PLAIN, RLE, RLE_DICTIONARY", "PLAIN, RLE");
+  }
+
+  @Test
   void writesEachPartitionToItsOwnFiles() {
     List<Field> schema = TypeParser.parseSchema("id INT, region STRING, shard INT");
     List<List<Object>> rows =
