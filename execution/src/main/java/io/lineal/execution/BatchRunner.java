@@ -11,7 +11,7 @@ import io.lineal.core.task.TaskResults;
 import io.lineal.execution.fusion.TaskGroups;
 import io.lineal.execution.key.FingerprintHasher;
 import io.lineal.execution.output.Partitioner;
-import io.lineal.execution.output.PrefixBuckets;
+import io.lineal.execution.output.ClusteringWindow;
 import io.lineal.execution.output.TaskFingerprints;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Columns;
@@ -28,7 +28,6 @@ final class BatchRunner {
   private final TaskRange tasks;
   private final PageSink sink;
   private final @Nullable Partitioner partitioner;
-  private final boolean isStoreLimiting;
 
   /** Null if the operators run once per task. */
   private final @Nullable TaskGroups groups;
@@ -49,7 +48,6 @@ final class BatchRunner {
     this.partitioner = partitioner;
     tasks = context.getTasks();
     sink = context.getSink();
-    isStoreLimiting = context.isStoreLimiting();
   }
 
   /**
@@ -59,7 +57,7 @@ final class BatchRunner {
    */
   TaskResults runTasks(PlanNode root, FingerprintHasher hasher, boolean clustersRows) {
     Operator operator = createFingerprintedOperator(root);
-    PrefixBuckets buckets = clustersRows ? createBuckets(root) : null;
+    ClusteringWindow window = clustersRows ? createWindow(root) : null;
     TaskFingerprints fingerprints = new TaskFingerprints(hasher, tasks, 0);
     for (int taskIndex = tasks.start(); taskIndex < tasks.end(); taskIndex += groupSize) {
       PageSource pages = openTask(operator, taskIndex);
@@ -67,15 +65,18 @@ final class BatchRunner {
         Page page = removeTaskColumn(rows);
         int[] pagePartitions = assignPartitions(taskIndex, page);
         addFingerprints(fingerprints, taskIndex, rows, pagePartitions);
-        if (buckets == null) {
+        if (window == null) {
           sink.addPage(page, pagePartitions);
         } else {
-          buckets.addPage(page);
+          window.addPage(page);
         }
       }
+      if (window != null) {
+        window.finishTask();
+      }
     }
-    if (buckets != null) {
-      buckets.flushBuckets();
+    if (window != null) {
+      window.finishBatch();
     }
     resources.finishInputs();
     return fingerprints.getResults(resources.getDuplicateSum());
@@ -145,12 +146,11 @@ final class BatchRunner {
     }
   }
 
-  /** Without memory, the buckets cluster each page alone. */
-  private PrefixBuckets createBuckets(PlanNode root) {
-    return new PrefixBuckets(
+  private ClusteringWindow createWindow(PlanNode root) {
+    return new ClusteringWindow(
         root.outputTypes(),
         resources.createReservation(),
-        isStoreLimiting ? resources.getMemoryLimitBytes() : 0,
+        resources.getMemoryLimitBytes(),
         page -> sink.addPage(page, null));
   }
 

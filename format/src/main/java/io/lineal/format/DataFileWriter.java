@@ -147,11 +147,6 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
     return false;
   }
 
-  /** Returns how long the writer has been blocked by unfinished uploads. */
-  public long getUploadWaitNanos() {
-    return uploads.getWaitNanos();
-  }
-
   /** Starts to store the buffered rows, and returns the bytes that uploads hold until they end. */
   public long startUploads() {
     List.copyOf(openFiles.keySet()).forEach(this::storeFile);

@@ -312,11 +312,6 @@ final class BatchExecution {
     }
 
     @Override
-    public boolean isStoreLimiting() {
-      return stage.getUploadWaits().isStoreLimiting();
-    }
-
-    @Override
     public MemoryBudget getMemoryBudget() {
       return operatorBudget;
     }

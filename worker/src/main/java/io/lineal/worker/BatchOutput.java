@@ -109,7 +109,6 @@ final class BatchOutput {
 
   private Result writeTable(
       TableTarget target, Function<PageSink, TaskResults> tasks, Runnable slotRelease) {
-    long startNanos = System.nanoTime();
     EncodingHistory history = stage.acquireEncodingHistory();
     try (DataFileWriter writer =
         DataFileWriter.createForTable(
@@ -128,7 +127,6 @@ final class BatchOutput {
       List<DataFile> files =
           finishFiles(
               writer,
-              startNanos,
               () -> {
                 stage.releaseEncodingHistory(history);
                 slotRelease.run();
@@ -142,7 +140,6 @@ final class BatchOutput {
 
   private Result writeResult(
       StageOutput.Result output, Function<PageSink, TaskResults> tasks, Runnable slotRelease) {
-    long startNanos = System.nanoTime();
     try (DataFileWriter writer =
         DataFileWriter.createForResult(
             resources.store(),
@@ -151,31 +148,24 @@ final class BatchOutput {
             command.batch().executionId(),
             new MemoryBudget(memoryBytes))) {
       TaskResults results = tasks.apply(writer);
-      List<DataFile> files = finishFiles(writer, startNanos, slotRelease);
+      List<DataFile> files = finishFiles(writer, slotRelease);
       return reportFiles(results, files, OutputFiles.createForResult(files));
     }
   }
 
   /** The next batch needs the slot's memory, so the uploads move to the budget for transfers. */
-  private List<DataFile> finishFiles(DataFileWriter writer, long startNanos, Runnable slotRelease) {
+  private List<DataFile> finishFiles(DataFileWriter writer, Runnable slotRelease) {
     long uploadBytes = writer.startUploads();
     MemoryBudget transferBudget = resources.memory().getFetchBudget();
     if (!transferBudget.tryReserve(uploadBytes)) {
-      List<DataFile> files = writer.finish();
-      recordUploadWaits(writer, startNanos);
-      return files;
+      return writer.finish();
     }
-    recordUploadWaits(writer, startNanos);
     try {
       slotRelease.run();
       return writer.finish();
     } finally {
       transferBudget.release(uploadBytes);
     }
-  }
-
-  private void recordUploadWaits(DataFileWriter writer, long startNanos) {
-    stage.getUploadWaits().recordBatch(System.nanoTime() - startNanos, writer.getUploadWaitNanos());
   }
 
   private List<OutputManifest> writeManifests(TableTarget target, List<DataFile> files) {

@@ -17,7 +17,6 @@ final class StageState {
   private final Supplier<StageExecutor> executorFactory;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private final Queue<EncodingHistory> idleHistories = new ConcurrentLinkedQueue<>();
-  private final UploadWaits uploadWaits = new UploadWaits();
   private @Nullable StageExecutor executor;
 
   StageState(StagePlan plan, long attemptStartMillis, Supplier<StageExecutor> executorFactory) {
@@ -37,10 +36,6 @@ final class StageState {
 
   void releaseEncodingHistory(EncodingHistory history) {
     idleHistories.add(history);
-  }
-
-  UploadWaits getUploadWaits() {
-    return uploadWaits;
   }
 
   StagePlan getPlan() {

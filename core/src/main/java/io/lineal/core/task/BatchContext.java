@@ -40,11 +40,6 @@ public interface BatchContext {
 
   PageSink getSink();
 
-  /** Returns whether this stage has been waiting for the store, so that smaller files pay. */
-  default boolean isStoreLimiting() {
-    return false;
-  }
-
   /** Returns the budget that this batch's operators share. */
   MemoryBudget getMemoryBudget();
 

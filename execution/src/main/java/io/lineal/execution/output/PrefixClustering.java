@@ -27,9 +27,11 @@ public final class PrefixClustering {
   /** Shorter strings gain too little beyond their prefix. */
   private static final int MIN_MEAN_BYTES = 64;
 
+  private static final double MIN_MOVED_SHARE = 0.2;
   private static final int SLOT_BITS = 16;
 
   private final int[] firstRows = new int[1 << SLOT_BITS];
+  private boolean hasMovedRows;
 
   /** Returns whether {@code root} emits its rows in an order that no clause of the query chose. */
   public static boolean appliesTo(PlanNode root, IntFunction<StageOutput> outputByStageId) {
@@ -54,13 +56,24 @@ public final class PrefixClustering {
   public Page clusterRows(Page page) {
     Column column = findWidestColumn(page);
     if (column == null) {
+      hasMovedRows = false;
       return page;
     }
     int rowCount = page.rowCount();
     int[] rows = new int[rowCount];
     CountingSort.sortRows(
         findGroups(hashPrefixes(column)), rowCount, rowCount, new int[rowCount + 1], rows);
+    int movedCount = 0;
+    for (int i = 1; i < rowCount; i++) {
+      movedCount += rows[i] == rows[i - 1] + 1 ? 0 : 1;
+    }
+    hasMovedRows = movedCount > MIN_MOVED_SHARE * rowCount;
     return ColumnViews.selectRowsLazily(page, rows, rowCount);
+  }
+
+  /** Returns whether the last page had enough distant repetitions to repay a copy. */
+  boolean hasMovedRows() {
+    return hasMovedRows;
   }
 
   static @Nullable Column findWidestColumn(Page page) {
@@ -80,7 +93,7 @@ public final class PrefixClustering {
   }
 
   /** All values that are shorter than a prefix have the hash 0. */
-  static int[] hashPrefixes(Column column) {
+  private static int[] hashPrefixes(Column column) {
     BytesColumn strings = (BytesColumn) Column.getBase(column);
     byte[] bytes = strings.bytes();
     int[] offsets = strings.offsets();
@@ -102,7 +115,7 @@ public final class PrefixClustering {
   }
 
   /** Returns the first row with each row's hash, or the row itself if another hash has its slot. */
-  int[] findGroups(int[] hashes) {
+  private int[] findGroups(int[] hashes) {
     for (int row = hashes.length - 1; row >= 0; row--) {
       firstRows[hashes[row] >>> -SLOT_BITS] = row;
     }

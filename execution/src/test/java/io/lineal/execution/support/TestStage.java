@@ -56,7 +56,6 @@ public final class TestStage {
   private Partitioning partitioning;
   private Determinism determinism = Determinism.DETERMINISTIC;
   private boolean writesFiles;
-  private boolean isStoreLimiting;
   private Runnable onCancellationCheck = () -> {};
 
   /** The output of a batch. Row {@code i} went to {@code partitions.get(i)}, if any. */
@@ -92,9 +91,8 @@ public final class TestStage {
   }
 
   /** Lets the sink copy its pages, as a file writer does. Input 2 then is a hash shuffle. */
-  public TestStage setFileSink(boolean storeLimits) {
+  public TestStage setFileSink() {
     writesFiles = true;
-    isStoreLimiting = storeLimits;
     return this;
   }
 
@@ -276,11 +274,6 @@ public final class TestStage {
           return !writesFiles;
         }
       };
-    }
-
-    @Override
-    public boolean isStoreLimiting() {
-      return isStoreLimiting;
     }
 
     @Override

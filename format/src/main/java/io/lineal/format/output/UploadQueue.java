@@ -23,15 +23,10 @@ public final class UploadQueue implements AutoCloseable {
   private final MemoryBudget budget;
   private final Deque<Upload> uploads = new ArrayDeque<>();
   private long pendingBytes;
-  private long waitNanos;
 
   public UploadQueue(Store store, MemoryBudget budget) {
     this.store = store;
     this.budget = budget;
-  }
-
-  public long getWaitNanos() {
-    return waitNanos;
   }
 
   /** The result is the one of {@code candidateUris} under which the file was stored. */
@@ -76,10 +71,8 @@ public final class UploadQueue implements AutoCloseable {
   }
 
   private void awaitOldest() {
-    long startNanos = System.nanoTime();
     StoreWaits.awaitUpload(uploads.getFirst().uri(), uploads.getFirst().task());
     BackgroundTasks.awaitResult(uploads.getFirst().task());
-    waitNanos += System.nanoTime() - startNanos;
     long byteCount = uploads.removeFirst().byteCount();
     pendingBytes -= byteCount;
     budget.release(byteCount);

@@ -7,7 +7,7 @@ import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.Page;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.type.DataType;
-import io.lineal.execution.output.PrefixBuckets;
+import io.lineal.execution.output.ClusteringWindow;
 import io.lineal.execution.runtime.MemoryReservation;
 import io.lineal.execution.support.TestStage;
 import java.nio.file.Path;
@@ -20,15 +20,16 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class PrefixBucketsTest {
+class ClusteringWindowTest {
   private static final int PAGE_ROW_COUNT = 4000;
   private static final int ROW_COUNT = 40 * PAGE_ROW_COUNT;
   private static final List<DataType> TYPES = List.of(DataType.BIGINT, DataType.STRING);
 
-  /** An input page has 1,000 hosts, so clustering by page gives 40,000 runs of equal hosts. */
+  /** An input page has 1,000 hosts, so clustering by page gives 40,000 runs of equal hosts, and 5 windows 5,000. */
   @Test
   void clustersAcrossPages() {
-    assertThat(countRuns(new MemoryBudget(1 << 30))).isLessThan(3000);
+    // The rows of the few hosts whose hashes collide stay apart.
+    assertThat(countRuns(new MemoryBudget(1 << 30))).isBetween(5000, 8000);
   }
 
   @Test
@@ -36,16 +37,14 @@ class PrefixBucketsTest {
     assertThat(countRuns(new MemoryBudget(2 << 20))).isBetween(30_000, 50_000);
   }
 
-  @ParameterizedTest
-  @CsvSource({"false, 30000, 50000", "true, 1000, 3000"})
-  void aStageClustersAcrossPagesOnlyIfTheStoreLimitsIt(
-      boolean isStoreLimiting, int minRunCount, int maxRunCount, @TempDir Path directory) {
-    TestStage stage = new TestStage(directory).setFileSink(isStoreLimiting);
+  @Test
+  void aStageThatWritesFilesClustersAcrossPages(@TempDir Path directory) {
+    TestStage stage = new TestStage(directory).setFileSink();
 
     List<List<Object>> rows = stage.run(stage.addShuffle(TYPES, List.of(createPages()))).rows();
 
     assertThat(countRuns(rows.stream().map(row -> (Long) row.getFirst()).toList()))
-        .isBetween(minRunCount, maxRunCount);
+        .isBetween(5000, 12_000);
   }
 
   /**
@@ -53,8 +52,8 @@ class PrefixBucketsTest {
    */
   private static int countRuns(MemoryBudget budget) {
     List<Long> ids = new ArrayList<>();
-    PrefixBuckets buckets =
-        new PrefixBuckets(
+    ClusteringWindow window =
+        new ClusteringWindow(
             TYPES,
             new MemoryReservation(budget, () -> 0),
             1 << 30,
@@ -65,8 +64,8 @@ class PrefixBucketsTest {
                     .isEqualTo(createUrl(ids.getLast()));
               }
             });
-    createPages().forEach(buckets::addPage);
-    buckets.flushBuckets();
+    createPages().forEach(window::addPage);
+    window.finishBatch();
 
     assertThat(budget.getReservedBytes()).isZero();
     return countRuns(ids);
@@ -91,7 +90,7 @@ class PrefixBucketsTest {
               new Column[] {
                 JavaValues.createColumn(DataType.BIGINT, pageIds),
                 JavaValues.createColumn(
-                    DataType.STRING, pageIds.stream().map(PrefixBucketsTest::createUrl).toList())
+                    DataType.STRING, pageIds.stream().map(ClusteringWindowTest::createUrl).toList())
               }));
     }
     return pages;
