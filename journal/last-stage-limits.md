@@ -56,6 +56,19 @@ Clustered rows have their repetitions nearby, so a data page of 256 KiB is only 
 
 The reordering's cache misses use up the time that libzstd saves: it takes 0.22, 0.35 and 0.48 of the decompression's time at 8,192, 32,768 and 64,000 rows.
 
+### One window in place of the buckets
+
+The buckets ran only after a stage had waited for its uploads. On 400 workers a slot runs about three batches, and that output had 121 bytes per row, so they can hardly have run. They are deleted (last in `78cbfb11`).
+`ClusteringWindow` collects small pages, such as a shuffle's, up to 32,000 rows. For the main job partitioned by `days(click_ts), bucket(16, visitor_id)`, with about 11,000 rows per file:
+
+| | Write stage, CPU s | libzstd, sampled s in both jobs | Bytes per row | Job, CPU s |
+| --- | --- | --- | --- | --- |
+| Each page alone | 15.3, 14.3 | 12.9 | 132.1 | 51.2, 46.5 |
+| Window | 13.4, 13.1 | 7.9 | 126.9 | 49.7, 45.3 |
+
+The copy and the growth of its arrays take back half of libzstd's gain. Before the window, simultaneous runs gave 1.42 and 1.58 times the unpartitioned job's CPU time and 1.31 and 1.38 times its wall time; the rest is the shuffle of wide rows.
+A row lookup's pages of 8,192 rows pass unchanged (127.6 bytes per row against 127.7), so such a stage has lost the buckets' smaller files where the store limits it.
+
 ## What did not pay
 
 - **Our own match finder, a second time.** It probed only at delimiters, 11 to 14 times per URL, with tagged slots, and had its own FSE and Huffman coders. Its frames were smaller (76.5 bytes against 80.7),

@@ -47,7 +47,7 @@ Larger pages would gain more in zstd, but miss the cache more, and were not trie
 
 ## Across pages
 
-This now applies [only where the store limits the stage](last-stage.md#changes).
+[A wider window](last-stage-limits.md#a-wider-window-without-another-copy) has since replaced this.
 
 `PLAIN` strings took the output to 107% of Spark's. `PrefixBuckets` appends each page's rows to one of up to 32 buffers by the hash of their prefix, and clusters a buffer when it has 768 KiB of the wide column.
 It follows the fingerprint, because a buffer spans the tasks of a batch. The buffers take at most an eighth of the operators' memory, and a refused reservation ends their use.

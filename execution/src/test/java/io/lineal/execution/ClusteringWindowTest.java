@@ -17,15 +17,16 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusteringWindowTest {
   private static final int PAGE_ROW_COUNT = 4000;
   private static final int ROW_COUNT = 40 * PAGE_ROW_COUNT;
   private static final List<DataType> TYPES = List.of(DataType.BIGINT, DataType.STRING);
 
-  /** An input page has 1,000 hosts, so clustering by page gives 40,000 runs of equal hosts, and 5 windows 5,000. */
+  /**
+   * An input page has 1,000 hosts, so clustering by page gives 40,000 runs of equal hosts, and 5
+   * windows 5,000.
+   */
   @Test
   void clustersAcrossPages() {
     // The rows of the few hosts whose hashes collide stay apart.

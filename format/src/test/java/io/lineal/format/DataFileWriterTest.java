@@ -174,8 +174,7 @@ class DataFileWriterTest {
     Random random = new Random(1);
     List<Page> pages = new ArrayList<>();
     for (int page = 0; page < 70; page++) {
-      long[] ids =
-          random.longs(16_384).map(id -> random.nextInt(6) == 0 ? id % 100 : id).toArray();
+      long[] ids = random.longs(16_384).map(id -> random.nextInt(6) == 0 ? id % 100 : id).toArray();
       pages.add(new Page(ids.length, new Column[] {new LongColumn(ids.length, ids, null)}));
     }
 

@@ -1,10 +1,10 @@
 package io.lineal.execution.output;
 
-import io.lineal.execution.runtime.RowSizes;
 import io.lineal.core.column.Page;
 import io.lineal.core.column.PageBuilder;
 import io.lineal.core.type.DataType;
 import io.lineal.execution.runtime.MemoryReservation;
+import io.lineal.execution.runtime.RowSizes;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -56,7 +56,9 @@ public final class ClusteringWindow {
     Page window = rows.build();
     isCollecting = reservation.tryResize(window.getRetainedBytes());
     // The arrays keep their capacity, which can be twice their content.
-    if (!isCollecting || rows.getRowCount() >= MAX_ROW_COUNT || 2 * RowSizes.sumBytes(window) >= maxBytes) {
+    if (!isCollecting
+        || rows.getRowCount() >= MAX_ROW_COUNT
+        || 2 * RowSizes.sumBytes(window) >= maxBytes) {
       flushRows();
     }
   }
