@@ -32,6 +32,10 @@ public final class ElectedLeadership implements Leadership {
   private static final System.Logger LOG = System.getLogger(ElectedLeadership.class.getName());
   private static final Duration FAILURE_DELAY = Duration.ofSeconds(1);
   private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMillis(25);
+
+  /** Whatever a standby would act on also ends the idle period, so it only keeps up with the log. */
+  private static final Duration IDLE_POLL_INTERVAL = Duration.ofSeconds(30);
+
   private static final Duration EXPIRY_INTERVAL = Duration.ofMinutes(10);
 
   private final CoordinatorConfig config;
@@ -155,7 +159,7 @@ public final class ElectedLeadership implements Leadership {
     while (true) {
       boolean isIdle = isIdle();
       pollSchedule.runIfDue(
-          isIdle ? TermActivity.IDLE_INTERVAL : Duration.ZERO,
+          isIdle ? IDLE_POLL_INTERVAL : Duration.ZERO,
           () -> {
             standby.replayLog();
             leaderId = standby.getLeaderId();
