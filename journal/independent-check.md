@@ -152,3 +152,23 @@ The 20 s timeout of a rejected commit starts again with each leader. That job ha
 | `FencedLogScheduleTest`, the simulator | They run a snapshot's deletion at once, so neither overlaps it with the same leader's appends. By the code, it deletes only covered entries and temporary files, whose writer starts again |
 | `WorkerTest`, `SlotSharingTest`, `PartitionPrefetchTest`, `IdleClusterTest` | As strict, by their diffs |
 | `StalledUploadTest` | Looser: 50 s for all submits instead of 5 s for each. It still detects the wait for the 60 s timeout, and now asserts that all uploads were sent |
+
+## The idle mode and the HTTP server
+
+A model that wrote neither reviewed them. The verdicts on tests come from the diffs and the code.
+
+| Find | Kind | Outcome |
+| --- | --- | --- |
+| An idle leader that could not write was replaced up to 9 s later than promised | A weaker promise | [Fixed](idle-cluster.md#the-time-until-a-takeover) |
+| A copy of the state took an idle original for stopped after 5 s, because its heartbeats are 8 s apart. It could then resume the original's jobs, or delete their results | A weaker protection; found by reading | Fixed. The heartbeat says that its leader is quiet, and the copy then waits 13 s |
+| After a partition, the standby counted a poll that preceded the leader's first frequent heartbeat | Half the margin against a needless takeover | Fixed. `IdleClusterTest` now partitions two idle coordinators |
+
+No fault was found in the lease, in a standby that joins or leaves, in the rule on worker counts, or in the 15 s by which other clusters judge a transaction's owner.
+
+| Test | Verdict |
+| --- | --- |
+| `BackupTest` | Each former case has a counterpart for the command, and the restore during jobs no longer needs a repair of the version hint. A directory that vanishes replaces the failing `find`. Two failure cases check the message and no longer the exit code, and the manual's commands are no longer run from its text |
+| `JettyServerTest` | The former test checked the replacement of a server whose only dispatcher thread was blocked, which no longer exists. `StalledUploadTest` covers the effect, and the new cases add deadlines and errors |
+| `StalledUploadTest` | The same workload, no longer expected to fail. Its limit of 5 s per submit then failed on a loaded machine, although the bug holds a submit for 60 s. The reviewer replaced it by 50 s from the first upload, and the test now waits until every upload has been sent. **Nobody else has checked that change** |
+| `SecurityTest` | As strict. Jetty refuses a request without `Host`, so the helper adds a valid one, and only the token can cause the expected 401 |
+| `HttpApiTest` | Stricter: a further malformed request and three metrics. The pattern of a metric's line admits only the new labels |
