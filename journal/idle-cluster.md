@@ -34,4 +34,19 @@ The check for a fence is now most of the requests. It stays at 2 s, because a le
 
 The first version was slower in the last row, 3.95 s, because an idle standby slept for 0.4 s between two looks at its lease. It now looks every 25 ms.
 
-**Cost.** An idle leader notices an outage of the store up to 3 s later, and a store that only refuses writes up to 9 s later. A request to it waits for one more read of the store, at most once a second.
+**Cost.** A request to an idle leader waits for one more read of the store, at most once a second.
+
+## The time until a takeover
+
+With a heartbeat every 8 s, an idle leader noticed refused writes up to 9 s late, and the standby then counted its usual 25 polls. That broke the promised 10 s.
+
+| Option | Result |
+| --- | --- |
+| Count the 10 s from the last of the heartbeats that are 8 s apart | One slow request of 2 s would replace a healthy leader. Not built |
+| The leader reports its silence on the control port | After an outage that both had, the standby would take over at once. Not built |
+| A leader with a standby writes every 4 s, and stops idling after 5 s without a write. A standby that sees no heartbeat after an idle period counts those 5 s as 12 polls | Chosen. The takeover follows the failure by about 6 to 10 s, and a leader still gets 13 successful polls of the standby after a common outage |
+
+The tests check the count of polls; the seconds were not measured again. In 96 s behind the same proxy, two coordinators then made 1.68 requests per second, with what looks like one brief end of the idle period.
+An idle standby now reads the store every 30 s instead of every 8 s, because whatever it would act on also ends the idle period. One further run gave **1.02 requests per second, 0.064 of 0.3.0's, and $6**. A sole coordinator is unchanged.
+
+A copy of the state waits until the original's heartbeats have been unchanged for 5 s, which an idle original satisfied. Waiting 13 s always failed the test of a prompt resumption, so a quiet leader's heartbeat now says that the next can be late.

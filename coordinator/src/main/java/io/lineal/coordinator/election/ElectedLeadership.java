@@ -33,7 +33,9 @@ public final class ElectedLeadership implements Leadership {
   private static final Duration FAILURE_DELAY = Duration.ofSeconds(1);
   private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMillis(25);
 
-  /** Whatever a standby would act on also ends the idle period, so it only keeps up with the log. */
+  /**
+   * Whatever a standby would act on also ends the idle period, so it only keeps up with the log.
+   */
   private static final Duration IDLE_POLL_INTERVAL = Duration.ofSeconds(30);
 
   private static final Duration EXPIRY_INTERVAL = Duration.ofMinutes(10);
