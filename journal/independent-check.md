@@ -169,6 +169,6 @@ No fault was found in the lease, in a standby that joins or leaves, in the rule 
 | --- | --- |
 | `BackupTest` | Each former case has a counterpart for the command, and the restore during jobs no longer needs a repair of the version hint. A directory that vanishes replaces the failing `find`. Two failure cases check the message and no longer the exit code, and the manual's commands are no longer run from its text |
 | `JettyServerTest` | The former test checked the replacement of a server whose only dispatcher thread was blocked, which no longer exists. `StalledUploadTest` covers the effect, and the new cases add deadlines and errors |
-| `StalledUploadTest` | The same workload, no longer expected to fail. Its limit of 5 s per submit then failed on a loaded machine, although the bug holds a submit for 60 s. The reviewer replaced it by 50 s from the first upload, and the test now waits until every upload has been sent. **Nobody else has checked that change** |
+| `StalledUploadTest` | The same workload, no longer expected to fail. Its limit of 5 s per submit then failed on a loaded machine, although the bug holds a submit for 60 s. The reviewer replaced it by 50 s from the first upload, and the test now waits until every upload has been sent. The verdict on that change is above |
 | `SecurityTest` | As strict. Jetty refuses a request without `Host`, so the helper adds a valid one, and only the token can cause the expected 401 |
 | `HttpApiTest` | Stricter: a further malformed request and three metrics. The pattern of a metric's line admits only the new labels |
