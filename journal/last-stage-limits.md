@@ -30,7 +30,7 @@ gave equal bytes in libzstd's two decoders and aircompressor's. Tables of 24 suc
 | Levels, dictionaries, selections, sort of exceptions, check of duplicates | 400 | |
 
 **The codecs are 63% of the stage, and nothing below shortened libzstd's part by more than a tenth.** The rest has no item above 6%, and its largest are bound by memory.
-With this input and output format, the stage cannot fall from 50 to the 30 CPU s that the target implies.
+With this input and output format, we found no way from 50 to the 30 CPU s that the target implies.
 
 ## Changes
 
@@ -69,10 +69,16 @@ The buckets ran only after a stage had waited for its uploads. On 400 workers a 
 The copy and the growth of its arrays take back half of libzstd's gain. Before the window, simultaneous runs gave 1.42 and 1.58 times the unpartitioned job's CPU time and 1.31 and 1.38 times its wall time; the rest is the shuffle of wide rows.
 A row lookup's pages of 8,192 rows pass unchanged (127.6 bytes per row against 127.7), so such a stage has lost the buckets' smaller files where the store limits it.
 
+## Result
+
+26 million clicks on a local disk, one warm worker of 4 cores, three alternating rounds; the last outputs were verified. The last stage took 34.1, 38.3 and 43.6 CPU s against 38.7, 37.3 and 42.9 before,
+so **the gain in CPU time is within the noise**; the profile shares above add up to about 4%. The output fell from 3.07 to 2.87 GB.
+With the wider window and the pair coder alone, 6 million clicks took 100.7 bytes per row against 108.6 with `BIGINT` identifiers, and 120.6 against 129.2 from Spark's files, at equal CPU time.
+
 ## What did not pay
 
 - **Our own match finder, a second time.** It probed only at delimiters, 11 to 14 times per URL, with tagged slots, and had its own FSE and Huffman coders. Its frames were smaller (76.5 bytes against 80.7),
-  but it took 1.3 to 1.7 times libzstd's time in each of 20 variants. We had counted instructions; the cost is a chain of dependent loads that ends in a mispredicted branch, at every probe.
+  but it took 1.2 to 2 times libzstd's time in about 20 variants. We had counted instructions; the cost is a chain of dependent loads that ends in a mispredicted branch, at every probe.
 - **Our Huffman coder for libzstd's literals** was not built: from the prototype's profile it would save 1.2% of the stage, for 250 more lines of the format.
 - **Prefetching the rows of a gather**, in three forms. The loads took as long as the misses that they replaced, and the stage got up to 7% slower. A sequential pass over a small source stays.
 - **A separate loop that touches each prefix before it is hashed:** slower.
