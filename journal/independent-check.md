@@ -132,11 +132,12 @@ The at-most-once rule for namespaces weakens no released promise, because 0.3.0 
 | Redaction | 22 scripts with the setting and with `job redact`, then a search of all files, also inside zstd, gzip and base64 | Only the process log's lines from before a `job redact` had a value, as documented |
 | The short digest | 106 scripts with a `DuplicateCheck` on a build whose digest had 0, 4 or 8 bits. Near duplicates differed in one column, in NULL, in letter case or in the sign of zero | 70 speculations were refuted, and every table equalled DuckDB's |
 | Task fusion and the other rules | 284 further scripts with up to 3,000 partitions, half of them on that build; `DifferentialTest` and `EnrichmentDifferentialTest` from seed 911000 | Equal to DuckDB |
-| History under faults | 108 jobs and 49 faults with a REST catalog; 53 jobs and 41 faults on MinIO. A third of the jobs had `shuffle.relay_threshold=512k` | No violation |
+| History under faults | 108 jobs and 49 faults with a REST catalog; 235 jobs and 71 faults in three runs on MinIO, the last two with the prefetching of manifests and lookups. About a third of the jobs other than DDL had `shuffle.relay_threshold=512k` | No violation |
 | An idle cluster | The leader was paused twice and killed once | Takeovers in 1.4 to 2.2 s. The resumed leader answered 503 |
 
 `bin/fault-test --rest-catalog --seed 91277` with three commit faults **did not complete**. A job whose commit the gateway rejected ended after 242 s, and the harness allows 180 s.
-The 20 s timeout of a rejected commit starts again with each leader. That job had seven failovers, with up to a minute between two, because other clusters ran on the same cores. It ended with the expected `OUTCOME_UNKNOWN`. The other 14 jobs succeeded, and the recorded history has no violation apart from that job, whose fault the aborted run did not record.
+The 20 s timeout of a rejected commit starts again with each leader. That job had seven failovers, with up to a minute between two, because other clusters ran on the same cores. It ended with the expected `OUTCOME_UNKNOWN`. The other 14 jobs succeeded, and the recorded history has no violation apart from that job, whose fault the aborted run did not record, and the missing last scan.
+To test that explanation, the same command ran on a later build, for 3 minutes instead of 3.5 and with no other cluster of this review: 40 jobs, 70 faults, all three commit faults and no violation.
 
 | Changed test | Verdict |
 | --- | --- |
@@ -150,8 +151,10 @@ The 20 s timeout of a rejected commit starts again with each leader. That job ha
 | `ExportPublisherTest` | Stricter: each case asserts its kill. The remaining known issue is a missing `_SUCCESS` |
 | `FaultTest` of `test_cache.py` | It asserts that the job runs at each fault, but not that the kill loses needed output. The runs above had rollbacks |
 | `FencedLogScheduleTest`, the simulator | They run a snapshot's deletion at once, so neither overlaps it with the same leader's appends. By the code, it deletes only covered entries and temporary files, whose writer starts again |
-| `WorkerTest`, `SlotSharingTest`, `PartitionPrefetchTest`, `IdleClusterTest` | As strict, by their diffs |
+| `WorkerTest`, `SlotSharingTest`, `PartitionPrefetchTest`, `IdleClusterTest`, `AwaitedRepairTest` | As strict, by their diffs |
 | `StalledUploadTest` | Looser: 50 s for all submits instead of 5 s for each. It still detects the wait for the 60 s timeout, and now asserts that all uploads were sent |
+
+Not covered: P5, pools under faults, new simulator seeds, the last two changes to repairs and checkpoint reads, and any catalog but Iceberg's reference server.
 
 ## The idle mode and the HTTP server
 
