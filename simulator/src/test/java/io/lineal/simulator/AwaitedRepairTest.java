@@ -96,15 +96,11 @@ class AwaitedRepairTest {
   @ValueSource(booleans = {false, true})
   void aShortRepairRunsOnANewWorkerOnlyBesideAnotherJob(boolean hasOtherJob) {
     cluster.advanceTime(60_000);
-    long newWorkerId = cluster.addWorker();
-    cluster.pauseWorker(newWorkerId);
-    cluster.advanceTime(1000);
     loseWorkers(0);
-    cluster.resumeWorker(newWorkerId);
-    cluster.advanceTime(250);
     if (hasOtherJob) {
       submitOtherJob();
     }
+    long newWorkerId = cluster.addWorker();
     cluster.completeBatches(next -> next.workerId() == newWorkerId && next.getStageId() == 2);
 
     cluster.disconnectWorker(1);
