@@ -68,6 +68,22 @@ The changes were compared without it, on a store fitted to the real last stage (
 
 **The shorter reaction time first made things worse** (65 to 71 s against 64 to 67), probably because it suspected the replacements themselves. They now keep the longer one. None of this has run on real machines.
 
+Seed 940036334 then showed a repair that waited 16 s beside idle new workers, because other jobs held the only older one. New workers are now left out only while no other job runs.
+
+On 100 VMs, a loss left at most 16 segments per stage to restore, so 200 batches read the checkpoints directly, and saturated one server for 9 s. The limit is now also 256 for segments times slots.
+The model's store has no single servers, and shows no gain: 55.2 s against 54.1 under repeated losses, in four runs each.
+
+## 30 TB
+
+`preemption 30 400 3`, at commit `4fdbfbff`, before that limit. Cells are multiples of the run without faults **and without checkpoints**.
+
+| Links, store | Base, s | No faults | 5% at once, three seeds | 5% spread, three seeds |
+| --- | --- | --- | --- | --- |
+| 1.25 GB/s, 400 GB/s | 233 | 1.02 | 1.07, 1.03, 1.03 | 1.06, 1.11, 1.13 |
+| 240 MB/s, 200 GB/s | 618 | 1.08 | 1.07, 1.11, 1.10 | 1.08, 1.10, 1.15 |
+| 1.25 GB/s, 60 GB/s | 952 | 1.12 | 1.13, 1.15, 1.13 | 1.17, 1.17, 1.16 |
+| The first with disks of 500 MB/s and 16,000 IOPS | 360 | 1.04 | 1.05, 1.10, 1.06 | 1.10, 1.10, 1.10 |
+
 ## 300 TB
 
 | 2,000 workers, fast hardware | No faults | A loss every 6 s | Ratio |
@@ -75,7 +91,7 @@ The changes were compared without it, on a store fitted to the real last stage (
 | 60,000 tasks | 643 | 875 | 1.36 |
 | 240,000 tasks | 637 | 724 | 1.14 |
 
-With two waves, each retry and each repair is half of a stage. The planner's limit is now eight tasks per slot, if that exceeds 60,000. A run takes 4 to 8 minutes of a core. Its profile is flat.
+With two waves, each retry and each repair is half of a stage. The planner's limit is now eight tasks per slot, if that exceeds 60,000. The planner's own 256,000 tasks, the other hardware rows and bursts were not run. A run takes 4 to 8 minutes of a core. Its profile is flat.
 
 ## Segment lists
 
