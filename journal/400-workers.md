@@ -65,3 +65,21 @@ The deduplication took 45 s, because each repair of its input lasted about as lo
 ## Second series
 
 **Question.** Do the bypass and the faster repairs bring repeated losses, a loss of 30% and a leader kill near 1.3, 1.35 and 1.1? A hundred workers are the fewest on which every small stage uses relays and 5% are several machines.
+
+Commit `78cbfb11`, 100 workers, 25 stores, 175 million clicks of seed 9317 (`165610991,6517381,58668012053,22227470416956695,1`). Release 0.3.0 ran afterwards on the same machines, not alternately.
+
+| Wall seconds | `78cbfb11` | 0.3.0 |
+| --- | --- | --- |
+| First, second and third job | 39.4, 30.3, 27.2 | 45.8, 47.0, 43.6 |
+| 5% fall silent in each sixth of the third job's time | 46.3 | 68.7 |
+| 30% fall silent at second 8 | 42.1 | Not run |
+| The leader is killed in the last stage, after both loss runs had replaced workers | 37.3 | Not run |
+
+| Observation | Cause | Change |
+| --- | --- | --- |
+| A loss at the last stage's start idled most workers for 9 s | Each stage had lost at most 16 segments, so 200 batches read their checkpoints directly, 3,437 times. One store saturated | The limit counts the readers too |
+| A stage of 38 tasks took 2.5 s in place of 0.5 | New processes owned some of them | The faster workers own a stage that leaves slots free |
+
+## Third series
+
+**Question.** What do those two changes and the prefetch of a lookup's columns gain on the same 100 workers?
