@@ -39,6 +39,10 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [compaction](compaction.md) | Compaction as a distributed job |
 | [exports](exports.md) | Publishing a directory of plain files |
 | [mass-loss](mass-loss.md) | A loss that delays only its own work |
+| [large-job-losses](large-job-losses.md) | Repairs, new workers and the timed model at 400 workers |
+| [idle-cluster](idle-cluster.md) | Few store requests without a slower takeover |
+| [named-tokens](named-tokens.md) | Roles and redaction |
+| [backup](backup.md) | Backup and restore as commands |
 
 ## Planning and execution
 
@@ -72,6 +76,11 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [dataframes](dataframes.md) | One analyzer for DataFrames and SQL |
 | [spark-connect-server](spark-connect-server.md) | A Spark Connect server that survives its leader |
 | [subpartitions](subpartitions.md) | Spilling a task's input once for all its operators |
+| [task-fusion](task-fusion.md) | Small tasks in one operator tree, each with its fingerprint |
+| [spark-connect-cache](spark-connect-cache.md) | A cache that keeps its rows |
+| [python-functions](python-functions.md) | Python in child processes, and why Java functions are not |
+| [pools](pools.md) | Sharing slots between large and small jobs |
+| [progress](progress.md) | Remaining time, error positions and CPU time |
 
 ## Shuffle and I/O
 
@@ -107,6 +116,8 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [slow-servers](slow-servers.md) | No second execution on a saturated server |
 | [malformed-rows](malformed-rows.md) | Keeping or dropping malformed rows, with an exact count |
 | [catalog-credentials](catalog-credentials.md) | Credentials that each process gets from the catalog |
+| [lookup-prefetch](lookup-prefetch.md) | Using an idle store for the lookup and the commit |
+| [http-server](http-server.md) | Jetty in place of our own listener |
 
 ## Start-up
 
@@ -115,6 +126,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [cold-start](cold-start.md) | Where the time of a small job goes |
 | [garbage-collection](garbage-collection.md) | The collector, and the cost of touching new memory |
 | [jit-compilation](jit-compilation.md) | The cost of compilation in new workers |
+| [critical-path](critical-path.md) | The fixed costs of a job |
 
 ## Measurements and reviews
 
@@ -135,6 +147,9 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [query-review](query-review.md) | Wrong answers in the planner, and spilling queries compared with DuckDB |
 | [checkpoint-policy](checkpoint-policy.md), [batch-size](batch-size.md), [recovery-tuning](recovery-tuning.md) | The scheduler's trade-offs |
 | [cluster-scale](cluster-scale.md) | From 10 to 1,000 machines |
+| [400-workers](400-workers.md) | The main job on 400 and 100 machines |
+| [production-path](production-path.md) | The main job with HTTPS, checkpoints and many partitions |
+| [last-stage-limits](last-stage-limits.md) | The roofline of the lookup and write |
 | [test-runner](test-runner.md) | Running the tests of all modules from one queue |
 | [checks-of-commit-faults](checks-of-commit-faults.md) | Commit faults and progress in the checkers |
 | [promises-stated-more-narrowly](promises-stated-more-narrowly.md) | Five statements about tables that changed in release 0.3.0 |
