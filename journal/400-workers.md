@@ -83,3 +83,21 @@ Commit `78cbfb11`, 100 workers, 25 stores, 175 million clicks of seed 9317 (`165
 ## Third series
 
 **Question.** What do those two changes and the prefetch of a lookup's columns gain on the same 100 workers?
+
+Commit `3ebb719c`, on other machines, some of them without AVX-512, so it compares with the second series only roughly.
+
+| Run | Wall seconds | Over the third job |
+| --- | --- | --- |
+| First, second and third job | 40.6, 30.9, 28.6 | |
+| The leader is killed in the last stage. The previous job's verification overlapped the start | 31.0 | 1.08 |
+| 5% fall silent in each sixth | 43.4 | 1.52, against 1.70 before |
+| 30% fall silent at second 8 | 37.9 | 1.33, against 1.55 before |
+
+- **The prefetch ran, and did not shorten the last stage** (15.4 s against 13.8 before). The stores were 60 to 80% busy in the middle stages, but then took the 18 GB of output at 60 MB/s each for 11 s. Uploads alone limit that stage.
+- Under repeated losses the last stage took 16.1 s, against 22.2. The remaining cost is spread: each burst adds 1 to 4 s to whichever stage it hits.
+- The first job on new processes takes 1.4 times as long as the third.
+
+## Not answered
+
+- Whether the wide shuffle should use relays on 400 workers. Its consumer took 5.1 and 5.4 s with them, and 7.3 to 11.3 s without; but two of those runs waited for one slow source, which is now charged its whole delay.
+- `shuffle.prefetch=disk`, Spark, and 0.3.0 on the same 400 machines. No change after `d2dd0f15` has run on more than 100 workers.

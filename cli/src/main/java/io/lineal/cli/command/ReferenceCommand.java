@@ -79,6 +79,12 @@ public final class ReferenceCommand implements Runnable {
             : option.required() ? "required" : "";
     return "`%s%s` | %s | %s"
         .formatted(
-            option.longestName(), label, defaultValue, String.join(" ", option.description()));
+            option.longestName(),
+            label,
+            defaultValue,
+            // A description is a format string, which the help also formats.
+            String.join(" ", option.description())
+                .replace("${FALLBACK-VALUE}", option.fallbackValue())
+                .replace("%%", "%"));
   }
 }
