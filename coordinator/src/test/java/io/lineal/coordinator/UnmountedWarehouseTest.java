@@ -9,6 +9,7 @@ import io.lineal.client.JobState;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,6 +31,7 @@ class UnmountedWarehouseTest {
       Path warehouse = directory.resolve("warehouse");
       Path disk = Files.move(warehouse, directory.resolve("disk"));
       Files.createDirectory(warehouse);
+      Files.setLastModifiedTime(warehouse, FileTime.fromMillis(0));
       if (changesLeader) {
         leader.close();
         leader = cluster.startLeader(cluster.createStore());
@@ -39,6 +41,7 @@ class UnmountedWarehouseTest {
 
       assertThat(service.waitForJob(jobId, Duration.ofSeconds(3)).state().isTerminal()).isFalse();
       assertThat(warehouse).isEmptyDirectory();
+      assertThat(Files.getLastModifiedTime(warehouse).toMillis()).isZero();
 
       Files.move(disk, warehouse, StandardCopyOption.ATOMIC_MOVE);
       assertThat(service.waitForJob(jobId, TestCluster.TIMEOUT).state())

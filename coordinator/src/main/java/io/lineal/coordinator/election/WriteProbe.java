@@ -4,15 +4,14 @@ import io.lineal.coordinator.leader.WriteFailure;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.Volume;
 import io.lineal.storage.KnownMounts;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -101,25 +100,16 @@ final class WriteProbe {
         : tableUri;
   }
 
-  /** Before its first table, a warehouse has only the identity file that the submit created. */
-  private boolean hasContent(UnwritableDirectory directory) {
-    if (!directory.mayBeEmpty()) {
-      return !store.listDirectory(directory.uri()).directoryUris().isEmpty();
-    }
-    Path path = Uris.convertToPath(directory.uri());
-    while (Files.notExists(path)) {
-      path = Objects.requireNonNull(path.getParent());
-    }
-    Store.DirectoryListing listing = store.listDirectory(Uris.convertToUri(path));
-    return !listing.directoryUris().isEmpty() || !listing.objects().isEmpty();
-  }
-
   private Result writeProbe(UnwritableDirectory directory) {
     String uri = Uris.resolveUri(directory.uri(), fileName);
     try {
       mounts.checkMounted(directory.uri());
       // A missing or empty directory may be a mount point, below which nothing must be written.
-      if (directory.uri().startsWith(Uris.FILE_PREFIX) && !hasContent(directory)) {
+      if (!directory.mayBeEmpty()
+          && directory.uri().startsWith(Uris.FILE_PREFIX)
+          && store.listDirectory(directory.uri()).directoryUris().isEmpty()
+          && store.findObject(Uris.resolveUri(directory.uri(), Volume.IDENTITY_FILE_NAME))
+              == null) {
         return Result.FAILED;
       }
       store.putObject(uri, List.of(ByteBuffer.allocate(PROBE_BYTES)));

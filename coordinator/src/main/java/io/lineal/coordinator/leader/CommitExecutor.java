@@ -150,7 +150,9 @@ final class CommitExecutor {
             && (failure.code() == ErrorCode.STORE_UNAVAILABLE
                 || failure.code() == ErrorCode.ACCESS_DENIED))) {
       boolean isFirstWrite =
-          isFirstStep && targets.stream().noneMatch(TableTarget::existedAtSubmit);
+          isFirstStep
+              && targets.stream().noneMatch(TableTarget::existedAtSubmit)
+              && job.plan().volumes().stream().anyMatch(volume -> volume.id() == null);
       lastWriteFailure.set(new WriteFailure(tableUris, isFirstWrite, System.nanoTime()));
     } else if (event instanceof Event.VolumesChecked
         || event instanceof Event.TransactionCommitted) {

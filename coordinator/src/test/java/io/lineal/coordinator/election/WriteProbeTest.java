@@ -20,7 +20,6 @@ class WriteProbeTest {
   @Test
   void unmountedWarehouseOfANewTableIsUnwritable(@TempDir Path directory) throws IOException {
     Path warehouse = Files.createDirectory(directory.toRealPath().resolve("warehouse"));
-    Files.createFile(warehouse.resolve(".lineal-volume"));
     Path mountTable = Files.writeString(directory.resolve("mountinfo"), "2 1 0:2 / " + warehouse);
     try (Stores store = Stores.create()) {
       WriteProbe leader = new WriteProbe(store, "leader", new KnownMounts(mountTable));
@@ -34,20 +33,6 @@ class WriteProbeTest {
 
       assertThat(leader.findUnwritableDirectory())
           .isEqualTo(new WriteProbe.UnwritableDirectory(Uris.convertToUri(warehouse), true));
-    }
-  }
-
-  @Test
-  void firstWriteDoesNotProbeAnEmptyMountPoint(@TempDir Path warehouse) throws IOException {
-    Files.setLastModifiedTime(warehouse, FileTime.fromMillis(0));
-    try (Stores store = Stores.create()) {
-      WriteProbe leader = new WriteProbe(store, "leader");
-
-      leader.probeAsLeader(
-          new WriteFailure(List.of(Uris.convertToUri(warehouse.resolve("db/t"))), true, 0));
-
-      assertThat(leader.findUnwritableDirectory()).isNotNull();
-      assertThat(Files.getLastModifiedTime(warehouse).toMillis()).isZero();
     }
   }
 
