@@ -42,3 +42,11 @@ which counts it if one of them answers, and drops it if the job waits.
 
 `ProgressTimeoutTest`, `SlotSharingTest` and `CommitGroupTest` drive each case event by event, since a seed stops reaching its case when the scheduler changes.
 The seven seeds that had failed pass, as do 60,000 schedules from seed 120,000,000.
+
+## The million schedules of release 0.3.0
+
+| First seed | Commit | Failed schedules |
+| --- | --- | --- |
+| 106,000,000 | `f3613f2d` | 5: `NO_PROGRESS` came early, once by 12 s of 30 s and otherwise by under 0.5 s |
+| 107,000,000 | `5d54c152` | 1: `NO_PROGRESS` came 0.1 s early |
+| 108,000,000 | `d135bfa2`, whose timeout is 1 s longer | 1: a job had no slot for 26 s |
