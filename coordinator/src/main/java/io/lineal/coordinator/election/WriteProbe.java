@@ -8,10 +8,13 @@ import io.lineal.core.table.Volume;
 import io.lineal.storage.KnownMounts;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.storage.Volumes;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +103,13 @@ final class WriteProbe {
         : tableUri;
   }
 
+  /** A warehouse or a namespace has no subdirectory before its first table. */
+  private static boolean isInVolume(String directoryUri) {
+    return !Volumes.resemblesMountPoint(directoryUri)
+        && Stream.iterate(Uris.convertToPath(directoryUri), Objects::nonNull, Path::getParent)
+            .anyMatch(path -> Files.exists(path.resolve(Volume.IDENTITY_FILE_NAME)));
+  }
+
   private Result writeProbe(UnwritableDirectory directory) {
     String uri = Uris.resolveUri(directory.uri(), fileName);
     try {
@@ -108,8 +118,7 @@ final class WriteProbe {
       if (!directory.mayBeEmpty()
           && directory.uri().startsWith(Uris.FILE_PREFIX)
           && store.listDirectory(directory.uri()).directoryUris().isEmpty()
-          && store.findObject(Uris.resolveUri(directory.uri(), Volume.IDENTITY_FILE_NAME))
-              == null) {
+          && !isInVolume(directory.uri())) {
         return Result.FAILED;
       }
       store.putObject(uri, List.of(ByteBuffer.allocate(PROBE_BYTES)));

@@ -38,6 +38,24 @@ class WriteProbeTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void firstTableOfANamespaceIsWritableOnlyWithTheMount(boolean hasMount, @TempDir Path warehouse)
+      throws IOException {
+    if (hasMount) {
+      Files.createFile(warehouse.resolve(".lineal-volume"));
+    }
+    try (Stores store = Stores.create()) {
+      WriteProbe probe = new WriteProbe(store, "leader");
+
+      probe.probeAsLeader(
+          new WriteFailure(List.of(Uris.convertToUri(warehouse.resolve("db/t"))), false, 0));
+
+      assertThat(probe.findUnwritableDirectory() == null).isEqualTo(hasMount);
+      assertThat(Files.exists(warehouse.resolve("db"))).isEqualTo(hasMount);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void onlyAStandbyWithTheMountReplacesALeaderWithoutIt(
       boolean standbyHasMount, @TempDir Path warehouse) throws IOException {
     Files.setLastModifiedTime(warehouse, FileTime.fromMillis(0));
