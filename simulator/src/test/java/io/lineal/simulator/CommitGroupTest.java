@@ -104,6 +104,31 @@ class CommitGroupTest {
   }
 
   @Test
+  void laterLeadersLearnHowLongTheCurrentCommitHasBeenBlocked() {
+    PlanBuilder plan = createWrites("a");
+    plan.addStage(DETERMINISTIC).writeTable("later", 1);
+    runStages(JOB_ID, plan);
+    cluster.interruptTransaction();
+    cluster.advanceTime(30_000);
+    assertThat(cluster.getLastTransaction().blockedMillis()).isZero();
+
+    for (long expectedMillis : List.of(12_000L, 24_000L)) {
+      long requestId = cluster.getLastTransaction().requestId();
+      cluster.handleEvent(new Event.TransactionInterrupted(JOB_ID, requestId, "400", true));
+      cluster.advanceTime(12_000);
+      cluster.replaceLeader();
+      assertThat(cluster.getLastTransaction().blockedMillis()).isEqualTo(expectedMillis);
+    }
+    cluster.completeCommit();
+    cluster.addWorker();
+    cluster.advanceTime(5000);
+    cluster.completeBatches(_ -> true);
+
+    assertThat(cluster.getLastTransaction().index()).isEqualTo(1);
+    assertThat(cluster.getLastTransaction().blockedMillis()).isZero();
+  }
+
+  @Test
   void cancellationDoesNotShortenTheWaitForATransaction() {
     runStages(JOB_ID, createWrites("a", "b"));
     cluster.handleEvent(new Event.CancelJob(1, JOB_ID));

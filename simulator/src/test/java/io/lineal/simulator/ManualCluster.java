@@ -357,7 +357,7 @@ final class ManualCluster {
 
   void interruptTransaction() {
     Command.RunTransaction run = getLastTransaction();
-    handleEvent(new Event.TransactionInterrupted(run.job().jobId(), run.requestId(), "503"));
+    handleEvent(new Event.TransactionInterrupted(run.job().jobId(), run.requestId(), "503", false));
   }
 
   void completeCommit() {

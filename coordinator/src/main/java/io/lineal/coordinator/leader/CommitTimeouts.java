@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Decides, for one leader's term, when a blocked commit ends its job. Until then the step is
+ * Decides when a blocked commit ends its job. Until then the step is
  * repeated, so that a token can be renewed or a mount can return. A job has one step at a time.
  */
 public final class CommitTimeouts {
@@ -15,6 +15,9 @@ public final class CommitTimeouts {
 
   /** A missing table or a rejection is usually permanent, unlike an unavailable store. */
   private static final Duration BLOCKED_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Every leader waits for at least the timeout divided by this. */
+  private static final int MIN_TIMEOUT_DIVISOR = 10;
 
   private final Duration renewalTimeout = readRenewalTimeout();
   private final Map<String, Long> firstFailureNanosByJob = new ConcurrentHashMap<>();
@@ -30,10 +33,19 @@ public final class CommitTimeouts {
 
   /** Records a failure, and returns whether the job's failures have outlasted its timeout. */
   boolean recordFailure(String jobId, ErrorCode code) {
+    return recordFailure(jobId, code, Duration.ZERO);
+  }
+
+  /** {@code earlierTime} is how long the commit had been blocked when this leader took it over. */
+  boolean recordFailure(String jobId, ErrorCode code, Duration earlierTime) {
     long nowNanos = System.nanoTime();
     Duration timeout = code == ErrorCode.ACCESS_DENIED ? renewalTimeout : blockedTimeout;
     return nowNanos - firstFailureNanosByJob.computeIfAbsent(jobId, _ -> nowNanos)
-        >= timeout.toNanos();
+        >= Math.max(timeout.minus(earlierTime).toNanos(), timeout.toNanos() / MIN_TIMEOUT_DIVISOR);
+  }
+
+  boolean hasFailure(String jobId) {
+    return firstFailureNanosByJob.containsKey(jobId);
   }
 
   /** Called after any other answer, and at the job's end. */

@@ -166,7 +166,7 @@ record JobOutline(
         switch (outline.type()) {
           case String type when EXECUTION_RECORD_TYPES.contains(type) ->
               describeFailure(jobId, "record " + type, failure);
-          case "StopRequested", "TimelineExtended" ->
+          case "CommitBlocked", "StopRequested", "TimelineExtended" ->
               describeFailure(jobId, "record " + outline.type(), failure);
           case "JobCleaned" -> new LogRecord.JobCleaned(jobId);
           case "JobArchived" -> new LogRecord.JobArchived(jobId);

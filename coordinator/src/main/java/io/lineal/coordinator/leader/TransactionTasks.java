@@ -26,6 +26,7 @@ import io.lineal.transaction.TransactionContext;
 import io.lineal.transaction.TransactionErrors;
 import io.lineal.transaction.TransactionOwner;
 import io.lineal.transaction.TransactionRecord;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -93,7 +94,7 @@ final class TransactionTasks {
       return !TransactionErrors.isOutage(e)
               && timeouts.recordFailure(jobId, ((LinealException) e).getCode())
           ? Event.TransactionUnfinished.createUnknown(jobId, command.requestId(), message)
-          : new Event.TransactionInterrupted(jobId, command.requestId(), message);
+          : new Event.TransactionInterrupted(jobId, command.requestId(), message, false);
     }
   }
 
@@ -108,13 +109,14 @@ final class TransactionTasks {
     if (transactionsByJobId.containsKey(jobId)) {
       timeouts.removeJob(jobId);
     }
+    Duration earlierTime = Duration.ofMillis(command.blockedMillis());
     TransactionOwner owner =
         new TransactionOwner(
             new TransactionContext(
                 store, new IcebergCatalog(store), isOwnerAlive, System::currentTimeMillis),
             command.getUri(),
             TransactionOwner.History.describeLog(command.isResumed(), command.isInherited()),
-            failure -> timeouts.recordFailure(jobId, failure.getCode()));
+            failure -> timeouts.recordFailure(jobId, failure.getCode(), earlierTime));
     return new OpenTransaction(
         command.getUri(), owner, Suppliers.memoize(() -> createRecord(command)));
   }
@@ -189,7 +191,7 @@ final class TransactionTasks {
       case StepResult.Interrupted(RuntimeException failure) -> {
         JobLogger.logFailure(jobId, "commit", failure);
         yield new Event.TransactionInterrupted(
-            jobId, requestId, String.valueOf(failure.getMessage()));
+            jobId, requestId, String.valueOf(failure.getMessage()), timeouts.hasFailure(jobId));
       }
     };
   }

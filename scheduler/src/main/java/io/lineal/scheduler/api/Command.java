@@ -45,6 +45,7 @@ public sealed interface Command {
    * @param updates empty if the log has not started this commit, or its plan is discarded
    * @param isResumed whether the job comes from an earlier leader, and so maybe from a restored log
    * @param isInherited whether an earlier leader has started this commit, and may still run it
+   * @param blockedMillis the time since any leader first found this commit blocked, or 0
    */
   record RunTransaction(
       JobSubmission job,
@@ -55,7 +56,8 @@ public sealed interface Command {
       List<TableUpdate> updates,
       List<TableCommit> earlierCommits,
       boolean isResumed,
-      boolean isInherited)
+      boolean isInherited,
+      long blockedMillis)
       implements Command {
     public enum Goal {
       COMMIT,

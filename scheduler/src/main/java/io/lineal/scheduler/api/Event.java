@@ -81,8 +81,13 @@ public sealed interface Event {
     }
   }
 
-  /** Answers {@link Command.RunTransaction} after a transient failure. The scheduler repeats it. */
-  record TransactionInterrupted(String jobId, long requestId, String message) implements Event {}
+  /**
+   * Answers {@link Command.RunTransaction} after a transient failure. The scheduler repeats it.
+   *
+   * @param isBlocked whether a rejection, a denial or a missing table has started its timeout
+   */
+  record TransactionInterrupted(String jobId, long requestId, String message, boolean isBlocked)
+      implements Event {}
 
   /** Answers {@link Command.CleanJob}. The scheduler repeats a pass that has not succeeded. */
   record CleanupFinished(String jobId, boolean succeeded) implements Event {}

@@ -73,6 +73,9 @@ public sealed interface LogRecord {
   /** Freezes the outputs of the current commit group, whose transaction may then start. */
   record CommitStarted(String jobId) implements LogRecord {}
 
+  /** The open commit was first rejected or denied at that time, from which its timeout counts. */
+  record CommitBlocked(String jobId, long timeMillis) implements LogRecord {}
+
   /** The transaction of the current commit group has ended, with no commits if it was aborted. */
   record CommitFinished(String jobId, List<TableCommit> commits) implements LogRecord {}
 

@@ -214,7 +214,7 @@ public final class Commits {
 
   private void runTransaction(JobRun job, Command.RunTransaction.Goal goal) {
     job.setCommitRequestId(ids.allocateSequence());
-    job.channel.issueCommand(TransactionCommands.createCommand(job, goal));
+    job.channel.issueCommand(TransactionCommands.createCommand(job, goal, timers.getNowMillis()));
   }
 
   /** The update is idempotent, so a new leader repeats it without any log record. */
@@ -313,6 +313,9 @@ public final class Commits {
       return;
     }
     long nowMillis = timers.getNowMillis();
+    if (event.isBlocked() && job.state.isPublishing() && job.state.findCommitBlock() == null) {
+      job.emitDecision(new LogRecord.CommitBlocked(job.getId(), nowMillis));
+    }
     long elapsedMillis =
         nowMillis - undecidedSinceMillisByJob.computeIfAbsent(job.getId(), _ -> nowMillis);
     if (job.state.findStopRequest() == null || elapsedMillis < getStopTimeoutMillis(job)) {

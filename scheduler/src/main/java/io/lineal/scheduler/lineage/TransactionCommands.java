@@ -4,6 +4,7 @@ import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
 import io.lineal.scheduler.api.Command;
+import io.lineal.scheduler.api.LogRecord;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.scheduler.state.StageState;
@@ -17,13 +18,14 @@ import java.util.TreeMap;
 final class TransactionCommands {
   private TransactionCommands() {}
 
-  static Command.RunTransaction createCommand(JobRun job, Command.RunTransaction.Goal goal) {
+  static Command.RunTransaction createCommand(JobRun job, Command.RunTransaction.Goal goal, long nowMillis) {
     List<TableUpdate> updates =
         job.state.isPublishing() && !job.state.isPlanDiscarded()
             ? job.state.listPendingTableStages().stream()
                 .map(stage -> createUpdate(job, stage))
                 .toList()
             : List.of();
+    LogRecord.CommitBlocked block = job.state.findCommitBlock();
     return new Command.RunTransaction(
         job.state.getSubmission(),
         job.getCommitRequestId(),
@@ -33,7 +35,8 @@ final class TransactionCommands {
         updates,
         JobLifecycle.getCommits(job),
         job.isResumed() || JobLifecycle.getCommits(job).stream().anyMatch(TableCommit::adopted),
-        job.isCommitInherited());
+        job.isCommitInherited(),
+        block == null ? 0 : Math.max(0, nowMillis - block.timeMillis()));
   }
 
   private static TableUpdate createUpdate(JobRun job, StageState stage) {

@@ -32,6 +32,7 @@ public final class DurableJob {
   private int chargedRollbackCount;
   private CheckpointScope checkpointScope = CheckpointScope.NO_STAGE;
   private LogRecord.@Nullable IntentLogged unresolvedIntent;
+  private LogRecord.@Nullable CommitBlocked commitBlock;
   private LogRecord.@Nullable StopRequested stopRequest;
   private LogRecord.@Nullable StallMeasured stall;
   private LogRecord.@Nullable CpuMeasured cpu;
@@ -93,6 +94,7 @@ public final class DurableJob {
       case LogRecord.CheckpointingEnabled enabled -> checkpointScope = enabled.scope();
       case LogRecord.RolledBack rollback -> rollBack(rollback);
       case LogRecord.CommitStarted _ -> commitStarted = true;
+      case LogRecord.CommitBlocked blocked -> commitBlock = blocked;
       case LogRecord.CommitFinished finished -> finishCommit(finished.commits());
       case LogRecord.IntentLogged intent -> {
         unresolvedIntent = intent;
@@ -134,6 +136,7 @@ public final class DurableJob {
           .forEach(stage::setCommit);
     }
     commitStarted = false;
+    commitBlock = null;
     unresolvedIntent = null;
   }
 
@@ -293,6 +296,10 @@ public final class DurableJob {
 
   public LogRecord.@Nullable IntentLogged findUnresolvedIntent() {
     return unresolvedIntent;
+  }
+
+  public LogRecord.@Nullable CommitBlocked findCommitBlock() {
+    return commitBlock;
   }
 
   public LogRecord.@Nullable StopRequested findStopRequest() {
