@@ -1,7 +1,9 @@
 package io.lineal.coordinator;
 
 import io.lineal.client.ClusterStatus;
+import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
+import io.lineal.client.JobStatus;
 import io.lineal.client.Readiness;
 import io.lineal.coordinator.access.Caller;
 import io.lineal.coordinator.access.ClientTokens;
@@ -50,7 +52,7 @@ public final class Coordinator implements AutoCloseable {
   private final @Nullable ClientTokens clientTokens;
   private final @Nullable String url;
   private final Leadership leadership;
-  private final SessionJobService jobService;
+  private final LocalJobService jobService;
 
   Coordinator(CoordinatorConfig config, Store store, StoreMetrics storeMetrics) {
     this.storeMetrics = storeMetrics;
@@ -185,6 +187,11 @@ public final class Coordinator implements AutoCloseable {
     @Override
     public JobService getJobService(Caller caller) {
       return jobService.restrictToCaller(caller);
+    }
+
+    @Override
+    public JobStatus submitJob(Caller caller, JobRequest request, @Nullable Long submitId) {
+      return jobService.restrictToCaller(caller).submitRepeatableJob(request, submitId);
     }
 
     @Override

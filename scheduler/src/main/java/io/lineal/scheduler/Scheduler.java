@@ -138,6 +138,13 @@ public final class Scheduler {
     return jobTable.findJobIdByKey(submissionKey);
   }
 
+  public List<String> listEndedJobIds(String submissionKey) {
+    return jobTable.getEndedJobs().stream()
+        .filter(ended -> submissionKey.equals(ended.job().status().submissionKey()))
+        .map(LogRecord::jobId)
+        .toList();
+  }
+
   /** Returns the running jobs, and the retained ended jobs that are not archived. */
   public List<String> getJobIds() {
     return Stream.concat(

@@ -25,13 +25,15 @@ import org.jspecify.annotations.Nullable;
  * @param stagePlans the text of each stage's plan, in stage order
  * @param stateUri the state directory to which the job was submitted; null before release 0.3.0
  * @param volumes those of the plan, which cleanup outlives
+ * @param submitId identifies the client's call, whose resends attach even after a failure
  */
 @JsonIgnoreProperties("mounts") // Stored by release 0.3.0.
 public record JobAttachment(
     String requestDigest,
     List<String> stagePlans,
     @Nullable String stateUri,
-    List<Volume> volumes) {
+    List<Volume> volumes,
+    @Nullable Long submitId) {
   /** Long IN lists and VALUES make long plans, and the scheduler retains many ended jobs. */
   private static final int MAX_TOTAL_PLAN_LENGTH = 256 << 10;
 
@@ -47,11 +49,16 @@ public record JobAttachment(
             .map(stage -> Texts.abbreviateText(Explainer.formatStage(stage), maxLength))
             .toList(),
         stateUri,
-        plan.volumes());
+        plan.volumes(),
+        null);
+  }
+
+  public JobAttachment withSubmitId(@Nullable Long id) {
+    return new JobAttachment(requestDigest, stagePlans, stateUri, volumes, id);
   }
 
   static JobAttachment describeRequest(String requestDigest) {
-    return new JobAttachment(requestDigest, List.of(), null, List.of());
+    return new JobAttachment(requestDigest, List.of(), null, List.of(), null);
   }
 
   public static String digestRequest(JobRequest request) {

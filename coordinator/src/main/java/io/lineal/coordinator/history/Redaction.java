@@ -36,7 +36,11 @@ public final class Redaction {
     return new JobRecord(
         redactStatus(job.status()),
         new JobAttachment(
-                attachment.requestDigest(), plans, attachment.stateUri(), attachment.volumes())
+                attachment.requestDigest(),
+                plans,
+                attachment.stateUri(),
+                attachment.volumes(),
+                attachment.submitId())
             .encodeText(),
         job.resultFiles(),
         job.transactionUris());

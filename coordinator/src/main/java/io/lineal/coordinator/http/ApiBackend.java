@@ -1,6 +1,8 @@
 package io.lineal.coordinator.http;
 
+import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
+import io.lineal.client.JobStatus;
 import io.lineal.client.Readiness;
 import io.lineal.coordinator.access.Caller;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 public interface ApiBackend {
   /** Returns a service whose methods fail with NOT_LEADER on a standby. */
   JobService getJobService(Caller caller);
+
+  /** All requests with one key and one {@code submitId} get the same job, whatever its end. */
+  JobStatus submitJob(Caller caller, JobRequest request, @Nullable Long submitId);
 
   Readiness getReadiness();
 

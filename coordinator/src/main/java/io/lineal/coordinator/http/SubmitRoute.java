@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
+import io.lineal.coordinator.access.Caller;
 import io.lineal.coordinator.common.Futures;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.coordinator.common.Threads;
@@ -137,7 +138,8 @@ final class SubmitRoute implements Route.Handler {
       Exchange exchange, JobRequest request, AtomicLong requestNanos) {
     long submitId = getSubmitId(exchange);
     long timeoutMillis = getTimeoutMillis(exchange);
-    JobService jobs = backend.getJobService(exchange.getCaller());
+    Caller caller = exchange.getCaller();
+    Long knownId = submitId == NO_SUBMIT_ID ? null : submitId;
     Runnable check =
         () -> {
           if (isWithdrawn(submitId)) {
@@ -149,7 +151,7 @@ final class SubmitRoute implements Route.Handler {
           }
         };
     return CompletableFuture.supplyAsync(
-        () -> Cancellation.runWithCheck(check, () -> jobs.submitJob(request)),
+        () -> Cancellation.runWithCheck(check, () -> backend.submitJob(caller, request, knownId)),
         task -> Threads.startThread("submit", task));
   }
 

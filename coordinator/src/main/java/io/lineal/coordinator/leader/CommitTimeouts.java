@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Decides when a blocked commit ends its job. Until then the step is
- * repeated, so that a token can be renewed or a mount can return. A job has one step at a time.
+ * Decides when a blocked commit ends its job. Until then the step is repeated, so that a token can
+ * be renewed or a mount can return. A job has one step at a time.
  */
 public final class CommitTimeouts {
   private static final String TIMEOUT_VARIABLE = "LINEAL_CATALOG_RENEWAL_SECONDS";

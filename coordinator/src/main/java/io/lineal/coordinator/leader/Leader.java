@@ -268,6 +268,13 @@ public final class Leader implements AutoCloseable {
     return jobId.isPresent() ? findJob(jobId.get()) : history.findJobByPersistedKey(submissionKey);
   }
 
+  /** Returns the ended jobs with this key that the log has not archived. */
+  public List<JobRecord> listEndedJobs(String submissionKey) {
+    return runQuery((state, _) -> state.listEndedJobIds(submissionKey)).stream()
+        .flatMap(jobId -> Stream.ofNullable(findJob(jobId)))
+        .toList();
+  }
+
   /** Returns whether this leader, or another cluster or run, may still be working on a job. */
   public boolean isOwnerAlive(JobIdentity job) {
     return job.stateUri().equals(context.layout().rootUri())

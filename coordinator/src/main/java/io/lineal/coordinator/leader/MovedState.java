@@ -35,7 +35,8 @@ final class MovedState {
                     attachment.requestDigest(),
                     attachment.stagePlans(),
                     stateUri,
-                    attachment.volumes())
+                    attachment.volumes(),
+                    attachment.submitId())
                 .encodeText(),
             job.metadata()));
   }

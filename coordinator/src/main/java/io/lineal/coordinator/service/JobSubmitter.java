@@ -3,6 +3,7 @@ package io.lineal.coordinator.service;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
+import io.lineal.client.SubmissionKeys;
 import io.lineal.coordinator.history.JobAttachment;
 import io.lineal.coordinator.history.JobIdentities;
 import io.lineal.coordinator.history.JobIds;
@@ -61,10 +62,11 @@ final class JobSubmitter {
   }
 
   /** {@code planner} has the permissions of the request's caller. */
-  JobStatus submitJob(JobRequest request, JobPlanner planner) {
+  JobStatus submitJob(JobRequest request, @Nullable Long submitId, JobPlanner planner) {
     String key = request.submissionKey();
     if (key == null) {
-      return planAndSubmit(request, JobPlanner.NO_SESSION, planner, leadership::getLeader).status();
+      return planAndSubmit(request, null, JobPlanner.NO_SESSION, planner, leadership::getLeader)
+          .status();
     }
     if (key.isEmpty() || key.length() > MAX_KEY_LENGTH) {
       throw new LinealException(
@@ -78,7 +80,7 @@ final class JobSubmitter {
           ErrorCode.INVALID_ARGUMENT,
           "The submission key has an unpaired surrogate; expected valid Unicode");
     }
-    JobRecord job = submitOnce(key, request, JobPlanner.NO_SESSION, planner);
+    JobRecord job = submitOnce(key, submitId, request, JobPlanner.NO_SESSION, planner);
     if (!JobAttachment.decodeText(job.attachment())
         .requestDigest()
         .equals(JobAttachment.digestRequest(request))) {
@@ -91,12 +93,17 @@ final class JobSubmitter {
   }
 
   /** A client resends a submit that takes long, and the second request joins the first. */
-  JobRecord submitOnce(String key, JobRequest request, SessionState session, JobPlanner planner) {
+  JobRecord submitOnce(
+      String key,
+      @Nullable Long submitId,
+      JobRequest request,
+      SessionState session,
+      JobPlanner planner) {
     PendingSubmit submit = new PendingSubmit();
     PendingSubmit earlier = submitsInFlight.putIfAbsent(key, submit);
     if (earlier != null) {
       JobRecord job = earlier.joinSubmit();
-      return job == null ? submitOnce(key, request, session, planner) : markAttached(job);
+      return job == null ? submitOnce(key, submitId, request, session, planner) : markAttached(job);
     }
     return submit.runSubmit(
         () -> {
@@ -105,13 +112,27 @@ final class JobSubmitter {
             // job.
             Leader leader = leadership.getLeader();
             JobRecord existing = leadership.findJobByKey(leader, key);
-            return existing != null && !existing.status().releasesKey()
+            if (existing == null || existing.status().releasesKey()) {
+              existing = findJobOfSubmit(leader, key, submitId);
+            }
+            return existing != null
                 ? markAttached(existing)
-                : planAndSubmit(request, session, planner, () -> leader);
+                : planAndSubmit(request, submitId, session, planner, () -> leader);
           } finally {
             submitsInFlight.remove(key);
           }
         });
+  }
+
+  /** A late resend must not run a job again whose failure or cancellation has freed the key. */
+  private static @Nullable JobRecord findJobOfSubmit(
+      Leader leader, String key, @Nullable Long submitId) {
+    return submitId == null || SubmissionKeys.findUserKey(key) == null
+        ? null
+        : leader.listEndedJobs(key).stream()
+            .filter(job -> submitId.equals(JobAttachment.decodeText(job.attachment()).submitId()))
+            .findAny()
+            .orElse(null);
   }
 
   private static JobRecord markAttached(JobRecord job) {
@@ -121,16 +142,18 @@ final class JobSubmitter {
   /** The leader is needed only after planning, during which a standalone term is still starting. */
   private JobRecord planAndSubmit(
       JobRequest request,
+      @Nullable Long submitId,
       SessionState session,
       JobPlanner planner,
       Supplier<Leader> leaderSupplier) {
     try (CpuMeter cpuMeter = new CpuMeter(0)) {
-      return planAndSubmit(request, session, planner, cpuMeter, leaderSupplier);
+      return planAndSubmit(request, submitId, session, planner, cpuMeter, leaderSupplier);
     }
   }
 
   private JobRecord planAndSubmit(
       JobRequest request,
+      @Nullable Long submitId,
       SessionState session,
       JobPlanner planner,
       CpuMeter cpuMeter,
@@ -172,6 +195,7 @@ final class JobSubmitter {
       case EarlierTransactions.Run(JobPlan plan) ->
           submitPlan(
               request,
+              submitId,
               planner.pinVolumes(request, plan),
               planner.getCallerName(),
               submitTime,
@@ -182,6 +206,7 @@ final class JobSubmitter {
 
   private JobRecord submitPlan(
       JobRequest request,
+      @Nullable Long submitId,
       JobPlan plan,
       @Nullable String callerName,
       Instant submitTime,
@@ -197,7 +222,7 @@ final class JobSubmitter {
             plan,
             jobRootUri,
             submitTime.toEpochMilli(),
-            attachment.encodeText(),
+            attachment.withSubmitId(submitId).encodeText(),
             metadataFactory.createMetadata(request, plan, callerName));
     Leader leader = leaderSupplier.get();
     probeWriter.run();

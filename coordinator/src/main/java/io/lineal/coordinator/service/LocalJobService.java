@@ -79,7 +79,7 @@ public final class LocalJobService implements SessionJobService {
   }
 
   @Override
-  public SessionJobService restrictToCaller(Caller caller) {
+  public LocalJobService restrictToCaller(Caller caller) {
     return new LocalJobService(this, caller);
   }
 
@@ -98,8 +98,13 @@ public final class LocalJobService implements SessionJobService {
 
   @Override
   public JobStatus submitJob(JobRequest request) {
+    return submitRepeatableJob(request, null);
+  }
+
+  /** A resend has the {@code submitId} of the first request, and a rerun another one or null. */
+  public JobStatus submitRepeatableJob(JobRequest request, @Nullable Long submitId) {
     JobRequest admitted = permissions.scopeSubmissionKey(permissions.admitRequest(request));
-    return callSubmitter(admitted, () -> submitter.submitJob(admitted, planner));
+    return callSubmitter(admitted, () -> submitter.submitJob(admitted, submitId, planner));
   }
 
   @Override
@@ -107,7 +112,7 @@ public final class LocalJobService implements SessionJobService {
     String key = Objects.requireNonNull(request.submissionKey());
     JobRequest admitted = permissions.admitRequest(request);
     return callSubmitter(
-        admitted, () -> submitter.submitOnce(key, admitted, session, planner).status());
+        admitted, () -> submitter.submitOnce(key, null, admitted, session, planner).status());
   }
 
   @Override

@@ -18,7 +18,8 @@ import java.util.TreeMap;
 final class TransactionCommands {
   private TransactionCommands() {}
 
-  static Command.RunTransaction createCommand(JobRun job, Command.RunTransaction.Goal goal, long nowMillis) {
+  static Command.RunTransaction createCommand(
+      JobRun job, Command.RunTransaction.Goal goal, long nowMillis) {
     List<TableUpdate> updates =
         job.state.isPublishing() && !job.state.isPlanDiscarded()
             ? job.state.listPendingTableStages().stream()

@@ -76,7 +76,8 @@ final class SimulatedCommitter implements ModelCatalog.Link {
 
   Event repeatTransaction(Command.RunTransaction command) {
     world.countEvent(Counter.UNKNOWN_COMMIT_OUTCOME);
-    return new Event.TransactionInterrupted(command.job().jobId(), command.requestId(), "injected", false);
+    return new Event.TransactionInterrupted(
+        command.job().jobId(), command.requestId(), "injected", false);
   }
 
   @Override

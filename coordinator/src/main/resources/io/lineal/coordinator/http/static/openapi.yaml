@@ -13,7 +13,7 @@ paths:
       parameters:
         - { name: planning_timeout_millis, in: query, description: Ends the planning unless a later request has the same submission key., schema: { type: integer, minimum: 0, maximum: 2147483647 } }
         - { name: wait_millis, in: query, description: Returns 202 if the submit takes longer. Needs a submission key., schema: { type: integer, minimum: 0, maximum: 60000 } }
-        - { name: submit_id, in: query, description: A random number. A request with planning_timeout_millis=0 ends the planning of all that have its number., schema: { type: integer, minimum: 0, maximum: 999999999999999999 } }
+        - { name: submit_id, in: query, description: A random number. A request with planning_timeout_millis=0 ends the planning of all that have its number. Requests with one key and one number get the same job even after its failure., schema: { type: integer, minimum: 0, maximum: 999999999999999999 } }
       requestBody: { $ref: "#/components/requestBodies/JobRequest" }
       responses:
         "202": { description: The submit continues. Repeat the request. }
