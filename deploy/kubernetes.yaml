@@ -1,6 +1,6 @@
 # Two coordinators and preemptible workers, for a namespace with the Pod Security level "restricted".
 # Set the image, the bucket and the node selector. Create cluster.p12 and the clients' client.p12 as in
-# docs/security.md, with these names:
+# docs/reference/security.md, with these names:
 #   -ext SAN=dns:lineal,dns:lineal-coordinator-0.lineal-coordinators,dns:lineal-coordinator-1.lineal-coordinators
 # Then:
 #   kubectl create secret generic lineal --from-literal=LINEAL_TOKEN=$(openssl rand -hex 32) \

@@ -41,7 +41,7 @@ The floor of this cluster is about 32 s, against 23 s on the one that measured 0
 | The last stage had a tail of 5 to 11 s with most workers idle | Its weights were only the exception rows, so a steal was priced like a shuffle's, at three times the work plus 1.2 s. An owner could start its largest range last | Weights include the scan; the largest range runs first |
 | The draw took 3.2 to 4.2 s, and two more stages ran before it | The shared filter masked almost no exception row, and its 11 MB went to every worker | No filter on exception rows |
 | After losses the last stage ran 4,400 to 4,900 batches in place of 2,100 | Each single task of a repair became a range, and so a batch and a file of 6 MB | Such ranges have no owner |
-| One slow source held all readers of the wide shuffle for 6 s; each burst was noticed after 2 to 3 s; repairs went to cold workers | See [recovery](../docs/recovery.md) | |
+| One slow source held all readers of the wide shuffle for 6 s; each burst was noticed after 2 to 3 s; repairs went to cold workers | See [recovery](../docs/internals/recovery.md) | |
 
 ## Each change by itself
 

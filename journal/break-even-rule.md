@@ -8,7 +8,7 @@ a source that kept sending slowly, or a worker that woke for 0.1 s of each secon
 
 ## Decision
 
-Start an alternative when the excess delay of some work is longer than the alternative plus a reaction time. [Recovery](../docs/recovery.md#slow-workers) has the rule.
+Start an alternative when the excess delay of some work is longer than the alternative plus a reaction time. [Recovery](../docs/internals/recovery.md#slow-workers) has the rule.
 Readers decide nothing: they report their waits in heartbeats, and follow the leader's list.
 
 ## One machine

@@ -3,7 +3,7 @@
 ## Problem
 
 Spark had never run on the same cluster, no run had workers of several cores, and no realistic job had a roofline. The targets were 4 times Spark's speed on 40 VMs, and
-1.5 times the roofline on 20 workers of 8 cores. [Benchmarking](../docs/benchmarks.md#against-spark-and-the-roofline) has the commands.
+1.5 times the roofline on 20 workers of 8 cores. [Benchmarking](../docs/internals/benchmarks.md#against-spark-and-the-roofline) has the commands.
 
 The VMs have 4 GiB per core. Their processors differ by up to a factor of 2, their traffic passes through tunnels on their own cores, and other clusters shared the hosts.
 Each store is a one-core MinIO. Lineal had default settings and no start-up cache. Every output equalled `AttributionReference`, except where noted.

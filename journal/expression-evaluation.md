@@ -52,7 +52,7 @@ The first version of `percentile_approx` was exact, which needs unbounded memory
 - `DATE + 2 * INTERVAL '3' DAY` is a timestamp.
 - `to_timestamp_ntz` drops a parsed offset instead of converting to UTC.
 
-27 differences remain, and `docs/functions.md` describes them.
+27 differences remain, and `docs/reference/functions.md` describes them.
 
 Before the `from_json` change, seven queries over 8 million generated log rows, with nulls and dictionaries, gave the same checksums as Spark. The table has process CPU seconds with 4 threads, one run each on the loaded machine. Lineal's include the JVM's start and about 4 s of JIT compilation; Spark ran them in one already started session on JDK 17.
 

@@ -73,7 +73,7 @@ So no job with checkpoints failed unless the store itself had lost data.
 | `CONSUMER_ALREADY_COMMITTED` told a job with `checkpoint=auto` to use `checkpoint=auto` | The remedy now depends on the cause: no checkpoints, a damaged checkpoint, or a mislabelled function |
 | The manual listed a full store under `DISK_FULL`; it is reported as `STORE_UNAVAILABLE` | The manual was corrected. `DISK_FULL` makes a worker copy segments to the store, which would be the wrong response |
 | No test caused the job errors on real processes, and none ran a whole job through a REST catalog under faults | `NamedFailureTest`, and `--rest-catalog` |
-| Several limits of the promises were written nowhere, such as an input replaced with the same size and modification time, or a job that cannot end while its commit is open | Listed in [guarantees](../docs/guarantees.md) |
+| Several limits of the promises were written nowhere, such as an input replaced with the same size and modification time, or a job that cannot end while its commit is open | Listed in [guarantees](../docs/reference/guarantees.md) |
 
 Checked with single commands, without a finding: a flipped bit in a Parquet page with a CRC and in Lineal's own
 output, truncated and empty Parquet files, truncated gzip and a wrong gzip trailer (all `CORRUPT_INPUT`); SIGKILL,
@@ -365,7 +365,7 @@ bin/fault-test --directory DIR --seed 512 --store minio --store-delay PT0.02S --
 
 The race is rare, so its absence here is weak evidence; the stronger one is that the mapping is gone.
 All four runs exit with 1. In each, one deterministic job with `checkpoint=never` exceeded the harness's timeout, and committed once the faults stopped.
-The checker does not compare the rows of a job without an outcome. The engine's own timeout is 30 minutes, a [stated limit](../docs/guarantees.md) of P4,
+The checker does not compare the rows of a job without an outcome. The engine's own timeout is 30 minutes, a [stated limit](../docs/reference/guarantees.md) of P4,
 and no run waited for it. Neither the engine nor the harness was changed for this.
 
 **Both pass now, with the harness unchanged.** The stuck job had run 14,000 batches for 4 MB of segments. A file lived about 5 s, and a repair needs all segments of its input intact at once, through three stages.

@@ -27,4 +27,4 @@ The same seed now has 3,018 such expressions of 138,002.
 ## Exception
 
 `(a, b) IN ((1.5, 2))` compares each field as the scalar `=` does, including its cast to `DOUBLE`. Spark refuses it when the
-field types differ. It stays because the standard defines it so and `docs/sql.md` has always listed it.
+field types differ. It stays because the standard defines it so and `docs/reference/sql.md` has always listed it.

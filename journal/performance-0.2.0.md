@@ -3,7 +3,7 @@
 The former performance page, with every run. "Star schemas" and "Windows and grouping sets" were measured after the release.
 [Performance](../docs/performance.md) has the current figures.
 
-Each section names its command, commit and hardware. [Benchmarking the main job](../docs/benchmarks.md) describes its input and scripts.
+Each section names its command, commit and hardware. [Benchmarking the main job](../docs/internals/benchmarks.md) describes its input and scripts.
 
 ## Main job
 
@@ -204,7 +204,7 @@ benchmarks/run preemption --seed 12 --cores 32 --workers 40 --patterns at-once -
 
 400 workers of 16 cores, 60,000 tasks per stage, 50,000 store requests per second; commit 4f7decd. Stage costs are scaled from one
 real run on 100 million clicks. Against seven real measurements on small workers, the model's slowdowns
-[were off by -20% to +16%](../docs/simulator.md#error-against-real-runs), which is more than the margins below.
+[were off by -20% to +16%](../docs/internals/simulator.md#error-against-real-runs), which is more than the margins below.
 Each cell is the median and the worst of three seeds. A miss is a failure or more than 3x. The target is 1.3x.
 
 Links of 240 MB/s and a store of 200 GB/s: 1,337 s without faults or checkpoints.

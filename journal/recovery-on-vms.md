@@ -10,7 +10,7 @@ The timed model had no slow workers and had never been compared with such runs.
 60 workers, 2 coordinators, 20 MinIO data stores, a log store and a driver, each a VM of one core and 4 GiB. Their network runs through a tunnel on that core, with an MTU of 60,000.
 The input is 220 million realistic clicks (seed 161, 27 GB), so that the job lasts over 60 s. Series `a` had 170 million. Every output was compared with `AttributionReference`.
 
-[`fault_series.py`](../docs/benchmarks.md#faults) runs a fixed series. Each machine injects its own faults when it sees the job, so no time is spent in idle slots.
+[`fault_series.py`](../docs/internals/benchmarks.md#faults) runs a fixed series. Each machine injects its own faults when it sees the job, so no time is spent in idle slots.
 
 - A slow link, the stops and the cuts start when the salted stage is complete, when the victim holds the most output that cannot be recomputed. The slow disk starts with the job.
 - The link is a token bucket with a queue of 0.5 s in each direction. A cut discards the packets of shuffle connections that one side opens.
@@ -67,7 +67,7 @@ A fault that starts after the scan is therefore better judged by the column "Aft
 Running readers now read checkpoints too, which the old model had omitted: 520,000 requests in one of `ScaleTest`'s runs. Its request bounds count new readers only, as they did in effect before.
 Its bound of 1,800 s on that run's time is gone, and **the run now takes 2,190 s**, on a store of 500 requests per second; the comparison with direct reads stays.
 
-[The simulator's page](../docs/simulator.md#error-against-real-runs) has the error per row. The model is optimistic about losses, because a new worker is fast at once and the stores are one even resource.
+[The simulator's page](../docs/internals/simulator.md#error-against-real-runs) has the error per row. The model is optimistic about losses, because a new worker is fast at once and the stores are one even resource.
 
 30 TB on 400 workers at d436565e, median / worst of three seeds, over the faster failure-free run:
 

@@ -72,7 +72,7 @@ before it is logged, instead of each thing that contributes to it.
 - Calcite: about 75 probes of precedence, literals and lexing, compared with Spark's grammar as I know it and not with a run.
   Apart from the two above, each difference was an error message: `>>>`, `1 = 1 IN (true)`, a no-break space.
 
-Two hazards cannot be fixed on our side, and are now in `docs/tables.md`: NFS clients that cache a missing file, and another
+Two hazards cannot be fixed on our side, and are now in `docs/reference/tables.md`: NFS clients that cache a missing file, and another
 engine that deletes old `vN.metadata.json` objects during a commit.
 
 ## CSV and JSON Lines

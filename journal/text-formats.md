@@ -74,7 +74,7 @@ evidence of a point, only because `01067` does not fit the comma's syntax, and a
 | Refuse only `1,234` | `1.200` beside `980` stays wrong by a factor of 1,000 |
 | **Refuse both, unless every value of the column has a point** | Chosen |
 
-The choice keeps two conventions, which `docs/formats.md` states: `"1,234"` between commas is 1234, and outside files with semicolons `12.500`
+The choice keeps two conventions, which `docs/reference/formats.md` states: `"1,234"` between commas is 1234, and outside files with semicolons `12.500`
 is 12.5 if every value of its column has a point and no column has decimal commas. Such a column of grouped integers has the same bytes as a clean one.
 
 ## Rows that are not data

@@ -15,7 +15,7 @@ eight tables, and running it again, lost 100 of their 800 rows. Two groups of fi
 | Recompute the unpublished statements | Inputs expire, and a second random draw breaks invariant 5 |
 | Only the REST transaction endpoint | Optional, absent for directories, and not atomic in Iceberg's reference server. It is used as one way to publish |
 | A record that readers resolve | Other engines read each table's own metadata |
-| A record, markers in the tables, and one put-if-absent decision | Built. [The architecture](../docs/architecture.md#commit-and-cleanup) has the steps |
+| A record, markers in the tables, and one put-if-absent decision | Built. [The architecture](../docs/internals/architecture.md#commit-and-cleanup) has the steps |
 
 ## Decisions within it
 

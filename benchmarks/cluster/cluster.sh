@@ -13,7 +13,7 @@
 #
 # Each start of an engine needs a new LABEL, which names its job log.
 # A JOB is DATASET[,start=UNIX_TIME][,SETTING=VALUE ...], or for Lineal generate,DATASET,OPTION,... with the options of lineal generate.
-# docs/benchmarks.md describes CONFIG_FILE.
+# docs/internals/benchmarks.md describes CONFIG_FILE.
 set -uo pipefail
 scripts=$(dirname "$(realpath "$0")")
 config_file=$1 own_host=$2 action=$3

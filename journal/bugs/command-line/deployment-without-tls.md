@@ -4,7 +4,7 @@
 - **Found by:** A model that listed the documents' limits (K29).
 - **Symptom:** The token, which permits code execution, crossed the network in clear text.
 - **Cause:** The examples omitted `--tls-key-store`.
-- **Fix:** `docs/deployment.md`, the Kubernetes manifest and the Airflow DAG use TLS. A port beyond loopback still starts without
+- **Fix:** `docs/reference/deployment.md`, the Kubernetes manifest and the Airflow DAG use TLS. A port beyond loopback still starts without
   it, for networks that a proxy encrypts.
 - **Cost:** Operators create a key store.
 - **Test:** `LauncherTest.deploymentExamplesUseTls`. The documented commands were run on one machine with a local store; the

@@ -14,7 +14,7 @@ Found by a model that ran the comparisons with Spark on new seeds.
 | 144000 | `CASE x WHEN 'a'` failed for a NULL number | A constant was evaluated first, but Spark does not fold a failing one inside a conditional | As in Spark |
 
 `make_timestamp` with 531,386,244 seconds (`--seed 92000 --samples 60`) is Spark's defect: it truncates the microseconds to 32 bits, and returns the second 5.236992.
-Lineal fails, as docs/functions.md promises for an overflow. No rule excuses it, so that seed still prints it. Seed 132000 prints the same defect in `try_make_timestamp`.
+Lineal fails, as docs/reference/functions.md promises for an overflow. No rule excuses it, so that seed still prints it. Seed 132000 prints the same defect in `try_make_timestamp`.
 
 The query seeds from 131000 showed three faults of the references, and none of Lineal. Each is now compared exactly, without a rule:
 

@@ -8,7 +8,7 @@ Known bug K39, which models found in comparisons with Spark. Each case was rerun
 | A string in `try_add` and the other `try_` operators | NULL | The implicit cast is a `try_cast` |
 | An unused scalar subquery with several rows | Succeeds | Column pruning removes its join |
 | A conjunct after a subquery | Succeeds after a scalar subquery, fails after `IN` and `EXISTS` | It is a prefilter below the subquery and a recheck above it |
-| A join key on a row that an earlier key rejects | Fails with every hash and merge join | None: it equals Spark's, and docs/sql.md states it. `SparkQueryTest.computesEachJoinKeyForAllRowsAsSparkDoes` replaces the test that was expected to fail |
+| A join key on a row that an earlier key rejects | Fails with every hash and merge join | None: it equals Spark's, and docs/reference/sql.md states it. `SparkQueryTest.computesEachJoinKeyForAllRowsAsSparkDoes` replaces the test that was expected to fail |
 
 A key that is NULL on error would drop a row whose error the query needs. Evaluating it after the other keys would make `a.country = b.country AND int(a.id) = b.id` quadratic.
 

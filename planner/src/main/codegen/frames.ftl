@@ -1,4 +1,4 @@
-<#-- The text form of a DataFrame plan; see docs/dataframes.md. -->
+<#-- The text form of a DataFrame plan; see docs/reference/dataframes.md. -->
 
 SqlNode ExplicitTable(SqlParserPos position) :
 {

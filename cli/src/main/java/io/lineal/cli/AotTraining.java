@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 
 /**
  * The training run of the JDK's ahead-of-time cache, which records the classes that it loads and
- * the profiles of the methods that it runs. docs/benchmarks.md describes its jobs.
+ * the profiles of the methods that it runs. docs/internals/benchmarks.md describes its jobs.
  */
 public final class AotTraining {
   private static final String REPORT_QUERY =

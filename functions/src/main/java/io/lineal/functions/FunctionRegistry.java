@@ -256,7 +256,7 @@ public final class FunctionRegistry implements Functions, AutoCloseable {
     if (function == null) {
       throw new LinealException(
           ErrorCode.SQL_INVALID,
-          "Unknown function '%s'. See docs/functions.md for the built-in functions, or pass a user function with --jar"
+          "Unknown function '%s'. See docs/reference/functions.md for the built-in functions, or pass a user function with --jar"
               .formatted(name));
     }
     return function;

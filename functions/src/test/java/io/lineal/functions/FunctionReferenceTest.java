@@ -17,7 +17,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Checks the catalog. {@code -Dupdate.docs=true} rewrites the reference in docs/functions.md. */
+/**
+ * Checks the catalog. {@code -Dupdate.docs=true} rewrites the reference in
+ * docs/reference/functions.md.
+ */
 class FunctionReferenceTest {
   private static final String MARKER =
       "<!-- FunctionReferenceTest generates the rest of this page. -->\n";
@@ -28,7 +31,7 @@ class FunctionReferenceTest {
 
   @Test
   void referenceListsEveryOverloadWithItsClass() throws IOException {
-    Path page = Path.of(System.getProperty("lineal.home"), "docs", "functions.md");
+    Path page = Path.of(System.getProperty("lineal.home"), "docs/reference/functions.md");
     String text = Files.readString(page);
     String expected =
         text.substring(0, text.indexOf(MARKER))

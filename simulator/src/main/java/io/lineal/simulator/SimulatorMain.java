@@ -13,7 +13,7 @@ import java.util.EnumSet;
 import java.util.Map;
 import java.util.NavigableMap;
 
-/** The simulator's command line; docs/simulator.md describes it. */
+/** The simulator's command line; docs/internals/simulator.md describes it. */
 public final class SimulatorMain {
   private static final String USAGE =
       """

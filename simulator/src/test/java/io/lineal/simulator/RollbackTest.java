@@ -32,7 +32,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The rollback rule at exact orderings of events. F-numbers are those of docs/guarantees.md. */
+/**
+ * The rollback rule at exact orderings of events. F-numbers are those of
+ * docs/reference/guarantees.md.
+ */
 class RollbackTest {
   private final ManualCluster cluster = new ManualCluster(3);
 

@@ -7,8 +7,8 @@ import java.lang.annotation.Target;
 
 /**
  * Describes the open bug that an {@code @ExpectedToFail} test reproduces, as a row of
- * docs/known-issues.md. The texts are Markdown in string literals, with links relative to docs/.
- * {@code bin/test KnownIssuesTest -Dupdate.docs} regenerates the page.
+ * docs/reference/known-issues.md. The texts are Markdown in string literals, with links relative to
+ * that page. {@code bin/test KnownIssuesTest -Dupdate.docs} regenerates the page.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.SOURCE)

@@ -69,7 +69,7 @@ class KnownIssuesTest {
 
   @Test
   void pageListsEveryIssue() throws IOException {
-    checkGeneratedPart("docs/known-issues.md", formatSections(Category.values()));
+    checkGeneratedPart("docs/reference/known-issues.md", formatSections(Category.values()));
   }
 
   @Test
@@ -79,7 +79,7 @@ class KnownIssuesTest {
         "README.md",
         sections.isEmpty()
             ? "\nNo known issue loses data or gives a wrong result.\n"
-            : sections.replace("\n## ", "\n### ").replace("](", "](docs/"));
+            : sections.replace("\n## ", "\n### ").replace("](", "](docs/reference/"));
   }
 
   private static void checkGeneratedPart(String pageName, String expectedPart) throws IOException {

@@ -23,7 +23,7 @@ public final class ReferenceCommand implements Runnable {
     System.out.print(formatReference());
   }
 
-  /** Returns the content of docs/reference.md. */
+  /** Returns the content of docs/reference/command-line.md. */
   public static String formatReference() {
     StringBuilder text = new StringBuilder(TextFiles.readResource("reference-introduction.md"));
     text.append("\n## Job settings\n\n| Setting | Default | Meaning |\n| --- | --- | --- |\n");

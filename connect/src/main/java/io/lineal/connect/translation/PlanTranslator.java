@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Translates the plan of one request to SQL, in which a DataFrame is a query of the form {@code
- * TABLE DATAFRAME(...)}. See docs/dataframes.md.
+ * TABLE DATAFRAME(...)}. See docs/reference/dataframes.md.
  */
 public final class PlanTranslator {
   private final RelationTranslator relations;

@@ -109,10 +109,11 @@ class DocumentationTest {
   @Test
   void operationsManualListsEveryErrorCodeAndMetric() throws IOException {
     String manual =
-        Files.readString(Path.of(System.getProperty("lineal.home"), "docs", "operations.md"));
+        Files.readString(
+            Path.of(System.getProperty("lineal.home"), "docs/reference/operations.md"));
     for (ErrorCode code : ErrorCode.values()) {
       assertThat(manual.contains("| `" + code + "` |"))
-          .as("docs/operations.md lists " + code)
+          .as("docs/reference/operations.md lists " + code)
           .isTrue();
     }
     String metrics =

@@ -25,7 +25,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The options of a table of plain files. {@code docs/formats.md} describes them. */
+/** The options of a table of plain files. {@code docs/reference/formats.md} describes them. */
 public record ReadOptions(Map<String, String> values) {
   public static final String COLUMN_FORMAT_PREFIX = "format.";
 

@@ -8,7 +8,7 @@ import java.lang.annotation.Target;
 
 /**
  * Makes a public static method of a job's jar a scalar SQL function. Many threads call it at once.
- * Methods with the same SQL name are overloads. See docs/functions.md for the Java types.
+ * Methods with the same SQL name are overloads. See docs/reference/functions.md for the Java types.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.METHOD)

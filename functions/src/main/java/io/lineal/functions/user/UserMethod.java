@@ -121,7 +121,7 @@ record UserMethod(Method method, List<JavaType> parameterTypes, JavaType resultT
           method,
           "the type "
               + type.getTypeName()
-              + " has no SQL equivalent. See docs/functions.md for the supported types");
+              + " has no SQL equivalent. See docs/reference/functions.md for the supported types");
     }
     return javaType;
   }

@@ -14,8 +14,8 @@ import java.util.Set;
 
 /**
  * Checks each record and command of one leader against invariants 1, 2, 4, 6 and 7 of
- * docs/architecture.md. Readers check invariant 3, the coordinator checks 8, and the warehouse
- * checks 5 and 6 at each commit.
+ * docs/internals/architecture.md. Readers check invariant 3, the coordinator checks 8, and the
+ * warehouse checks 5 and 6 at each commit.
  */
 public final class InvariantChecker {
   private final LogModel emitted = new LogModel();

@@ -186,7 +186,8 @@ class LauncherTest {
   @Test
   void deploymentExamplesUseTls() throws IOException {
     for (String name :
-        List.of("docs/deployment.md", "deploy/kubernetes.yaml", "deploy/airflow_dag.py")) {
+        List.of(
+            "docs/reference/deployment.md", "deploy/kubernetes.yaml", "deploy/airflow_dag.py")) {
       String text = Files.readString(HOME.resolve(name));
       List<String> commands =
           List.of(text.split("(?m)^lineal |- coordinator$|- worker$|lineal run -", -1));

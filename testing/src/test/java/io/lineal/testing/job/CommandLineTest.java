@@ -201,8 +201,8 @@ class CommandLineTest {
 
   @Test
   void referenceIsCurrent() throws IOException {
-    assertThat(Files.readString(LinealCommand.HOME.resolve("docs/reference.md")))
-        .as("run: bin/lineal reference > docs/reference.md")
+    assertThat(Files.readString(LinealCommand.HOME.resolve("docs/reference/command-line.md")))
+        .as("run: bin/lineal reference > docs/reference/command-line.md")
         .isEqualTo(ReferenceCommand.formatReference());
   }
 

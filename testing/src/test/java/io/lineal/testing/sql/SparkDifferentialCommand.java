@@ -21,7 +21,9 @@ final class SparkDifferentialCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "Selects the argument types and values.")
   long seed = 1;
 
-  @Option(names = "--family", description = "A regular expression for titles in docs/functions.md.")
+  @Option(
+      names = "--family",
+      description = "A regular expression for titles in docs/reference/functions.md.")
   Pattern family = Pattern.compile("");
 
   @Option(names = "--template", description = "A regular expression for calls, such as ^lpad.")

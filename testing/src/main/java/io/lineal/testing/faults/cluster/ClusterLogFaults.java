@@ -15,7 +15,10 @@ import java.util.List;
 /** Backs up and restores the state directory of a cluster on the file store. */
 public record ClusterLogFaults(ProxiedCluster cluster, Path state, HistoryFile history)
     implements LogFaults {
-  /** What the backup procedure of docs/operations.md omits, apart from results and heartbeats. */
+  /**
+   * What the backup procedure of docs/reference/operations.md omits, apart from results and
+   * heartbeats.
+   */
   private static final String CHECKPOINT_DIRECTORY = "checkpoints";
 
   private static final List<String> RESTORED_DIRECTORIES =
