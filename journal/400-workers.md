@@ -97,6 +97,11 @@ Commit `3ebb719c`, on other machines, some of them without AVX-512, so it compar
 - Under repeated losses the last stage took 16.1 s, against 22.2. The remaining cost is spread: each burst adds 1 to 4 s to whichever stage it hits.
 - The first job on new processes takes 1.4 times as long as the third.
 
+## Fourth series
+
+**Questions.** On 400 workers, which no smaller cluster can replace for these: should the wide shuffle use relays; what do 60,000 partitions, a prefetch to disk and repeated losses cost now; and how long does Spark take?
+Eight workers rehearse the Spark scripts first.
+
 ## Not answered
 
 - Whether the wide shuffle should use relays on 400 workers. Its consumer took 5.1 and 5.4 s with them, and 7.3 to 11.3 s without; but two of those runs waited for one slow source, which is now charged its whole delay.
