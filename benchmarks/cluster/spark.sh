@@ -11,8 +11,10 @@ set -euo pipefail
 source "$(dirname "$0")/environment.sh"
 : "${SPARK_HOME:?SPARK_HOME must name the directory that the prepare role fills}"
 java=$("$home/bin/tools" java)
-export JAVA_HOME=${java%/bin/java} SPARK_SCALA_VERSION=2.13 SPARK_LOCAL_HOSTNAME=$coordinator_hosts
-master_url=spark://$coordinator_hosts:7077
+# cluster.sh also lists Lineal's standby.
+master_host=${coordinator_hosts%%,*}
+export JAVA_HOME=${java%/bin/java} SPARK_SCALA_VERSION=2.13 SPARK_LOCAL_HOSTNAME=$master_host
+master_url=spark://$master_host:7077
 spark_java=("$java" --add-opens=java.base/{java.lang.invoke,java.nio,sun.nio.ch,sun.util.calendar}=ALL-UNNAMED
   --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Dspark.worker.timeout=10
   -cp "$SPARK_HOME/conf:$SPARK_HOME/jars/*")
