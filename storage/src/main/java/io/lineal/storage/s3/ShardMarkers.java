@@ -36,6 +36,7 @@ final class ShardMarkers {
   private final S3Clients clients;
   private final S3Retrier retrier;
   private final Set<Map.Entry<String, Integer>> verifiedServers = ConcurrentHashMap.newKeySet();
+  private final Map<String, Object> markingLocksByBucket = new ConcurrentHashMap<>();
 
   ShardMarkers(S3Endpoints endpoints, S3Clients clients, S3Retrier retrier) {
     this.endpoints = endpoints;
@@ -52,7 +53,12 @@ final class ShardMarkers {
       return;
     }
     if (!verifyPosition(bucket, index) && endpoints.getEndpoints(bucket).size() > 1) {
-      markServers(bucket);
+      // A listing asks all N servers at once, and one marking takes 5 N requests.
+      synchronized (markingLocksByBucket.computeIfAbsent(bucket, _ -> new Object())) {
+        if (!verifiedServers.contains(Map.entry(bucket, index))) {
+          markServers(bucket);
+        }
+      }
     }
     verifiedServers.add(Map.entry(bucket, index));
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.fixtures.MinioServer;
 import io.lineal.storage.Store;
+import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.Stores;
 import io.lineal.testsupport.Slow;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,7 +34,8 @@ class ShardMarkersTest {
   @BeforeAll
   static void startServers(@TempDir Path directory) throws IOException, InterruptedException {
     for (int index = 0; index < 4; index++) {
-      SERVERS.add(MinioServer.startServer(directory.resolve("" + index), "marked", "unmarked"));
+      SERVERS.add(
+          MinioServer.startServer(directory.resolve("" + index), "marked", "unmarked", "empty"));
     }
   }
 
@@ -69,6 +72,16 @@ class ShardMarkersTest {
       }
     }
     assertRefused("unmarked", otherList);
+  }
+
+  @Test
+  void listingOfAllServersMarksANewBucketOnce() {
+    try (Stores store = createStore("empty", "0123")) {
+      assertThat(store.listObjects("s3://empty")).isEmpty();
+      assertThat(store.getMetrics().getRequestCount(StoreMetrics.Operation.WRITE))
+          .as("A position and a completion marker per server")
+          .isBetween(8L, 8 + store.getMetrics().getRetryCount());
+    }
   }
 
   private static void assertRefused(String bucket, String otherList) {
