@@ -39,6 +39,11 @@ final class StoredFormatSample {
       """)
           .withSubmissionKey("ended");
 
+  /** In the samples since release 0.4.0. */
+  static final JobRequest VIEW_JOB =
+      createRequest("CREATE VIEW v (largest_id COMMENT 'c') AS SELECT MAX(id) FROM t")
+          .withSubmissionKey("view");
+
   /** The sample ends after this job has logged its intent, and before it has published it. */
   static final JobRequest COMMITTING_JOB =
       createRequest(
@@ -67,7 +72,7 @@ final class StoredFormatSample {
 
   static Store createSample(Path scratchDirectory) throws InterruptedException {
     Store store = new MemoryStore();
-    runEndedJob(store, scratchDirectory);
+    runEndedJobs(store, scratchDirectory);
     truncateLog(store);
     interruptJobs(store, scratchDirectory);
     return store;
@@ -100,14 +105,16 @@ final class StoredFormatSample {
         store);
   }
 
-  private static void runEndedJob(Store store, Path scratchDirectory) throws InterruptedException {
+  private static void runEndedJobs(Store store, Path scratchDirectory) throws InterruptedException {
     try (Coordinator leader = startLeader(store);
         Worker _ = startWorker(store, leader, scratchDirectory)) {
       JobService service = leader.getJobService();
-      assertThat(service.waitForJob(service.submitJob(ENDED_JOB).jobId(), TIMEOUT).state())
-          .isEqualTo(JobState.SUCCEEDED);
+      for (JobRequest request : List.of(ENDED_JOB, VIEW_JOB)) {
+        assertThat(service.waitForJob(service.submitJob(request).jobId(), TIMEOUT).state())
+            .isEqualTo(JobState.SUCCEEDED);
+      }
       TestCluster.waitUntil(
-          "history is written", () -> !store.listObjects(ROOT_URI + "/state/history-v1").isEmpty());
+          "history is written", () -> store.listObjects(ROOT_URI + "/state/history-v1").size() == 2);
     }
   }
 

@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Opens the job log, history and table that each release wrote. Never change a released sample. To
@@ -44,9 +44,10 @@ class StoredFormatTest {
   @TempDir Path scratchDirectory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0", "ac5a70b3", "0.3.0"})
-  void resumesFromTheObjectsOfARelease(String version) throws Exception {
-    assertResumes(loadSample(MODULE.resolve("src/test/resources/stored-formats").resolve(version)));
+  @CsvSource({"0.1.0, false", "0.2.0, false", "ac5a70b3, false", "0.3.0, false", "0.4.0, true"})
+  void resumesFromTheObjectsOfARelease(String version, boolean hasView) throws Exception {
+    assertResumes(
+        loadSample(MODULE.resolve("src/test/resources/stored-formats").resolve(version)), hasView);
   }
 
   @Test
@@ -54,7 +55,7 @@ class StoredFormatTest {
     Path directory = MODULE.resolve("target/stored-formats");
     saveSample(StoredFormatSample.createSample(scratchDirectory), directory);
 
-    assertResumes(loadSample(directory));
+    assertResumes(loadSample(directory), true);
   }
 
   @Test
@@ -88,7 +89,7 @@ class StoredFormatTest {
     }
   }
 
-  private void assertResumes(Store store) throws InterruptedException {
+  private void assertResumes(Store store, boolean hasView) throws InterruptedException {
     String checkpointUri = ROOT_URI + "/state/checkpoints";
     assertThat(store.listObjects(checkpointUri)).isNotEmpty();
     try (Coordinator leader = StoredFormatSample.startLeader(store);
@@ -100,7 +101,9 @@ class StoredFormatTest {
               Stream.of(
                       StoredFormatSample.PENDING_JOB,
                       StoredFormatSample.COMMITTING_JOB,
-                      StoredFormatSample.ENDED_JOB)
+                      StoredFormatSample.ENDED_JOB,
+                      StoredFormatSample.VIEW_JOB)
+                  .limit(hasView ? 4 : 3)
                   .map(request -> service.submitJob(request).jobId()))
           .containsExactlyInAnyOrderElementsOf(jobIds);
       assertThat(jobIds)
@@ -116,6 +119,9 @@ class StoredFormatTest {
                   service,
                   "SELECT COUNT(*), SUM(id), SUM(amount), MAX(day), MAX(tags[0]), SUM(detail.a) FROM t"))
           .hasToString("[[6, 31, 1.50, 2027-01-02, 3, 6]]");
+      if (hasView) {
+        assertThat(TestCluster.queryRows(service, "SELECT largest_id FROM v")).hasToString("[[13]]");
+      }
       TestCluster.waitUntil(
           "the sample's checkpoints are deleted", () -> store.listObjects(checkpointUri).isEmpty());
     }
