@@ -100,7 +100,10 @@ Commit `3ebb719c`, on other machines, some of them without AVX-512, so it compar
 ## Fourth series
 
 **Questions.** On 400 workers, which no smaller cluster can replace for these: should the wide shuffle use relays; what do 60,000 partitions, a prefetch to disk and repeated losses cost now; and how long does Spark take?
-Eight workers rehearse the Spark scripts first.
+Eight workers rehearse the Spark scripts first. The same cluster then alternates with 0.3.0, and runs 1.5 billion clicks with and without losses.
+
+**A first attempt was wasted (150 core-hours), because its coordinators had one core in place of four.** The leader's process got a third of that core beside the tunnels of 500 machines, and took 32 s to start the first scan.
+It showed one bug: the first listing of a new bucket on 98 servers started 98 markings of all servers, about 48,000 requests, which starved the log writer until the standby took over. A process now marks a bucket once.
 
 ## Not answered
 

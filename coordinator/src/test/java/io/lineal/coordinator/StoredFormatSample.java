@@ -114,7 +114,8 @@ final class StoredFormatSample {
             .isEqualTo(JobState.SUCCEEDED);
       }
       TestCluster.waitUntil(
-          "history is written", () -> store.listObjects(ROOT_URI + "/state/history-v1").size() == 2);
+          "history is written",
+          () -> store.listObjects(ROOT_URI + "/state/history-v1").size() == 2);
     }
   }
 

@@ -120,7 +120,8 @@ class StoredFormatTest {
                   "SELECT COUNT(*), SUM(id), SUM(amount), MAX(day), MAX(tags[0]), SUM(detail.a) FROM t"))
           .hasToString("[[6, 31, 1.50, 2027-01-02, 3, 6]]");
       if (hasView) {
-        assertThat(TestCluster.queryRows(service, "SELECT largest_id FROM v")).hasToString("[[13]]");
+        assertThat(TestCluster.queryRows(service, "SELECT largest_id FROM v"))
+            .hasToString("[[13]]");
       }
       TestCluster.waitUntil(
           "the sample's checkpoints are deleted", () -> store.listObjects(checkpointUri).isEmpty());
