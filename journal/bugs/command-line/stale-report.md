@@ -11,8 +11,12 @@
   handlers and unblocks. The launched process is still the JVM, so SIGKILL and SIGSTOP reach it.
 - **Left:** `exec` resets a trap, so for about 1 ms, until `env` has blocked the signals, one still ends the process, as it does before Bash
   has set the trap. Nothing is submitted then. An `env` older than coreutils 8.31 leaves the whole 0.3 s open.
+- **A lost signal:** Bash 5.2 drops a SIGINT that arrives while it waits for the exit of a command substitution, and the job then ran on.
+  Of signals at random times in the launcher's first 0.1 s, on a loaded machine, 20 of 1,500 SIGINTs and 1 of 1,500 SIGTERMs were lost, the latter
+  in an `exec` before its trap had run. The launcher now reads from pipelines and resets its traps before `exec`: 1 of 2,000 and 0 of 2,000.
+  The rest is a window of microseconds inside Bash or `env`. Process substitutions lost none, but 17 of 4,000 signals gave exit code 2 or 255.
 - **Rejected:** By reasoning: blocking alone, which HotSpot undoes; `-Xrs`, with which SIGQUIT kills the run; a shell as a permanent parent,
   with which SIGKILL and SIGSTOP would miss the JVM.
 - **Cost:** Two more starts of `env` and two native calls per `run`, `query` or `explain`.
 - **Test:** `CommandOutcomeTest.usageErrorReplacesAnOldReportButNoScript` and `signalBeforeTheScriptIsReadCancelsTheRun`;
-  `LauncherTest.signalWhileTheJvmStartsCancelsTheRun`.
+  `LauncherTest.signalWhileTheJvmStartsCancelsTheRun` and `signalWhileTheLauncherWaitsForAProgramCancelsTheRun`.

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(300)
 class LauncherTest {
@@ -100,6 +101,27 @@ class LauncherTest {
         .isEqualTo(3);
   }
 
+  /** The signal arrives after the program has closed its output, and before it exits. */
+  @ParameterizedTest
+  @ValueSource(strings = {"INT", "TERM"})
+  void signalWhileTheLauncherWaitsForAProgramCancelsTheRun(String signalName) throws IOException {
+    Path bin = Files.createDirectories(directory.resolve("bin"));
+    Files.writeString(directory.resolve("release"), "");
+    Files.copy(Path.of(LAUNCHER), bin.resolve("lineal"));
+    writeScript(bin.resolve("java"), "exit 0");
+    writeScript(
+        bin.resolve("tools"),
+        "echo '%s/java'; exec >&-; sleep 0.5; kill -%s $PPID; sleep 0.5"
+            .formatted(bin, signalName));
+
+    LinealCommand.Result result =
+        new LinealCommand(Map.of("LINEAL_AOT", "off"))
+            .startProgram("env", List.of("--default-signal=INT", bin + "/lineal", "run", "a.sql"))
+            .waitForExit();
+
+    assertThat(result.exitCode()).as(result.errorOutput()).isEqualTo(3);
+  }
+
   @Test
   void signalEndsThePrintingOfRows() throws IOException, InterruptedException {
     Process query =
@@ -172,15 +194,18 @@ class LauncherTest {
       Files.copy(HOME.resolve("bin").resolve(name), bin.resolve(name));
     }
     for (String name : List.of("java", "javac")) {
-      Files.writeString(bin.resolve(name), "#!/bin/sh\n" + script);
-      Files.setPosixFilePermissions(
-          bin.resolve(name), PosixFilePermissions.fromString("rwx------"));
+      writeScript(bin.resolve(name), script);
     }
     Map<String, String> environment =
         Map.of("JAVA_HOME", directory.toString(), "LINEAL_CONFIG", "user", "LINEAL_AOT", "on");
     return new LinealCommand(environment)
         .startProgram(bin.resolve("lineal").toString(), List.of("--version"))
         .waitForExit();
+  }
+
+  private static void writeScript(Path file, String script) throws IOException {
+    Files.writeString(file, "#!/bin/sh\n" + script);
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rwx------"));
   }
 
   @Test
