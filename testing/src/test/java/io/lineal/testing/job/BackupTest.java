@@ -132,10 +132,15 @@ class BackupTest {
     createVersionFile();
     Files.createSymbolicLink(warehouse.resolve("linked"), directory.resolve("unmounted"));
 
-    assertThat(runBackup().errorOutput()).contains("Cannot read", "linked");
+    LinealCommand.Result backupResult = runBackup();
+
+    assertThat(backupResult.errorOutput()).contains("Cannot read", "linked");
+    assertThat(backupResult.exitCode()).isEqualTo(1);
 
     moveOriginals();
-    assertThat(restoreBackup().errorOutput()).contains("incomplete");
+    LinealCommand.Result restoreResult = restoreBackup();
+    assertThat(restoreResult.errorOutput()).contains("incomplete");
+    assertThat(restoreResult.exitCode()).isEqualTo(2);
     assertThat(warehouse).doesNotExist();
   }
 
