@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 /** A job has one time zone, which the SET statements at the start of its script can choose. */
 public final class ScriptSettings {
   /** Saves a client the loading of the parser for a script without these words. */
-  private static final Pattern CANDIDATE = Pattern.compile("(?i)\\bzone\\b|\\btimeZone\\b");
+  private static final Pattern CANDIDATE = Pattern.compile("(?i)zone\\b(?<=\\b(?:time)?zone)");
 
   private ScriptSettings() {}
 
