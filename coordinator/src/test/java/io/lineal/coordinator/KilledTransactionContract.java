@@ -7,10 +7,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Kills a swap and a move after each write, deletes the job log, and runs the script again. */
 @Timeout(1200)
@@ -36,16 +35,29 @@ abstract class KilledTransactionContract {
 
   abstract CatalogKind getCatalogKind(Script script, boolean hasKey);
 
+  // Each case is a method, so that it can run in a JVM of its own.
+  @Test
+  void rerunOfASwapAfterAKillAtAnyWriteLosesAndRepeatsNothing() {
+    checkEveryWrite(Script.SWAP, null, "_lineal");
+  }
+
+  @Test
+  void keyedRerunOfASwapAfterAKillAtAnyWriteLosesAndRepeatsNothing() {
+    checkEveryWrite(Script.SWAP, "key", "_lineal");
+  }
+
+  @Test
+  void rerunOfAMoveAfterAKillAtAnyWriteLosesAndRepeatsNothing() {
+    checkEveryWrite(Script.MOVE, null, "_lineal");
+  }
+
+  @Test
+  void keyedRerunOfAMoveAfterAKillAtAnyWriteLosesAndRepeatsNothing() {
+    checkEveryWrite(Script.MOVE, "key", "_lineal/runs");
+  }
+
   /** The directory {@code _lineal} also has the submission keys. */
-  @ParameterizedTest
-  @CsvSource({
-    "SWAP, , _lineal",
-    "SWAP, key, _lineal",
-    "MOVE, , _lineal",
-    "MOVE, key, _lineal/runs"
-  })
-  void rerunAfterAKillAtAnyWriteLosesAndRepeatsNothing(
-      Script script, String key, String deletedDirectory) {
+  private void checkEveryWrite(Script script, String key, String deletedDirectory) {
     List<String> results =
         IntStream.iterate(1, writeCount -> writeCount + 1)
             .boxed()

@@ -7,6 +7,7 @@ import static io.lineal.coordinator.TestCluster.createRequest;
 import static io.lineal.coordinator.TestCluster.runJob;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
@@ -26,9 +27,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,21 +64,49 @@ class StandaloneTest {
   }
 
   /** Covers every write from the first heartbeat to the deletion of the run's own directory. */
-  @Test
-  void nextRunCleansUpAfterACrashAtEveryWrite() {
+  @TestFactory
+  Stream<DynamicTest> nextRunCleansUpAfterACrashAtEveryWrite() {
     Set<Boolean> commitOutcomes = new HashSet<>();
-    for (int writeCount = 1; ; writeCount++) {
-      try (TestCluster cluster = new TestCluster(directory.resolve("crash-" + writeCount))) {
-        FaultyStore store = cluster.createStore();
-        store.crashAfterWrites(writeCount);
-        boolean acknowledged = runUntilCrash(cluster, store);
-        if (!store.hasCrashed()) {
-          break;
-        }
-        commitOutcomes.add(recoverAndCheck(cluster, acknowledged));
-      }
-    }
-    assertThat(commitOutcomes).containsExactlyInAnyOrder(true, false);
+    return createCrashTests(
+        (cluster, store) -> {
+          boolean acknowledged = runUntilCrash(cluster, store);
+          if (store.hasCrashed()) {
+            commitOutcomes.add(recoverAndCheck(cluster, acknowledged));
+          }
+        },
+        () -> assertThat(commitOutcomes).containsExactlyInAnyOrder(true, false));
+  }
+
+  /**
+   * Returns one test for each write count from 1, whose store crashes after that many writes, up to
+   * the first whose store does not crash. {@code finalCheck} follows. JUnit runs each test before
+   * it asks for the next.
+   */
+  private Stream<DynamicTest> createCrashTests(
+      BiConsumer<TestCluster, FaultyStore> testBody, Executable finalCheck) {
+    AtomicBoolean hasNextCrashPoint = new AtomicBoolean(true);
+    Stream<DynamicTest> crashTests =
+        Stream.iterate(1, _ -> hasNextCrashPoint.getAndSet(false), writeCount -> writeCount + 1)
+            .map(
+                writeCount ->
+                    DynamicTest.dynamicTest(
+                        "after " + writeCount + " writes",
+                        () -> hasNextCrashPoint.set(runCrashTest(writeCount, testBody))));
+    return Stream.concat(crashTests, Stream.of(DynamicTest.dynamicTest("outcomes", finalCheck)));
+  }
+
+  /** Returns whether the store has crashed. {@code @Timeout} does not apply to a dynamic test. */
+  private boolean runCrashTest(int writeCount, BiConsumer<TestCluster, FaultyStore> testBody) {
+    return assertTimeoutPreemptively(
+        TIMEOUT,
+        () -> {
+          try (TestCluster cluster = new TestCluster(directory.resolve("crash-" + writeCount))) {
+            FaultyStore store = cluster.createStore();
+            store.crashAfterWrites(writeCount);
+            testBody.accept(cluster, store);
+            return store.hasCrashed();
+          }
+        });
   }
 
   @Test
@@ -90,26 +124,24 @@ class StandaloneTest {
     }
   }
 
-  @Test
-  void appendThatIsMissingAfterACrashAtAnyWriteStaysMissing() {
+  @TestFactory
+  Stream<DynamicTest> appendThatIsMissingAfterACrashAtAnyWriteStaysMissing() {
     String sql = "INSERT INTO t SELECT 1 a";
-    boolean crashed = true;
-    for (int writeCount = 1; crashed; writeCount++) {
-      try (TestCluster cluster = new TestCluster(directory.resolve("crash-" + writeCount))) {
-        runAppend(cluster, cluster.createStore(), sql);
-        FaultyStore store = cluster.createStore();
-        store.crashAfterWrites(writeCount);
-        runAppend(cluster, store, sql);
-        crashed = store.hasCrashed();
-        List<SnapshotInfo> history = listHistory(cluster);
+    Set<Integer> snapshotCounts = new HashSet<>();
+    return createCrashTests(
+        (cluster, store) -> {
+          runAppend(cluster, cluster.createStore(), sql);
+          runAppend(cluster, store, sql);
+          List<SnapshotInfo> history = listHistory(cluster);
 
-        cluster.startStandalone(cluster.createStore()).close();
+          cluster.startStandalone(cluster.createStore()).close();
 
-        assertThat(listHistory(cluster)).as("after %d writes", writeCount).isEqualTo(history);
-        assertThat(cluster.listFiles("warehouse/_lineal")).isEmpty();
-        assertThat(cluster.listFiles("warehouse/t/data")).hasSameSizeAs(history);
-      }
-    }
+          assertThat(listHistory(cluster)).isEqualTo(history);
+          assertThat(cluster.listFiles("warehouse/_lineal")).isEmpty();
+          assertThat(cluster.listFiles("warehouse/t/data")).hasSameSizeAs(history);
+          snapshotCounts.add(history.size());
+        },
+        () -> assertThat(snapshotCounts).containsExactlyInAnyOrder(1, 2));
   }
 
   private static void runAppend(TestCluster cluster, FaultyStore store, String sql) {
@@ -127,26 +159,22 @@ class StandaloneTest {
         .listHistory();
   }
 
-  @Test
-  void repeatedSubmissionKeyNeverAppendsTwiceAfterACrashAtAnyWrite() {
+  @TestFactory
+  Stream<DynamicTest> repeatedSubmissionKeyNeverAppendsTwiceAfterACrashAtAnyWrite() {
     Set<String> outcomes = new HashSet<>();
-    boolean crashed = true;
-    for (int writeCount = 1; crashed; writeCount++) {
-      try (TestCluster cluster = new TestCluster(directory.resolve("crash-" + writeCount))) {
-        FaultyStore store = cluster.createStore();
-        store.crashAfterWrites(writeCount);
-        runKeyedAppend(cluster, store);
-        crashed = store.hasCrashed();
-        String outcome = runKeyedAppend(cluster, cluster.createStore());
-        outcomes.add(outcome);
-        assertThat(
-                cluster.listFiles("warehouse/t").stream()
-                    .filter(uri -> uri.endsWith(".metadata.json")))
-            .as(outcome)
-            .hasSize(outcome.endsWith("SUCCEEDED") ? 1 : 0);
-      }
-    }
-    assertThat(outcomes).containsExactlyInAnyOrder("new SUCCEEDED", "attached SUCCEEDED");
+    return createCrashTests(
+        (cluster, store) -> {
+          runKeyedAppend(cluster, store);
+          String outcome = runKeyedAppend(cluster, cluster.createStore());
+          outcomes.add(outcome);
+          assertThat(
+                  cluster.listFiles("warehouse/t").stream()
+                      .filter(uri -> uri.endsWith(".metadata.json")))
+              .as(outcome)
+              .hasSize(outcome.endsWith("SUCCEEDED") ? 1 : 0);
+        },
+        () ->
+            assertThat(outcomes).containsExactlyInAnyOrder("new SUCCEEDED", "attached SUCCEEDED"));
   }
 
   private static String runKeyedAppend(TestCluster cluster, FaultyStore store) {

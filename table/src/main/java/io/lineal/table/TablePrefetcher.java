@@ -22,7 +22,10 @@ record TablePrefetcher(
     Store store, TableResolver resolver, PinnedTables pinnedTables, PlainTables plainTables) {
   private static final System.Logger LOG = System.getLogger(TablePrefetcher.class.getName());
 
-  /** A name where a table can be. Most of those after a comma are columns, which match no table. The lookahead rejects most characters at once. */
+  /**
+   * A name where a table can be. Most of those after a comma are columns, which match no table. The
+   * lookahead rejects most characters at once.
+   */
   private static final Pattern CANDIDATE =
       Pattern.compile(
           "(?i)(?=[FJIOU,])(?:\\b(?:FROM|JOIN|INTO|OVERWRITE|USING|UPDATE)\\s++(?:TABLE\\s++)?|,\\s*+)([a-z_][\\w.]*+)");

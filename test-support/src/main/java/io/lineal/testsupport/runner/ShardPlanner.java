@@ -32,7 +32,10 @@ final class ShardPlanner {
     this.shardSeconds = shardSeconds;
   }
 
-  /** Returns shards that hold each method once, longest first. */
+  /**
+   * Returns shards that hold each method once, longest first. Process tests come last, because
+   * their failure detectors would suffer from the load of the in-process tests.
+   */
   static List<Shard> planShards(
       Map<TestModule, List<TestMethod>> methodsByModule, TestDurations durations, int coreCount) {
     double totalSeconds =
@@ -43,7 +46,9 @@ final class ShardPlanner {
     ShardPlanner planner = new ShardPlanner(durations, shardSeconds);
     methodsByModule.forEach(planner::addModule);
     return planner.shards.stream()
-        .sorted(Comparator.comparingDouble(Shard::estimatedSeconds).reversed())
+        .sorted(
+            Comparator.comparing(Shard::hasProcessTests)
+                .thenComparing(Shard::estimatedSeconds, Comparator.reverseOrder()))
         .toList();
   }
 

@@ -24,26 +24,30 @@ record TestJvm(Path projectDirectory, Map<String, String> systemProperties, Dura
   record Result(List<String> outputLines, Path logFile, @Nullable String failure) {}
 
   Result discoverMethods(TestModule module) throws IOException, InterruptedException {
-    return runMain(module, "discovery", "discover", module.getTestClassDirectory());
+    return runMain(module, "discovery", "discover", module.getTestClassDirectory(), List.of());
   }
 
   Result executeShard(Shard shard) throws IOException, InterruptedException {
     Path uniqueIdFile =
         Files.createTempFile(shard.module().getLogDirectory(), shard.name(), ".ids");
-    try {
+    try (TemporaryDirectory directory = TemporaryDirectory.createDirectory()) {
       Files.write(uniqueIdFile, shard.methods().stream().map(TestMethod::uniqueId).toList());
-      return runMain(shard.module(), shard.name(), "execute", uniqueIdFile);
+      // Process tests use the disk, and share the default directory with their child processes.
+      List<String> options =
+          shard.hasProcessTests() ? List.of() : List.of("-Djava.io.tmpdir=" + directory.path());
+      return runMain(shard.module(), shard.name(), "execute", uniqueIdFile, options);
     } finally {
       Files.delete(uniqueIdFile);
     }
   }
 
-  private Result runMain(TestModule module, String logName, String action, Path input)
+  private Result runMain(
+      TestModule module, String logName, String action, Path input, List<String> javaOptions)
       throws IOException, InterruptedException {
     Path logDirectory = Files.createDirectories(module.getLogDirectory());
     Path logFile = logDirectory.resolve(logName + ".log");
-    Path outputFile = Files.createTempFile(logDirectory, logName, ".out");
-    List<String> command = createJavaCommand(module);
+    Path outputFile = Files.writeString(logDirectory.resolve(logName + ".out"), "");
+    List<String> command = createJavaCommand(module, javaOptions);
     command.addAll(
         List.of(TestJvmMain.class.getName(), action, input.toString(), outputFile.toString()));
     ProcessBuilder builder =
@@ -55,13 +59,13 @@ record TestJvm(Path projectDirectory, Map<String, String> systemProperties, Dura
     builder.environment().putAll(Map.of("AWS_EC2_METADATA_DISABLED", "true", "LC_ALL", "C.UTF-8"));
     String failure = awaitExit(builder.start(), outputFile);
     String output = Files.readString(outputFile);
-    Files.delete(outputFile);
     // A crash can leave an incomplete last line.
     return new Result(
         output.substring(0, output.lastIndexOf('\n') + 1).lines().toList(), logFile, failure);
   }
 
-  private List<String> createJavaCommand(TestModule module) throws IOException {
+  private List<String> createJavaCommand(TestModule module, List<String> javaOptions)
+      throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -74,12 +78,19 @@ record TestJvm(Path projectDirectory, Map<String, String> systemProperties, Dura
                 "-Xss8m",
                 "-XX:+UseParallelGC",
                 "-XX:ParallelGCThreads=2",
+                // A JVM has one core's share of the machine, whatever the number that it sees.
+                "-XX:CICompilerCount=2",
+                // bin/lineal has these three too, and explains them.
+                "-XX:FreqInlineSize=100",
+                "-XX:InlineSmallCode=500",
+                "-XX:-DontCompileHugeMethods",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "--add-opens=java.base/java.nio=ALL-UNNAMED",
                 "-Dlineal.home=" + projectDirectory,
                 "-cp",
                 module.readClassPath()));
+    command.addAll(javaOptions);
     systemProperties.forEach((name, value) -> command.add("-D" + name + "=" + value));
     return command;
   }

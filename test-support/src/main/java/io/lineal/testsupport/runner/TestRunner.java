@@ -177,7 +177,12 @@ public final class TestRunner implements Callable<Integer> {
   private void buildLauncher(ShardQueue queue, TestReport report) {
     try {
       String launcher = projectDirectory.resolve("bin/lineal").toString();
-      int exitCode = new ProcessBuilder(launcher, "--version").inheritIO().start().waitFor();
+      // Linux divides the processors among sessions, and each test JVM has its own.
+      int exitCode =
+          new ProcessBuilder("setsid", "--wait", launcher, "--version")
+              .inheritIO()
+              .start()
+              .waitFor();
       if (exitCode != 0) {
         report.addFailure("bin/lineal --version", "Exit code " + exitCode);
       }

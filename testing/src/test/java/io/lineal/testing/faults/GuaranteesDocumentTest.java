@@ -35,6 +35,7 @@ class GuaranteesDocumentTest {
                 assertThat(
                         sourcesByFileName
                             .getOrDefault(citation.group(1) + ".java", "")
+                            .replace("Stream<DynamicTest> ", "void ")
                             .contains(
                                 citation.group(2) == null
                                     ? "class " + citation.group(1)
