@@ -68,6 +68,11 @@ def get_status():
     return json.loads(run_lineal("cluster", "status", "--format=json", f"--directory={CLUSTER_DIRECTORY}"))
 
 
+def count_stored_bytes(worker):
+    """The worker must be paused."""
+    return sum(path.stat().st_size for path in pathlib.Path(worker["data_directory"]).rglob("*") if path.is_file())
+
+
 class SessionTest(unittest.TestCase):
     def setUp(self):
         self.directory = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))
@@ -275,18 +280,22 @@ class CacheTest(SessionTest):
 class FaultTest(SessionTest):
     """Needs two coordinators and two workers."""
 
-    def find_running_job(self, status, is_cache_job):
+    def request_json(self, status, path):
         token = os.environ["SPARK_REMOTE"].split("token=")[1]
         for url in status["url"].split(","):
-            request = urllib.request.Request(url + "/api/v1/jobs?limit=1", headers={"Authorization": "Bearer " + token})
+            request = urllib.request.Request(url + path, headers={"Authorization": "Bearer " + token})
             with contextlib.suppress(OSError):
-                for job in json.load(urllib.request.urlopen(request)):
-                    if job["state"] == "RUNNING" and (job["metadata"]["name"] == "cache") == is_cache_job:
-                        return job
+                return json.load(urllib.request.urlopen(request))
+        return None
+
+    def find_running_job(self, status, is_cache_job):
+        for job in self.request_json(status, "/api/v1/jobs?limit=1") or []:
+            if job["state"] == "RUNNING" and (job["metadata"]["name"] == "cache") == is_cache_job:
+                return job
         return None
 
     def run_with_fault(self, action, is_cache_job, inject_fault):
-        """Pauses a worker that has run a task, so that the job cannot end before the fault."""
+        """Pauses the workers after a task, so that the job cannot end before the fault. Returns whether it lost needed output."""
         status = wait_until(lambda: (status := get_status()) and len(status["workers"]) == 2 and status)
         worker_pids = [worker["pid"] for worker in status["workers"]]
         with concurrent.futures.ThreadPoolExecutor(1) as pool:
@@ -295,13 +304,16 @@ class FaultTest(SessionTest):
             for pid in worker_pids:
                 os.kill(pid, signal.SIGSTOP)
             try:
-                self.assertIsNotNone(self.find_running_job(status, is_cache_job), "the job ended before the fault")
+                job = self.find_running_job(status, is_cache_job)
+                self.assertIsNotNone(job, "the job ended before the fault")
                 inject_fault(status)
             finally:
                 for pid in worker_pids:
                     with contextlib.suppress(ProcessLookupError):
                         os.kill(pid, signal.SIGCONT)
-            return result.result()
+            result.result()
+        report = wait_until(lambda: self.request_json(status, "/api/v1/jobs/" + job["job_id"]))
+        return bool(report["rollback_count"] or any(stage["recomputed_task_count"] or stage["checkpoint_read_count"] for stage in report["stages"]))
 
     def test_the_attribution_job_feeds_two_tables(self):
         logs = self.directory / "logs"
@@ -311,18 +323,30 @@ class FaultTest(SessionTest):
         for name, table in zip(names, tables):
             table.createTempView(name)
         self.spark.conf.set("spark.lineal.scan.tasks", 64)
+        # A kill can miss the accepted segments. Every round checks its rows.
+        harmless_faults = {"first", "second", "third"}
+        for round_index in range(3):
+            harmless_faults -= self.run_round(tables, f"_{round_index}")
+            if not harmless_faults:
+                break
+        self.assertEqual(harmless_faults, set(), "the kills during these writes never lost needed output")
+
+    def run_round(self, tables, suffix):
+        """Returns the names of the writes whose job lost needed output."""
         result = attribution.attribute_clicks(*tables, F.expr("rand()"))
         result = add_draw(result).cache()
 
         def kill_worker(status):
-            os.kill(status["workers"][0]["pid"], signal.SIGKILL)
+            os.kill(max(status["workers"], key=count_stored_bytes)["pid"], signal.SIGKILL)
 
         def kill_worker_and_leader(status):
             kill_worker(status)
             os.kill(next(entry["pid"] for entry in status["coordinators"] if entry["role"] == "leader"), signal.SIGKILL)
 
-        self.run_with_fault(result.writeTo("first").create, True, kill_worker_and_leader)
-        self.run_with_fault(result.repartition(64).writeTo("second").create, False, kill_worker_and_leader)
+        losses = {
+            "first": self.run_with_fault(result.writeTo("first" + suffix).create, True, kill_worker_and_leader),
+            "second": self.run_with_fault(result.repartition(64).writeTo("second" + suffix).create, False, kill_worker_and_leader),
+        }
         self.assertEqual(len(self.list_tables()), 1)
 
         def unpersist_rows(status):
@@ -331,16 +355,20 @@ class FaultTest(SessionTest):
             # The recomputed tasks read the files again.
             kill_worker(status)
 
-        self.run_with_fault(result.repartition(64).writeTo("third").create, False, unpersist_rows)
+        # A checkpoint would replace the recomputation.
+        self.spark.conf.set("spark.lineal.checkpoint", "never")
+        losses["third"] = self.run_with_fault(result.repartition(64).writeTo("third" + suffix).create, False, unpersist_rows)
+        self.spark.conf.unset("spark.lineal.checkpoint")
         wait_until(lambda: not self.list_tables())
 
-        first = self.spark.table("first")
-        first.createTempView("attributed_clicks")
+        first = self.spark.table("first" + suffix)
+        first.createOrReplaceTempView("attributed_clicks")
         self.assertEqual(read_rows(self.spark.sql((EXAMPLES / "attribution_check.sql").read_text())), [(0, 1)])
         self.assertGreater(first.select("draw").distinct().count(), 200000)
         summary = [F.count("*"), F.bit_xor(F.xxhash64(*first.columns))]
         for name in ["second", "third"]:
-            self.assertEqual(self.spark.table(name).select(summary).first(), first.select(summary).first())
+            self.assertEqual(self.spark.table(name + suffix).select(summary).first(), first.select(summary).first())
+        return {name for name, has_lost_output in losses.items() if has_lost_output}
 
 
 # The finalizers of PySpark can deadlock with several sessions.
