@@ -110,8 +110,19 @@ final class WriteProbe {
             .anyMatch(path -> Files.exists(path.resolve(Volume.IDENTITY_FILE_NAME)));
   }
 
+  /** A directory that a probe had created would look like a mount point to the next one. */
+  private static String selectExistingDirectory(String directoryUri) {
+    if (!directoryUri.startsWith(Uris.FILE_PREFIX) || !isInVolume(directoryUri)) {
+      return directoryUri;
+    }
+    Path path = Uris.convertToPath(directoryUri);
+    while (Files.notExists(path)) {
+      path = Objects.requireNonNull(path.getParent());
+    }
+    return Uris.convertToUri(path);
+  }
+
   private Result writeProbe(UnwritableDirectory directory) {
-    String uri = Uris.resolveUri(directory.uri(), fileName);
     try {
       mounts.checkMounted(directory.uri());
       // A missing or empty directory may be a mount point, below which nothing must be written.
@@ -121,6 +132,7 @@ final class WriteProbe {
           && !isInVolume(directory.uri())) {
         return Result.FAILED;
       }
+      String uri = Uris.resolveUri(selectExistingDirectory(directory.uri()), fileName);
       store.putObject(uri, List.of(ByteBuffer.allocate(PROBE_BYTES)));
       store.deleteObjects(List.of(uri));
       return Result.WRITTEN;

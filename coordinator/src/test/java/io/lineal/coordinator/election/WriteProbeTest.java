@@ -43,14 +43,18 @@ class WriteProbeTest {
     if (hasMount) {
       Files.createFile(warehouse.resolve(".lineal-volume"));
     }
+    Files.setLastModifiedTime(warehouse, FileTime.fromMillis(0));
     try (Stores store = Stores.create()) {
       WriteProbe probe = new WriteProbe(store, "leader");
 
-      probe.probeAsLeader(
-          new WriteFailure(List.of(Uris.convertToUri(warehouse.resolve("db/t"))), false, 0));
+      for (int index = 0; index < 2; index++) {
+        probe.probeAsLeader(
+            new WriteFailure(List.of(Uris.convertToUri(warehouse.resolve("db/t"))), false, 0));
 
-      assertThat(probe.findUnwritableDirectory() == null).isEqualTo(hasMount);
-      assertThat(Files.exists(warehouse.resolve("db"))).isEqualTo(hasMount);
+        assertThat(probe.findUnwritableDirectory() == null).isEqualTo(hasMount);
+      }
+      assertThat(warehouse.resolve("db")).doesNotExist();
+      assertThat(Files.getLastModifiedTime(warehouse).toMillis() > 0).isEqualTo(hasMount);
     }
   }
 
