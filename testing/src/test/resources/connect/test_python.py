@@ -517,7 +517,7 @@ class FaultTest(SessionTest):
         self.spark.udf.register("draw_salt", draw_salt, "long")
         registered = rows.selectExpr("id", "draw_salt(id) AS salt")
         mapped = rows.mapInPandas(map_salts, salted.schema)
-        for random_rows, inject_fault in [(salted, kill_leader), (registered, kill_worker), (mapped, kill_worker)]:
+        for random_rows, inject_fault in [(salted, kill_leader), (salted, kill_worker), (registered, kill_worker), (mapped, kill_worker)]:
             draws.write_text("")
             self.run_with_fault(random_rows, inject_fault)
             if inject_fault is kill_worker:
