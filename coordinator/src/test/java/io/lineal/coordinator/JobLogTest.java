@@ -37,6 +37,7 @@ import java.util.jar.Manifest;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -53,6 +54,16 @@ class JobLogTest {
   private FaultyStore leaderStore;
   private Coordinator leader;
   private JobService service;
+
+  /** The short timeouts below bound a takeover, so the loading of classes must precede them. */
+  @BeforeAll
+  static void warmUpJvm(@TempDir Path warmUpDirectory) throws InterruptedException {
+    try (TestCluster warmUpCluster = new TestCluster(warmUpDirectory)) {
+      Coordinator coordinator = warmUpCluster.startLeader(warmUpCluster.createStore());
+      warmUpCluster.startWorker(warmUpCluster.createStore(), coordinator);
+      TestCluster.runJob(warmUpCluster.createClient(coordinator), KEYED_APPEND.sql());
+    }
+  }
 
   @BeforeEach
   void startCluster(@TempDir Path directory) throws InterruptedException {

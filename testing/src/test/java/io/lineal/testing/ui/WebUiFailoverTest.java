@@ -43,6 +43,8 @@ class WebUiFailoverTest {
       List<Long> workerIds = cluster.waitForWorkers();
       List<CoordinatorEntry> coordinators = cluster.getStatus().coordinators();
       CoordinatorEntry leader = findCoordinator(coordinators, "leader");
+      // Unlike a process id, a handle cannot name a later process once the leader has been killed.
+      ProcessHandle leaderProcess = ProcessHandle.of(leader.pid()).orElseThrow();
       String standbyUrl = findCoordinator(coordinators, "standby").url();
       try (LoadBalancer balancer =
           new LoadBalancer(leader.url(), List.of(leader.url(), standbyUrl))) {
@@ -72,7 +74,7 @@ class WebUiFailoverTest {
         browser.selectTab(directTab);
         assertFollowsJob(browser, standbyUrl + route);
       } finally {
-        ProcessHandle.of(leader.pid()).ifPresent(ProcessHandle::destroyForcibly);
+        leaderProcess.destroyForcibly();
       }
     }
   }
