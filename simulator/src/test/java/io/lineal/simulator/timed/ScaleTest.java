@@ -47,7 +47,7 @@ class ScaleTest {
         1);
   }
 
-  /** A run takes many seconds, so the tests share its result. */
+  /** A run takes many seconds, so the cases of one test share its result. */
   private static TimedCluster.Result runOn40Workers(String checkpointMode, KillPattern kills) {
     return RESULTS.computeIfAbsent(
         List.of(checkpointMode, kills),
@@ -83,6 +83,7 @@ class ScaleTest {
     // The count at TIMEOUT_MILLIS, or at an earlier end of the job.
     directCount.accumulate(direct.storeRequestCount());
     assertThat(restored.status().state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(restored.status().wallSeconds()).isLessThan(1800);
     assertThat(restored.storeRequestCount()).isLessThan(directCount.get() / 5);
     assertThat(restored.newReaderRequestCount()).isLessThan(direct.newReaderRequestCount() / 5);
     // Direct reads time out after twice as long, or fail with NO_PROGRESS before that.
@@ -90,23 +91,12 @@ class ScaleTest {
   }
 
   @Test
-  void restoringCheckpointsEndsTheJobWithinHalfAnHour() {
-    assertThat(runOn40Workers("always", KillPattern.SPREAD).status().wallSeconds())
-        .isLessThan(1800);
-  }
-
-  @Test
-  void newReadersWaitForRestoresInsteadOfReadingFromTheStore() {
+  void readersWaitForRestoresInsteadOfReadingFromTheStore() {
     TimedCluster.Result result = runOn40Workers("always", KillPattern.BURSTS);
 
     assertThat(result.status().state()).isEqualTo(JobState.SUCCEEDED);
     assertThat(result.newReaderRequestCount()).isLessThan(MAX_BURST_REQUEST_COUNT);
-  }
-
-  @Test
-  void allReadersWaitForRestoresInsteadOfReadingFromTheStore() {
-    assertThat(runOn40Workers("always", KillPattern.BURSTS).storeRequestCount())
-        .isLessThan(MAX_BURST_REQUEST_COUNT);
+    assertThat(result.storeRequestCount()).isLessThan(MAX_BURST_REQUEST_COUNT);
   }
 
   @ParameterizedTest
