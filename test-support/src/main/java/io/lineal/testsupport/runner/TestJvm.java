@@ -4,6 +4,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -46,7 +47,7 @@ record TestJvm(Path projectDirectory, Map<String, String> systemProperties, Dura
       throws IOException, InterruptedException {
     Path logDirectory = Files.createDirectories(module.getLogDirectory());
     Path logFile = logDirectory.resolve(logName + ".log");
-    Path outputFile = Files.writeString(logDirectory.resolve(logName + ".out"), "");
+    Path outputFile = Files.createTempFile(logDirectory, logName, ".tmp");
     List<String> command = createJavaCommand(module, javaOptions);
     command.addAll(
         List.of(TestJvmMain.class.getName(), action, input.toString(), outputFile.toString()));
@@ -59,6 +60,7 @@ record TestJvm(Path projectDirectory, Map<String, String> systemProperties, Dura
     builder.environment().putAll(Map.of("AWS_EC2_METADATA_DISABLED", "true", "LC_ALL", "C.UTF-8"));
     String failure = awaitExit(builder.start(), outputFile);
     String output = Files.readString(outputFile);
+    Files.move(outputFile, logDirectory.resolve(logName + ".out"), StandardCopyOption.ATOMIC_MOVE);
     // A crash can leave an incomplete last line.
     return new Result(
         output.substring(0, output.lastIndexOf('\n') + 1).lines().toList(), logFile, failure);
