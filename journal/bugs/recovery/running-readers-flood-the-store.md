@@ -6,7 +6,7 @@ Found by the timed model; no script.
 - **Cause.** Only batches that started after the lost worker's last message waited for the restores. One that was still fetching read each lost segment from the store.
 - **Fix.** A batch that has handled no page restarts too. Spread losses take 1,746 s, and bursts cause 3,168 direct reads.
 - **Cost.** Such a batch fetches its input again. Of the eight faulted cases of `preemption 1`, three became faster, four stayed, and bursts on slow disks went from 1.25 to 1.30. It was not timed on real processes.
-- **Tests.** `ScaleTest.restoringCheckpointsEndsTheJobWithinHalfAnHour` and `allReadersWaitForRestoresInsteadOfReadingFromTheStore`.
+- **Tests.** `ScaleTest.restoringCheckpointsSparesTheStoresRequestRate` and `readersWaitForRestoresInsteadOfReadingFromTheStore`.
 
 ## Attempts at the other slow recoveries
 

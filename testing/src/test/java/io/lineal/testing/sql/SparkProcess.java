@@ -62,8 +62,13 @@ final class SparkProcess implements AutoCloseable {
         SparkLauncher.startProgram(
             directory,
             SparkLauncher.installJars(),
-            // Spark generates new classes for each query, so the optimizing compiler does not repay its time.
-List.of("-XX:+UseParallelGC", "-XX:ParallelGCThreads=2", "-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=256m"),
+            // Spark generates new classes for each query, so the optimizing compiler does not repay
+            // its time.
+            List.of(
+                "-XX:+UseParallelGC",
+                "-XX:ParallelGCThreads=2",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:ReservedCodeCacheSize=256m"),
             "SparkEvaluator.java");
     requests = new ObjectOutputStream(process.getOutputStream());
     ObjectInputStream responses = new ObjectInputStream(process.getInputStream());

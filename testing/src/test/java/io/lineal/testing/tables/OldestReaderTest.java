@@ -64,7 +64,11 @@ class OldestReaderTest {
                 JAVA_HOME,
                 directory,
                 SparkLauncher.installJars("oldest"),
-                List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=256m", "-Duser.timezone=UTC"),
+                List.of(
+                    "-XX:+UseSerialGC",
+                    "-XX:TieredStopAtLevel=1",
+                    "-XX:ReservedCodeCacheSize=256m",
+                    "-Duser.timezone=UTC"),
                 "IcebergShell.java",
                 lineal.getUri()));
   }
