@@ -14,6 +14,9 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -185,8 +188,62 @@ class LauncherTest {
         .isDirectoryNotContaining("glob:**.aot");
   }
 
-  /** Runs {@code script} as the {@code java} command, because a real training takes a minute. */
+  @ParameterizedTest
+  @CsvSource({
+    "run local.sql --warehouse=tables, '', false",
+    "query SELECT, '', false",
+    "run local.sql --warehouse=s3://bucket, '', true",
+    "run remote.sql, '', true",
+    "--config lineal.conf run local.sql, '', true",
+    "run local.sql, lineal.conf, true",
+    "worker, '', true",
+    "cluster start, '', true"
+  })
+  void compilesTheS3ClientEarlyOnlyIfTheCommandMayUseIt(
+      String command, String configuration, boolean expectsPatterns) throws IOException {
+    Files.writeString(directory.resolve("local.sql"), "SELECT * FROM parquet.`/data`");
+    Files.writeString(directory.resolve("remote.sql"), "SELECT * FROM parquet.`s3a://bucket`");
+    List<String> arguments =
+        Stream.of(command.split(" "))
+            .map(word -> word.endsWith(".sql") ? directory.resolve(word).toString() : word)
+            .toList();
+
+    String javaArguments =
+        runWithFakeJdk("echo \"$@\"", configuration, "off", arguments).getCheckedOutput();
+
+    assertThat(javaArguments).contains("io.lineal.cli.Main");
+    assertThat(javaArguments.contains("CompileThresholdScaling")).isEqualTo(expectsPatterns);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"16, -XX:MaxRAMPercentage=70", "100000, -Xmx256m"})
+  void jobInTheCommandsProcessStartsWithAHeapForItsCores(int coreCount, String heapOption) throws IOException {
+    // The launcher does not know a container's limit.
+    String memoryKibibytes = Files.readAllLines(Path.of("/proc/meminfo")).getFirst().split(" +")[1];
+    String options = "%s -XX:MaxRAM=%sk -XX:+PrintFlagsFinal".formatted(heapOption, memoryKibibytes);
+    String flags =
+        runInShell(
+                Map.of("LINEAL_JAVA_OPTIONS", options),
+                "exec \"$0\" run --worker-cores=%d --help 2>&1".formatted(coreCount))
+            .getCheckedOutput();
+
+    long expectedBytes = Math.min(coreCount * (512L << 20), parseFlag(flags, "MaxHeapSize"));
+    assertThat(parseFlag(flags, "InitialHeapSize")).isGreaterThanOrEqualTo(expectedBytes);
+    assertThat(parseFlag(flags, "MaxHeapFreeRatio")).isEqualTo(100);
+  }
+
+  private static long parseFlag(String flags, String name) {
+    Matcher matcher = Pattern.compile(" " + name + " += (\\d+)").matcher(flags);
+    assertThat(matcher.find()).as(name).isTrue();
+    return Long.parseLong(matcher.group(1));
+  }
+
   private LinealCommand.Result trainWithFakeJdk(String script) throws IOException {
+    return runWithFakeJdk(script, "user", "on", List.of("--version"));
+  }
+
+  /** Runs {@code script} as the {@code java} command, because a real training takes a minute. */
+  private LinealCommand.Result runWithFakeJdk(String script, String configuration, String aotMode, List<String> arguments) throws IOException {
     Path bin = Files.createDirectories(directory.resolve("bin"));
     Files.createDirectory(directory.resolve("dist"));
     Files.writeString(directory.resolve("release"), "JAVA_VERSION=\"25\"");
@@ -197,9 +254,9 @@ class LauncherTest {
       writeScript(bin.resolve(name), script);
     }
     Map<String, String> environment =
-        Map.of("JAVA_HOME", directory.toString(), "LINEAL_CONFIG", "user", "LINEAL_AOT", "on");
+        Map.of("JAVA_HOME", directory.toString(), "LINEAL_CONFIG", configuration, "LINEAL_AOT", aotMode);
     return new LinealCommand(environment)
-        .startProgram(bin.resolve("lineal").toString(), List.of("--version"))
+        .startProgram(bin.resolve("lineal").toString(), arguments)
         .waitForExit();
   }
 
