@@ -88,9 +88,15 @@ final class LeafReader implements FieldReader {
     return transientBuffer != null;
   }
 
-  /** Lets the reads of the next chunk's transient strings continue across any number of pages. */
-  void setSpansPages(boolean value) {
+  /**
+   * With {@code value}, the reads of the next chunk's transient strings continue across any number
+   * of pages, and each has about {@code expectedBytes}.
+   */
+  void setSpansPages(boolean value, int expectedBytes) {
     spansPages = value && isTransient() && field.element().getType() == Type.BYTE_ARRAY;
+    if (transientBuffer != null) {
+      transientBuffer.setExpectedLength(spansPages ? expectedBytes : 0);
+    }
   }
 
   long getRetainedBytes() {

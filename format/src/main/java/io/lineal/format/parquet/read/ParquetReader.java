@@ -292,8 +292,12 @@ public final class ParquetReader implements FileReader {
         mayEnlargePages && hasLongStrings && !isSpilling
             ? computeEnlargedRows(rowGroup.getNum_rows(), byteCount)
             : 0;
+    double pageShare =
+        (double) Math.min(enlargedRowLimit, endRow - (row - firstRow)) / rowGroup.getNum_rows();
     for (LeafReader leaf : binder.getLeaves()) {
-      leaf.setSpansPages(enlargedRowLimit > pageRowLimit);
+      ColumnMetaData chunk = rowGroup.getColumns().get(leaf.getField().leafIndex()).getMeta_data();
+      leaf.setSpansPages(
+          enlargedRowLimit > pageRowLimit, (int) (pageShare * chunk.getTotal_uncompressed_size()));
     }
     pageRowLimit = Math.max(pageRowLimit, enlargedRowLimit);
     if (isSpilling) {

@@ -11,6 +11,7 @@ final class ValueBuffer {
   private final boolean isTransient;
   private byte[] bytes = new byte[0];
   private int startOffset;
+  private int expectedLength;
 
   /** With {@code isTransient}, a column uses the array itself and expires at the next read. */
   ValueBuffer(boolean isTransient) {
@@ -26,6 +27,11 @@ final class ValueBuffer {
     return startOffset;
   }
 
+  /** Lets the array grow to {@code length} at once, because each smaller step would copy it. */
+  void setExpectedLength(int length) {
+    expectedLength = length;
+  }
+
   /** Lets the next column overwrite the earlier ones. */
   void startRead() {
     startOffset = 0;
@@ -38,7 +44,11 @@ final class ValueBuffer {
     }
     if (length > bytes.length) {
       int grownLength = (int) Math.min(bytes.length * 3L / 2, Integer.MAX_VALUE - 64);
-      bytes = BufferPool.growBytes(bytes, usedLength, Math.max(length, grownLength));
+      bytes =
+          BufferPool.growBytes(
+              bytes,
+              usedLength,
+              length <= expectedLength ? expectedLength : Math.max(length, grownLength));
     }
     return bytes;
   }
