@@ -216,11 +216,13 @@ class LauncherTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"16, -XX:MaxRAMPercentage=70", "100000, -Xmx256m"})
-  void jobInTheCommandsProcessStartsWithAHeapForItsCores(int coreCount, String heapOption) throws IOException {
+  @CsvSource({"16, -XX:MaxRAMPercentage=70", "1024, -Xmx256m"})
+  void jobInTheCommandsProcessStartsWithAHeapForItsCores(int coreCount, String heapOption)
+      throws IOException {
     // The launcher does not know a container's limit.
     String memoryKibibytes = Files.readAllLines(Path.of("/proc/meminfo")).getFirst().split(" +")[1];
-    String options = "%s -XX:MaxRAM=%sk -XX:+PrintFlagsFinal".formatted(heapOption, memoryKibibytes);
+    String options =
+        "%s -XX:MaxRAM=%sk -XX:+PrintFlagsFinal".formatted(heapOption, memoryKibibytes);
     String flags =
         runInShell(
                 Map.of("LINEAL_JAVA_OPTIONS", options),
@@ -243,7 +245,9 @@ class LauncherTest {
   }
 
   /** Runs {@code script} as the {@code java} command, because a real training takes a minute. */
-  private LinealCommand.Result runWithFakeJdk(String script, String configuration, String aotMode, List<String> arguments) throws IOException {
+  private LinealCommand.Result runWithFakeJdk(
+      String script, String configuration, String aotMode, List<String> arguments)
+      throws IOException {
     Path bin = Files.createDirectories(directory.resolve("bin"));
     Files.createDirectory(directory.resolve("dist"));
     Files.writeString(directory.resolve("release"), "JAVA_VERSION=\"25\"");
@@ -254,7 +258,13 @@ class LauncherTest {
       writeScript(bin.resolve(name), script);
     }
     Map<String, String> environment =
-        Map.of("JAVA_HOME", directory.toString(), "LINEAL_CONFIG", configuration, "LINEAL_AOT", aotMode);
+        Map.of(
+            "JAVA_HOME",
+            directory.toString(),
+            "LINEAL_CONFIG",
+            configuration,
+            "LINEAL_AOT",
+            aotMode);
     return new LinealCommand(environment)
         .startProgram(bin.resolve("lineal").toString(), arguments)
         .waitForExit();
