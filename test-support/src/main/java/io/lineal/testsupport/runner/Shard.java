@@ -5,7 +5,7 @@ import java.util.List;
 /** The methods that one JVM runs: a part of a long class, one class, or several short classes. */
 record Shard(TestModule module, String name, List<TestMethod> methods, double estimatedSeconds) {
   /** A typical process test runs a coordinator, a few workers and a client, which often wait. */
-  private static final int PROCESS_TEST_CORE_COUNT = 2;
+  private static final double PROCESS_TEST_CORE_COUNT = 1.5;
 
   private static final int PROCESS_TEST_MEMORY_GIB = 6;
 
@@ -13,7 +13,7 @@ record Shard(TestModule module, String name, List<TestMethod> methods, double es
     return methods.getFirst().isProcessTest();
   }
 
-  int getCoreCount() {
+  double getCoreCount() {
     return hasProcessTests() ? PROCESS_TEST_CORE_COUNT : 1;
   }
 

@@ -9,7 +9,7 @@ final class ShardQueue {
   private final List<Shard> pendingShards;
   private final int coreLimit;
   private final long memoryLimitGib;
-  private int usedCoreCount;
+  private double usedCoreCount;
   private int usedMemoryGib;
   private boolean allowsProcessTests;
 
