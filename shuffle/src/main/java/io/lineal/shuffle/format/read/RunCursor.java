@@ -4,7 +4,6 @@ import io.lineal.core.codec.ByteReader;
 import io.lineal.core.codec.Frames;
 import io.lineal.core.codec.PackedLongReader;
 import io.lineal.core.codec.Prefetcher;
-import io.lineal.core.column.Page;
 import io.lineal.shuffle.format.PageFrames;
 import io.lineal.shuffle.format.encoding.ColumnDecoder;
 import io.lineal.shuffle.format.memory.ByteRange;
@@ -86,15 +85,15 @@ final class RunCursor {
 
   /**
    * Advances within the current page past rows before {@code endPartition}, for an output page that
-   * has {@code offset} rows so far, and returns their count. Once the decoders have read them,
+   * has {@code offset} of {@code maxRowCount} rows, and returns their count. Once the decoders have read them,
    * {@link #finishRows} must follow.
    *
    * @param rowPartitions receives the partition of each row, from {@code offset}
    */
-  int takeRows(int endPartition, int offset, long @Nullable [] rowPartitions) {
+  int takeRows(int endPartition, int offset, int maxRowCount, long @Nullable [] rowPartitions) {
     int row = offset;
-    while (partition < endPartition && availableRowCount > 0 && row < Page.TARGET_ROW_COUNT) {
-      int count = Math.min(availableRowCount, Page.TARGET_ROW_COUNT - row);
+    while (partition < endPartition && availableRowCount > 0 && row < maxRowCount) {
+      int count = Math.min(availableRowCount, maxRowCount - row);
       for (int i = 0; rowPartitions != null && i < count; i++) {
         rowPartitions[row + i] = partition;
       }

@@ -13,7 +13,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles pages of some partitions from the rows that each slice has of them. */
-public final class SliceMerger {
+final class SliceMerger {
   /** Bounds output pages of wide rows, and the pages that are resumed for one of them. */
   private static final int MAX_PAGE_BYTES = 1 << 20;
 
@@ -34,7 +34,7 @@ public final class SliceMerger {
    * @param memoryLimitBytes bounds the open pages, of which every slice has one. The other pages
    *     are loaded again when their rows are read.
    */
-  public SliceMerger(List<Slice> slices, List<DataType> types, long memoryLimitBytes) {
+  SliceMerger(List<Slice> slices, List<DataType> types, long memoryLimitBytes) {
     this.memoryLimitBytes = memoryLimitBytes;
     decoders = new ColumnDecoder[types.size()];
     Arrays.setAll(
@@ -59,24 +59,24 @@ public final class SliceMerger {
    * Returns more rows of the partitions {@code start .. end)}, or null. Earlier partitions are
    * discarded.
    */
-  public @Nullable Page readPage(int start, int end) {
-    return readRows(start, end, null);
+  @Nullable Page readPage(int start, int end) {
+    return readRows(start, end, Page.TARGET_ROW_COUNT, null);
   }
 
   /** Like {@link #readPage}, with a further BIGINT column that has each row's partition. */
-  public @Nullable Page readPartitions(int start, int end) {
-    if (rowPartitions.length == 0) {
-      rowPartitions = new long[Page.TARGET_ROW_COUNT];
+  @Nullable Page readPartitions(int start, int end, int maxRowCount) {
+    if (rowPartitions.length < maxRowCount) {
+      rowPartitions = Heap.allocateLongs(maxRowCount);
     }
-    Page page = readRows(start, end, rowPartitions);
+    Page page = readRows(start, end, maxRowCount, rowPartitions);
     return page == null
         ? null
         : page.appendColumns(
             new LongColumn(page.rowCount(), Arrays.copyOf(rowPartitions, page.rowCount()), null));
   }
 
-  private @Nullable Page readRows(int start, int end, long @Nullable [] partitions) {
-    selectRows(start, end, partitions);
+  private @Nullable Page readRows(int start, int end, int maxRowCount, long @Nullable [] partitions) {
+    selectRows(start, end, maxRowCount, partitions);
     if (selection.getSize() == 0) {
       return null;
     }
@@ -96,7 +96,7 @@ public final class SliceMerger {
     return new Page(selection.getTotalRowCount(), columns);
   }
 
-  public long getRetainedBytes() {
+  long getRetainedBytes() {
     return retainedBytes;
   }
 
@@ -110,7 +110,7 @@ public final class SliceMerger {
   }
 
   /** Visits each run at most once, continuing where the previous page stopped. */
-  private void selectRows(int start, int end, long @Nullable [] partitions) {
+  private void selectRows(int start, int end, int maxRowCount, long @Nullable [] partitions) {
     selection.clearRows();
     long byteCount = 0;
     int run = nextRun;
@@ -125,10 +125,10 @@ public final class SliceMerger {
         retainedBytes -= openBytes;
         cursors[run].resumePage();
         byteCount += cursors[run].getRetainedBytes() - openBytes;
-        int rowCount = cursors[run].takeRows(end, selection.getTotalRowCount(), partitions);
+        int rowCount = cursors[run].takeRows(end, selection.getTotalRowCount(), maxRowCount, partitions);
         selection.addRows(run, rowCount);
         byteCount += rowCount * cursors[run].getBytesPerRow();
-        if (selection.getTotalRowCount() == Page.TARGET_ROW_COUNT || byteCount >= MAX_PAGE_BYTES) {
+        if (selection.getTotalRowCount() == maxRowCount || byteCount >= MAX_PAGE_BYTES) {
           break;
         }
       }

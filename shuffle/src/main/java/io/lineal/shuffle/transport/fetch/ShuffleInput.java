@@ -6,8 +6,7 @@ import io.lineal.core.task.ShuffleSize;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
-import io.lineal.shuffle.format.Selection;
-import io.lineal.shuffle.format.read.SliceMerger;
+import io.lineal.shuffle.format.read.PartitionReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -43,7 +42,7 @@ public final class ShuffleInput implements TaskInput {
   /** The index in {@code fetchedColumns} of each output column. */
   private final List<Integer> outputColumns;
 
-  private @Nullable SliceMerger merger;
+  private @Nullable PartitionReader reader;
   private int partIndex;
   private long memoryLimitBytes = 16 << 20;
   private boolean closed;
@@ -85,18 +84,17 @@ public final class ShuffleInput implements TaskInput {
 
   @Override
   public @Nullable Page readPage(int taskIndex) {
-    SliceMerger current = openPart(taskIndex);
+    PartitionReader current = openPart(taskIndex);
     Page page =
         request.isBroadcast()
-            ? current.readPage(0, Selection.ALL_PARTITIONS.end())
-            : current.readPage(taskIndex, taskIndex + 1);
+            ? current.readBroadcast() : current.readPage(taskIndex);
     return page == null ? null : page.selectColumns(outputColumns);
   }
 
   @Override
   public @Nullable Page readTasks(TaskRange tasks) {
     for (int start = tasks.start(); start < tasks.end(); ) {
-      SliceMerger current = openPart(start);
+      PartitionReader current = openPart(start);
       // The pages of a part can have rows of its neighbors too.
       TaskRange part = parts.get(partIndex).partitions();
       Page page =
@@ -116,15 +114,15 @@ public final class ShuffleInput implements TaskInput {
     return new ShuffleSize(buffer.getFetchedBytes(), fetchers.getFirst().countSlices());
   }
 
-  private SliceMerger openPart(int taskIndex) {
+  private PartitionReader openPart(int taskIndex) {
     while (partIndex + 1 < parts.size() && taskIndex >= parts.get(partIndex).partitions().end()) {
       partIndex++;
-      merger = null;
+      reader = null;
     }
-    if (merger == null) {
-      merger = awaitSlices();
+    if (reader == null) {
+      reader = awaitSlices();
     }
-    return merger;
+    return reader;
   }
 
   /** Bounds {@link #getRetainedBytes}. It must precede the first read. */
@@ -134,7 +132,7 @@ public final class ShuffleInput implements TaskInput {
 
   @Override
   public long getRetainedBytes() {
-    return merger == null ? 0 : merger.getRetainedBytes();
+    return reader == null ? 0 : reader.getRetainedBytes();
   }
 
   /** Any thread may call this. */
@@ -161,7 +159,7 @@ public final class ShuffleInput implements TaskInput {
   public void close() {
     if (!closed) {
       closed = true;
-      merger = null;
+      reader = null;
       group.cancelSteps(buffer::close);
       closePrefetches();
     }
@@ -175,7 +173,7 @@ public final class ShuffleInput implements TaskInput {
     }
   }
 
-  private SliceMerger awaitSlices() {
+  private PartitionReader awaitSlices() {
     if (closed) {
       throw new IllegalStateException("The shuffle input is closed");
     }
@@ -184,6 +182,8 @@ public final class ShuffleInput implements TaskInput {
         fetchedColumns.stream()
             .map(column -> request.types().get(request.columns().indexOf(column)))
             .toList();
-    return new SliceMerger(fetchers.get(partIndex).collectSlices(), types, memoryLimitBytes);
+    TaskRange tasks =
+        request.isBroadcast() ? new TaskRange(0, 1) : parts.get(partIndex).partitions();
+    return new PartitionReader(fetchers.get(partIndex).collectSlices(), types, tasks, memoryLimitBytes);
   }
 }
