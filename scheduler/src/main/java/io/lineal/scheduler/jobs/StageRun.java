@@ -5,6 +5,7 @@ import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.BatchProgress;
 import io.lineal.core.message.StageAttempt;
+import io.lineal.core.plan.StageOutput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.api.Protection;
 import io.lineal.scheduler.api.SchedulerConfig;
@@ -90,7 +91,7 @@ public final class StageRun {
     this.attempt = stage.getAttempt();
     this.weights = TaskWeights.estimateWeights(job.state, stage);
     this.sizer =
-        new BatchSizer(weights.getTotalWeight(), config.minSliceBytes(), weights.getShuffleShare());
+        new BatchSizer(weights.getTotalWeight(), config.minSliceBytes(), weights.getShuffleShare(), stage.getPlan().output() instanceof StageOutput.TableWrite);
     this.failureCounts = new RetryCounts(attempt.getTaskCount());
     this.crashCounts = new RetryCounts(attempt.getTaskCount());
     this.interruptionCounts = new RetryCounts(attempt.getTaskCount());

@@ -24,6 +24,14 @@ public final class BatchSizer {
 
   private static final int SMALL_BATCH_COUNT = 128;
 
+  /**
+   * A batch costs several milliseconds for its operators, file, checkpoint and log records. Below
+   * both of these sizes, that matters more than equal ends, if each slot still gets two batches.
+   */
+  private static final long SHORT_BATCH_BYTES = 4 << 20;
+
+  private static final double SHORT_BATCH_NANOS = 100e6;
+
   /** Each success raises the limit that full disks have set, because space may have returned. */
   private static final double DISK_LIMIT_GROWTH_FACTOR = 1.1;
 
@@ -33,13 +41,15 @@ public final class BatchSizer {
   private final long totalWeight;
   private final long minSliceBytes;
   private final double shuffleShare;
+  private final boolean writesTable;
   private double maxDiskWeight = Double.POSITIVE_INFINITY;
   private long measuredWeight;
   private double measuredNanos;
   private double measuredCpuNanos;
 
   /** {@code shuffleShare} of the weight is shuffle input, which a batch fetches whole at first. */
-  public BatchSizer(long totalWeight, long minSliceBytes, double shuffleShare) {
+  public BatchSizer(long totalWeight, long minSliceBytes, double shuffleShare, boolean writesTable) {
+    this.writesTable = writesTable;
     this.totalWeight = totalWeight;
     this.minSliceBytes = minSliceBytes;
     this.shuffleShare = shuffleShare;
@@ -73,9 +83,8 @@ public final class BatchSizer {
    */
   public long getMinWeight(int slotCount) {
     // Not wall time: fragmented fetches would raise it, and so cause more fragmentation.
-    double cpuNanosPerWeight = measuredCpuNanos / Math.max(1, measuredWeight);
     double sliceCount =
-        totalWeight * Math.max(1.0 / minSliceBytes, cpuNanosPerWeight / MIN_SLICE_NANOS);
+        totalWeight * Math.max(1.0 / minSliceBytes, getCpuNanosPerWeight() / MIN_SLICE_NANOS);
     double batchCount =
         Math.max(Math.sqrt(sliceCount), Math.min(MIN_WAVE_COUNT * slotCount, SMALL_BATCH_COUNT));
     long waveCount = Math.max(1, (long) batchCount / slotCount);
@@ -95,6 +104,19 @@ public final class BatchSizer {
         : tasks;
   }
 
+  private double getCpuNanosPerWeight() {
+    return measuredCpuNanos / Math.max(1, measuredWeight);
+  }
+
+  /** Returns 0 if the stage reads or writes a table, where bytes predict the time too poorly. */
+  private double getShortBatchWeight(int slotCount) {
+    return shuffleShare < 1 || writesTable
+        ? 0
+        : Math.min(
+            (double) Math.min(Math.ceilDiv(totalWeight, 2L * slotCount), SHORT_BATCH_BYTES),
+            SHORT_BATCH_NANOS / getCpuNanosPerWeight());
+  }
+
   private long getMaxWeight(Slots slots) {
     double maxBytes =
         Math.min(
@@ -112,9 +134,11 @@ public final class BatchSizer {
   public long getTargetWeight(long pendingWeight, Slots slots, boolean repair, double speed) {
     int slotCount = slots.count();
     long minWeight = getMinWeight(slotCount);
-    long shareWeight = pendingWeight / (2L * slotCount);
+    double shareWeight =
+        Math.max(
+            (double) (pendingWeight / (2L * slotCount)), repair ? 0 : getShortBatchWeight(slotCount));
     double maxWeight = (double) getMaxWeight(slots) / Math.max(1, speed);
-    double guidedWeight = Math.max((double) minWeight, Math.min((double) shareWeight, maxWeight));
+    double guidedWeight = Math.max((double) minWeight, Math.min(shareWeight, maxWeight));
     long spreadWeight = pendingWeight / (repair ? slotCount : Math.max(1, slots.freeCount()));
     double weight = speed * Math.min(guidedWeight, (double) Math.max(spreadWeight, minWeight / 4));
     return (long) Math.min(weight, maxDiskWeight);

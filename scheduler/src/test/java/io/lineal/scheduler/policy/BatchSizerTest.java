@@ -11,7 +11,7 @@ class BatchSizerTest {
 
   @Test
   void aStageOfFewBytesAndMuchCpuTimeGetsBatchesOf20Seconds() {
-    BatchSizer sizer = new BatchSizer(1_000_000, 16 << 10, 0);
+    BatchSizer sizer = new BatchSizer(1_000_000, 16 << 10, 0, false);
     assertThat(
             sizer.getTargetWeight(
                 1_000_000, new BatchSizer.Slots(SLOT_COUNT, SLOT_COUNT, 2L << 30), false, 1))
@@ -29,8 +29,30 @@ class BatchSizerTest {
   }
 
   @Test
+  void aSmallReadingStageRunsInTwoWavesUntilItsBatchesTakeLong() {
+    long totalWeight = 80L << 20;
+    long waveWeight = totalWeight / (2 * SLOT_COUNT);
+    BatchSizer.Slots slots = new BatchSizer.Slots(SLOT_COUNT, 1, 2L << 30);
+    BatchSizer sizer = new BatchSizer(totalWeight, 16 << 10, 1, false);
+    long minWeight = sizer.getMinWeight(SLOT_COUNT);
+    assertThat(minWeight).isEqualTo(waveWeight / 2);
+    assertThat(sizer.getTargetWeight(totalWeight / 2, slots, false, 1)).isEqualTo(waveWeight);
+    assertThat(sizer.getTargetWeight(totalWeight / 2, slots, true, 1)).isEqualTo(minWeight);
+    assertThat(
+            new BatchSizer(totalWeight, 16 << 10, 0, false)
+                .getTargetWeight(totalWeight / 2, slots, false, 1))
+        .isEqualTo(minWeight);
+    assertThat(new BatchSizer(totalWeight, 16 << 10, 1, true).getTargetWeight(totalWeight / 2, slots, false, 1)).isEqualTo(minWeight);
+    sizer.addMeasurement(waveWeight, new BatchMetrics(50_000_000, 50_000_000, 0, 0, 0, 0, 0, 0, 0));
+    assertThat(sizer.getTargetWeight(totalWeight / 2, slots, false, 1)).isEqualTo(waveWeight);
+    sizer.addMeasurement(
+        waveWeight, new BatchMetrics(2_000_000_000, 2_000_000_000, 0, 0, 0, 0, 0, 0, 0));
+    assertThat(sizer.getTargetWeight(totalWeight / 2, slots, false, 1)).isEqualTo(minWeight);
+  }
+
+  @Test
   void alignsReadingBatchesBeforeTheLastWaves() {
-    BatchSizer sizer = new BatchSizer(1_000_000, 16 << 10, 1);
+    BatchSizer sizer = new BatchSizer(1_000_000, 16 << 10, 1, false);
     TaskRange tasks = new TaskRange(100, 115);
 
     assertThat(sizer.alignBatch(tasks, 100, 1_000_000, SLOT_COUNT))
@@ -38,13 +60,13 @@ class BatchSizerTest {
     assertThat(sizer.alignBatch(tasks, 100, 300 * SLOT_COUNT, SLOT_COUNT)).isEqualTo(tasks);
     assertThat(sizer.alignBatch(new TaskRange(7, 8), 100, 1_000_000, SLOT_COUNT))
         .isEqualTo(new TaskRange(7, 8));
-    assertThat(new BatchSizer(1_000_000, 16 << 10, 0).alignBatch(tasks, 100, 1_000_000, SLOT_COUNT))
+    assertThat(new BatchSizer(1_000_000, 16 << 10, 0, false).alignBatch(tasks, 100, 1_000_000, SLOT_COUNT))
         .isEqualTo(tasks);
   }
 
   @Test
   void fetchedInputFitsInMemoryUnlessSlicesWouldBeTooSmall() {
-    BatchSizer sizer = new BatchSizer(40L << 30, 16 << 10, 1);
+    BatchSizer sizer = new BatchSizer(40L << 30, 16 << 10, 1, false);
 
     assertThat(
             sizer.getTargetWeight(
