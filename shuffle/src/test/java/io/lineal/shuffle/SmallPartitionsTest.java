@@ -21,7 +21,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Reads single partitions of which each segment has about one row, so they are decoded in groups. */
+/**
+ * Reads single partitions of which each segment has about one row, so they are decoded in groups.
+ */
 class SmallPartitionsTest {
   private static final List<DataType> TYPES =
       List.of(DataType.BIGINT, DataType.STRING, DataType.STRING);

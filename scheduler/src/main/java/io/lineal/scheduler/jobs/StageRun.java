@@ -91,7 +91,11 @@ public final class StageRun {
     this.attempt = stage.getAttempt();
     this.weights = TaskWeights.estimateWeights(job.state, stage);
     this.sizer =
-        new BatchSizer(weights.getTotalWeight(), config.minSliceBytes(), weights.getShuffleShare(), stage.getPlan().output() instanceof StageOutput.TableWrite);
+        new BatchSizer(
+            weights.getTotalWeight(),
+            config.minSliceBytes(),
+            weights.getShuffleShare(),
+            stage.getPlan().output() instanceof StageOutput.TableWrite);
     this.failureCounts = new RetryCounts(attempt.getTaskCount());
     this.crashCounts = new RetryCounts(attempt.getTaskCount());
     this.interruptionCounts = new RetryCounts(attempt.getTaskCount());

@@ -48,7 +48,8 @@ public final class BatchSizer {
   private double measuredCpuNanos;
 
   /** {@code shuffleShare} of the weight is shuffle input, which a batch fetches whole at first. */
-  public BatchSizer(long totalWeight, long minSliceBytes, double shuffleShare, boolean writesTable) {
+  public BatchSizer(
+      long totalWeight, long minSliceBytes, double shuffleShare, boolean writesTable) {
     this.writesTable = writesTable;
     this.totalWeight = totalWeight;
     this.minSliceBytes = minSliceBytes;
@@ -136,7 +137,8 @@ public final class BatchSizer {
     long minWeight = getMinWeight(slotCount);
     double shareWeight =
         Math.max(
-            (double) (pendingWeight / (2L * slotCount)), repair ? 0 : getShortBatchWeight(slotCount));
+            (double) (pendingWeight / (2L * slotCount)),
+            repair ? 0 : getShortBatchWeight(slotCount));
     double maxWeight = (double) getMaxWeight(slots) / Math.max(1, speed);
     double guidedWeight = Math.max((double) minWeight, Math.min(shareWeight, maxWeight));
     long spreadWeight = pendingWeight / (repair ? slotCount : Math.max(1, slots.freeCount()));

@@ -42,7 +42,10 @@ class BatchSizerTest {
             new BatchSizer(totalWeight, 16 << 10, 0, false)
                 .getTargetWeight(totalWeight / 2, slots, false, 1))
         .isEqualTo(minWeight);
-    assertThat(new BatchSizer(totalWeight, 16 << 10, 1, true).getTargetWeight(totalWeight / 2, slots, false, 1)).isEqualTo(minWeight);
+    assertThat(
+            new BatchSizer(totalWeight, 16 << 10, 1, true)
+                .getTargetWeight(totalWeight / 2, slots, false, 1))
+        .isEqualTo(minWeight);
     sizer.addMeasurement(waveWeight, new BatchMetrics(50_000_000, 50_000_000, 0, 0, 0, 0, 0, 0, 0));
     assertThat(sizer.getTargetWeight(totalWeight / 2, slots, false, 1)).isEqualTo(waveWeight);
     sizer.addMeasurement(
@@ -60,7 +63,9 @@ class BatchSizerTest {
     assertThat(sizer.alignBatch(tasks, 100, 300 * SLOT_COUNT, SLOT_COUNT)).isEqualTo(tasks);
     assertThat(sizer.alignBatch(new TaskRange(7, 8), 100, 1_000_000, SLOT_COUNT))
         .isEqualTo(new TaskRange(7, 8));
-    assertThat(new BatchSizer(1_000_000, 16 << 10, 0, false).alignBatch(tasks, 100, 1_000_000, SLOT_COUNT))
+    assertThat(
+            new BatchSizer(1_000_000, 16 << 10, 0, false)
+                .alignBatch(tasks, 100, 1_000_000, SLOT_COUNT))
         .isEqualTo(tasks);
   }
 

@@ -52,7 +52,8 @@ public final class PartitionReader {
     groupSize = pageRowCount < Page.TARGET_ROW_COUNT ? 1 : chooseGroupSize(slices, partitions);
     // The last page of a group can double its size.
     merger =
-        new SliceMerger(slices, types, memoryLimitBytes - (groupSize > 1 ? 2 * maxDecodedBytes : 0));
+        new SliceMerger(
+            slices, types, memoryLimitBytes - (groupSize > 1 ? 2 * maxDecodedBytes : 0));
   }
 
   /** Returns more rows of {@code partition}, or null. Earlier partitions are discarded. */

@@ -85,8 +85,8 @@ final class RunCursor {
 
   /**
    * Advances within the current page past rows before {@code endPartition}, for an output page that
-   * has {@code offset} of {@code maxRowCount} rows, and returns their count. Once the decoders have read them,
-   * {@link #finishRows} must follow.
+   * has {@code offset} of {@code maxRowCount} rows, and returns their count. Once the decoders have
+   * read them, {@link #finishRows} must follow.
    *
    * @param rowPartitions receives the partition of each row, from {@code offset}
    */

@@ -75,7 +75,8 @@ final class SliceMerger {
             new LongColumn(page.rowCount(), Arrays.copyOf(rowPartitions, page.rowCount()), null));
   }
 
-  private @Nullable Page readRows(int start, int end, int maxRowCount, long @Nullable [] partitions) {
+  private @Nullable Page readRows(
+      int start, int end, int maxRowCount, long @Nullable [] partitions) {
     selectRows(start, end, maxRowCount, partitions);
     if (selection.getSize() == 0) {
       return null;
@@ -125,7 +126,8 @@ final class SliceMerger {
         retainedBytes -= openBytes;
         cursors[run].resumePage();
         byteCount += cursors[run].getRetainedBytes() - openBytes;
-        int rowCount = cursors[run].takeRows(end, selection.getTotalRowCount(), maxRowCount, partitions);
+        int rowCount =
+            cursors[run].takeRows(end, selection.getTotalRowCount(), maxRowCount, partitions);
         selection.addRows(run, rowCount);
         byteCount += rowCount * cursors[run].getBytesPerRow();
         if (selection.getTotalRowCount() == maxRowCount || byteCount >= MAX_PAGE_BYTES) {

@@ -85,9 +85,7 @@ public final class ShuffleInput implements TaskInput {
   @Override
   public @Nullable Page readPage(int taskIndex) {
     PartitionReader current = openPart(taskIndex);
-    Page page =
-        request.isBroadcast()
-            ? current.readBroadcast() : current.readPage(taskIndex);
+    Page page = request.isBroadcast() ? current.readBroadcast() : current.readPage(taskIndex);
     return page == null ? null : page.selectColumns(outputColumns);
   }
 
@@ -184,6 +182,7 @@ public final class ShuffleInput implements TaskInput {
             .toList();
     TaskRange tasks =
         request.isBroadcast() ? new TaskRange(0, 1) : parts.get(partIndex).partitions();
-    return new PartitionReader(fetchers.get(partIndex).collectSlices(), types, tasks, memoryLimitBytes);
+    return new PartitionReader(
+        fetchers.get(partIndex).collectSlices(), types, tasks, memoryLimitBytes);
   }
 }
