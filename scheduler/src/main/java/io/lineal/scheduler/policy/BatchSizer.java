@@ -110,12 +110,12 @@ public final class BatchSizer {
   }
 
   /** Returns 0 if the stage reads or writes a table, where bytes predict the time too poorly. */
-  private double getShortBatchWeight(int slotCount) {
+  private long getShortBatchWeight(int slotCount) {
     return shuffleShare < 1 || writesTable
         ? 0
         : Math.min(
-            (double) Math.min(Math.ceilDiv(totalWeight, 2L * slotCount), SHORT_BATCH_BYTES),
-            SHORT_BATCH_NANOS / getCpuNanosPerWeight());
+            Math.min(Math.ceilDiv(totalWeight, 2L * slotCount), SHORT_BATCH_BYTES),
+            (long) (SHORT_BATCH_NANOS / getCpuNanosPerWeight()));
   }
 
   private long getMaxWeight(Slots slots) {
@@ -135,12 +135,10 @@ public final class BatchSizer {
   public long getTargetWeight(long pendingWeight, Slots slots, boolean repair, double speed) {
     int slotCount = slots.count();
     long minWeight = getMinWeight(slotCount);
-    double shareWeight =
-        Math.max(
-            (double) (pendingWeight / (2L * slotCount)),
-            repair ? 0 : getShortBatchWeight(slotCount));
+    long shareWeight =
+        Math.max(pendingWeight / (2L * slotCount), repair ? 0 : getShortBatchWeight(slotCount));
     double maxWeight = (double) getMaxWeight(slots) / Math.max(1, speed);
-    double guidedWeight = Math.max((double) minWeight, Math.min(shareWeight, maxWeight));
+    double guidedWeight = Math.max((double) minWeight, Math.min((double) shareWeight, maxWeight));
     long spreadWeight = pendingWeight / (repair ? slotCount : Math.max(1, slots.freeCount()));
     double weight = speed * Math.min(guidedWeight, (double) Math.max(spreadWeight, minWeight / 4));
     return (long) Math.min(weight, maxDiskWeight);
