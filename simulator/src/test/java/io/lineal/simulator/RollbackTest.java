@@ -33,8 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The rollback rule at exact orderings of events. F-numbers are those of
- * docs/reference/guarantees.md.
+ * The rollback rule at exact orderings of events. F-numbers are those of docs/internals/testing.md.
  */
 class RollbackTest {
   private final ManualCluster cluster = new ManualCluster(3);

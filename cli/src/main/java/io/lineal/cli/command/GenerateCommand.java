@@ -6,6 +6,8 @@ import io.lineal.cli.demo.GeneratedLogs;
 import io.lineal.cli.launch.ScratchDirectory;
 import io.lineal.cli.option.EngineOptions;
 import io.lineal.cli.output.ProgressPrinter;
+import io.lineal.client.JobState;
+import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Uris;
@@ -14,6 +16,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -89,7 +92,7 @@ public final class GenerateCommand implements Callable<Integer> {
     String outputUri = Uris.normalizeUri(output);
     if (!outputUri.startsWith(Uris.FILE_PREFIX)) {
       try {
-        return generateTables(logs, outputUri);
+        return generateTables(logs, outputUri, ExitCodes::reportOutcome);
       } catch (LinealException e) {
         throw AttributionWorkload.translateFailure(e, outputUri);
       }
@@ -97,9 +100,18 @@ public final class GenerateCommand implements Callable<Integer> {
     Path outputDirectory = Uris.convertToPath(outputUri);
     AttributionWorkload.checkNoTableExists(outputDirectory);
     try (ScratchDirectory warehouse = ScratchDirectory.create(outputDirectory)) {
-      int exitCode = generateTables(logs, Uris.convertToUri(warehouse.getPath()));
+      // The tables' locations in the scratch directory would mislead, so a success prints none.
+      int exitCode =
+          generateTables(
+              logs,
+              Uris.convertToUri(warehouse.getPath()),
+              status ->
+                  status.state() == JobState.SUCCEEDED
+                      ? ExitCodes.SUCCESS
+                      : ExitCodes.reportOutcome(status));
       if (exitCode == ExitCodes.SUCCESS) {
         AttributionWorkload.exportTables(warehouse.getPath(), outputDirectory);
+        System.err.println("Created clicks, orders, hot_visitors and salts in " + outputDirectory);
       }
       return exitCode;
     }
@@ -116,11 +128,12 @@ public final class GenerateCommand implements Callable<Integer> {
     return GeneratedLogs.SIMPLE;
   }
 
-  private int generateTables(GeneratedLogs logs, String warehouse) throws IOException {
+  private int generateTables(
+      GeneratedLogs logs, String warehouse, ToIntFunction<JobStatus> reporter) throws IOException {
     return engineOptions.runWithEngine(
         warehouse,
         engine ->
-            ExitCodes.reportOutcome(
+            reporter.applyAsInt(
                 engine.runJob(
                     logs.createRequest(clickCount, seed, warehouse, settings),
                     new ProgressPrinter())));

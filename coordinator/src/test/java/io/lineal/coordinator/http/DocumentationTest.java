@@ -107,15 +107,15 @@ class DocumentationTest {
   }
 
   @Test
-  void operationsManualListsEveryErrorCodeAndMetric() throws IOException {
-    String manual =
-        Files.readString(
-            Path.of(System.getProperty("lineal.home"), "docs/reference/operations.md"));
+  void manualListsEveryErrorCodeAndMetric() throws IOException {
+    Path directory = Path.of(System.getProperty("lineal.home"), "docs/reference");
+    String errorPage = Files.readString(directory.resolve("errors.md"));
     for (ErrorCode code : ErrorCode.values()) {
-      assertThat(manual.contains("| `" + code + "` |"))
-          .as("docs/reference/operations.md lists " + code)
+      assertThat(errorPage.contains("| `" + code + "` |"))
+          .as("docs/reference/errors.md lists " + code)
           .isTrue();
     }
+    String manual = Files.readString(directory.resolve("operations.md"));
     String metrics =
         new CoordinatorMetrics()
             .formatMetrics(new ClusterGauges(0, List.of(), List.of()), new StoreMetrics());

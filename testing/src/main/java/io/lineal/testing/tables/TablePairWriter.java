@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies one statement to both tables of a pair, and compares their rows. */
 final class TablePairWriter {
-  /** The refusals that docs/reference/tables.md and docs/reference/sql.md describe. */
+  /** The refusals that docs/reference/writes.md and docs/reference/sql.md describe. */
   private static final Pattern DOCUMENTED_REFUSAL =
       Pattern.compile(
           "has files of an earlier partitioning|BY NAME does not match nested fields|matches by name or by position|other names or another order|without a COMMIT between them");

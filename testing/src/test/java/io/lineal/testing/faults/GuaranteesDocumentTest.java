@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Keeps docs/reference/guarantees.md from citing a test that was renamed or removed. */
+/** Keeps the pages on guarantees and testing from citing a test that was renamed or removed. */
 class GuaranteesDocumentTest {
   private static final Pattern CITATION =
       Pattern.compile("`(\\w+(?:Test|Contract))(?:\\.(\\w+))?`");
@@ -24,7 +24,9 @@ class GuaranteesDocumentTest {
     Map<String, String> sourcesByFileName = readTestSources();
     List<MatchResult> citations =
         CITATION
-            .matcher(Files.readString(LinealCommand.HOME.resolve("docs/reference/guarantees.md")))
+            .matcher(
+                Files.readString(LinealCommand.HOME.resolve("docs/reference/guarantees.md"))
+                    + Files.readString(LinealCommand.HOME.resolve("docs/internals/testing.md")))
             .results()
             .toList();
 

@@ -70,7 +70,7 @@ class TableDefinitionWriteTest {
       category = KnownIssue.Category.FAILURE,
       trigger = "`CREATE OR REPLACE` gives a partition column an incompatible type",
       effect =
-          "Spark's `merge-on-read` `DELETE` and `UPDATE` fail [until the earlier partitioning is expired](tables.md)")
+          "Spark's `merge-on-read` `DELETE` and `UPDATE` fail [until the earlier partitioning is expired](writes.md#columns-and-types)")
   @ExpectedToFail(
       value = "The former partition field has no source column, because the column has a new id",
       withExceptions = IllegalArgumentException.class)
