@@ -220,7 +220,8 @@ class LauncherTest {
   void jobInTheCommandsProcessStartsWithAHeapForItsCores(int coreCount, String heapOption)
       throws IOException {
     // The launcher does not know a container's limit.
-    String memoryKibibytes = Files.readAllLines(Path.of("/proc/meminfo")).getFirst().split(" +")[1];
+    String memoryKibibytes =
+        Files.readAllLines(Path.of("/proc/meminfo")).getFirst().split(" +", -1)[1];
     String options =
         "%s -XX:MaxRAM=%sk -XX:+PrintFlagsFinal".formatted(heapOption, memoryKibibytes);
     String flags =
