@@ -163,10 +163,13 @@ public final class JobCleaner {
     // Listed before the tables are loaded, so a file that a restore adds meanwhile is not judged.
     Set<String> candidateUris = new HashSet<>();
     listDirectoryUris(job, targets).forEach(uri -> candidateUris.addAll(listUris(uri)));
+    boolean hasIrrevocableAttempt = false;
     for (TableTarget target : targets) {
       if (target.catalogUrl() != null
           && MetadataCatalog.openForTarget(store, target) instanceof RestCatalog rest) {
-        new CreationRecords(store, rest, target, job.id()).dropTransitTables(candidateUris);
+        CreationRecords records = new CreationRecords(store, rest, target, job.id(), null);
+        records.dropTransitTables(candidateUris);
+        hasIrrevocableAttempt |= records.hasIrrevocableAttempt(candidateUris);
       }
     }
     List<String> creationUris =
@@ -188,6 +191,10 @@ public final class JobCleaner {
     listSharingTargets(job, targets, candidateUris).stream()
         .filter(target -> !targets.contains(target))
         .forEach(target -> removeNamedUris(candidateUris, job, transactions, target));
+    if (hasIrrevocableAttempt) {
+      // That request names its own manifest list, and the data files of the applied one.
+      candidateUris.removeIf(uri -> !uri.endsWith(".parquet"));
+    }
     deletedUris.addAll(candidateUris);
     store.deleteObjects(deletedUris);
     return deletedUris.size();

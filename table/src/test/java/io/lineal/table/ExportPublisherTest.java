@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -108,6 +109,40 @@ class ExportPublisherTest {
   void delayedDeletionKeepsTheSuccessFileOfALaterExport() {
     delayRequest("deleteObjects", "_SUCCESS", () -> publishExport(commitExport(20)));
 
+    assertThat(store.findObject(uri + "/_SUCCESS")).isNotNull();
+  }
+
+  /** Otherwise the delayed deletion would remove _SUCCESS after the later export has returned. */
+  @Test
+  void laterExportOfTheSameProcessWaitsForADelayedDeletion() throws Exception {
+    store = new MemoryStore();
+    uri = "s3://bucket/out";
+    TestWarehouse warehouse = new TestWarehouse(store, uri);
+    AtomicInteger laterRequestCount = new AtomicInteger();
+    Store laterStore = warehouse.interceptRequests(_ -> laterRequestCount.incrementAndGet()).store;
+    TableTarget target = commitExport(10);
+    FutureTask<Boolean> laterExport =
+        new FutureTask<>(new ExportPublisher(laterStore, target)::publishExportSerially, true);
+    Thread laterThread = Thread.ofPlatform().unstarted(laterExport);
+    Consumer<String> interceptor =
+        argument -> {
+          if (argument.equals(List.of(uri + "/_SUCCESS").toString())
+              && laterThread.getState() == Thread.State.NEW) {
+            var _ = commitExport(20);
+            laterThread.start();
+            while (laterThread.getState() == Thread.State.RUNNABLE) {
+              Thread.yield();
+            }
+            assertThat(laterRequestCount).hasValue(0);
+          }
+        };
+
+    new ExportPublisher(warehouse.interceptRequests(interceptor).store, target)
+        .publishExportSerially();
+
+    assertThat(laterThread.getState()).isNotEqualTo(Thread.State.NEW);
+    laterExport.get();
+    assertThat(readIds()).containsExactly(20L, 21L);
     assertThat(store.findObject(uri + "/_SUCCESS")).isNotNull();
   }
 

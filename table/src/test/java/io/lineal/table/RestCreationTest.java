@@ -1,5 +1,12 @@
 package io.lineal.table;
 
+import io.lineal.testsupport.KnownIssue;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.jspecify.annotations.Nullable;
+import org.apache.iceberg.TableMetadata;
+import io.lineal.table.iceberg.CreationRecords;
+import io.lineal.core.error.LinealException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
 import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -33,7 +40,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A leader that creates a table is interrupted at each of its requests in turn. A successor ends
- * the transaction, and the table is dropped. It must stay dropped, unless the outcome was unknown.
+ * the transaction, and the table is dropped. It must stay dropped. Without renames the drop may be
+ * refused instead, and the table must then stay unchanged.
  */
 class RestCreationTest {
   enum Interruption {
@@ -60,6 +68,8 @@ class RestCreationTest {
   private volatile FaultyProxy.Interceptor fault;
   private volatile int renameStatus;
   private int runCount;
+  private boolean ignoresReservation;
+  private @Nullable String reservedVersion;
 
   @BeforeEach
   void startServers(@TempDir Path directory) throws Exception {
@@ -134,29 +144,68 @@ class RestCreationTest {
         assertThat(index).isGreaterThan(4);
         return;
       }
-      if (status == 0) {
-        assertThat(results.getFirst()).isInstanceOf(StepResult.Committed.class);
-      }
-      checkEnd(record, results.getFirst());
+      assertThat(results.getFirst()).isInstanceOf(StepResult.Committed.class);
+      checkEnd(record);
     }
   }
 
   /** With 403 the catalog accepts the probe, whose source is missing. */
   @ParameterizedTest
   @ValueSource(ints = {403, 405, 501})
-  void catalogWithoutRenamesGetsAtMostOneUnansweredCreation(int status) throws IOException {
+  void catalogWithoutRenamesGetsAnUnansweredCreationAgain(int status) throws IOException {
     renameStatus = status;
     TransactionRecord record = createRecord(Rival.NONE);
     assertThat(runLeader(warehouse.store, record)).isInstanceOf(StepResult.Committed.class);
-    checkEnd(record, runSuccessor(record, Rival.NONE));
+    assertThat(runSuccessor(record, Rival.NONE)).isInstanceOf(StepResult.Committed.class);
+    assertThat(reservedVersion).isNull();
+    checkEnd(record);
     int index = status == 403 ? 2 : 0;
 
     assertThat(interruptRequest(index, Interruption.KILL, Rival.NONE))
         .isInstanceOf(StepResult.Committed.class);
     for (Rival rival : Rival.values()) {
       assertThat(interruptRequest(index, Interruption.DELAY, rival))
-          .isInstanceOf(StepResult.Unknown.class);
+          .isInstanceOf(
+              rival == Rival.CAUSES_CONFLICT
+                  ? StepResult.Aborted.class
+                  : StepResult.Committed.class);
     }
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A REST catalog [allows no rename](ddl.md#commits), a request that creates a table is delayed beyond its retry, and another engine drops the table meanwhile",
+      effect = "The table exists again, with the rows of the job that created it")
+  @ExpectedToFail(
+      value = "The protocol's only requirement for a creation is a free name",
+      withExceptions = AssertionError.class)
+  void directCreationDoesNotUndoTheDropOfAnotherEngine() throws IOException {
+    renameStatus = 405;
+    ignoresReservation = true;
+
+    var _ = interruptRequest(0, Interruption.DELAY, Rival.NONE);
+  }
+
+  @Test
+  void cleanupKeepsTheFilesOfADirectCreationThatMayStillApply() throws IOException {
+    renameStatus = 405;
+    TransactionRecord record = createRecord(Rival.NONE);
+    fault =
+        (_, _, forwarder) -> {
+          delayedRequests.add(forwarder);
+          return FaultyProxy.createErrorReply(504, "");
+        };
+    remainingCount.set(0);
+    assertThat(runLeader(warehouse.store, record)).isInstanceOf(StepResult.Interrupted.class);
+    ignoresReservation = true;
+    assertThat(runSuccessor(record, Rival.NONE)).isInstanceOf(StepResult.Committed.class);
+
+    cleanJob(record);
+    var _ = delayedRequests.removeFirst().forwardRequest();
+
+    assertThat(warehouse.readIds()).containsExactly(1L);
   }
 
   @Test
@@ -207,7 +256,7 @@ class RestCreationTest {
       var _ = delayedRequests.removeFirst().forwardRequest();
     }
 
-    checkEnd(record, results.getFirst());
+    checkEnd(record);
     return results.getFirst();
   }
 
@@ -246,14 +295,31 @@ class RestCreationTest {
     }
     if (!expectedIds.isEmpty()) {
       assertThat(warehouse.readIds()).containsExactlyInAnyOrderElementsOf(expectedIds);
-      assertThat(RestClient.deleteResource(getTableUrl()).isSuccess()).isTrue();
+      dropUnlessReserved();
     }
     return result;
   }
 
-  private void checkEnd(TransactionRecord record, StepResult result) {
-    if (result instanceof StepResult.Unknown) {
-      var _ = RestClient.deleteResource(getTableUrl());
+  private void dropUnlessReserved() {
+    TableMetadata table = new RestCatalog(getTableUrl()).loadMetadata();
+    if (!ignoresReservation
+        && catchThrowable(() -> CreationRecords.checkNameIsUnreserved(warehouse.store, table))
+            instanceof LinealException) {
+      assertThat(renameStatus).isNotZero();
+      reservedVersion = table.metadataFileLocation();
+    } else {
+      assertThat(RestClient.deleteResource(getTableUrl()).isSuccess()).isTrue();
+    }
+  }
+
+  private void checkEnd(TransactionRecord record) {
+    if (reservedVersion != null) {
+      TableMetadata table = new RestCatalog(getTableUrl()).loadMetadata();
+      assertThat(table.metadataFileLocation()).isEqualTo(reservedVersion);
+      reservedVersion = null;
+      warehouse.store.deleteObjects(
+          List.of(Uris.normalizeUri(table.location()) + "/metadata/_lineal-unanswered-creation"));
+      assertThat(RestClient.deleteResource(getTableUrl()).isSuccess()).isTrue();
     }
     assertThat(new RestCatalog(getTableUrl()).loadMetadata()).isNull();
     cleanJob(record);

@@ -41,12 +41,8 @@ public interface LoadedTable {
   StagedUpdate stageUpdate(
       TransactionRecord record, TableUpdate update, List<Marker> otherMarkers, boolean isForced);
 
-  /**
-   * Keeps the transaction's delayed requests from creating the table once its name is free again.
-   *
-   * @param isForced whether to return although a request cannot be revoked
-   */
-  default void revokeCreations(TransactionRecord record, boolean isForced) {}
+  /** Keeps the transaction's delayed requests from creating the table after a job has dropped it. */
+  default void revokeCreations(TransactionRecord record) {}
 
   /** Like {@link StagedUpdate#tryCommit}, for a version that differs only in its markers. */
   boolean tryCommitMarkers(List<Marker> markers);

@@ -135,7 +135,7 @@ final class Revoker {
         return progress;
       }
       LoadedTable table = unpublished.table();
-      table.revokeCreations(record, isForced);
+      table.revokeCreations(record);
       Marker marker = record.createMarker(Marker.State.REVOKED, table.findUuid(), null);
       if (table.listMarkers().contains(marker)
           || table.tryCommitMarkers(

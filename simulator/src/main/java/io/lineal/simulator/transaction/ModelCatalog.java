@@ -29,11 +29,25 @@ public final class ModelCatalog implements TableCatalog {
     boolean sendCommit(BooleanSupplier request);
   }
 
+  /** How a catalog with names creates a table. */
+  interface Creator {
+    /** {@code publication} creates the table if it is missing. */
+    boolean tryCreate(TransactionRecord record, BooleanSupplier publication);
+
+    void revokeCreations(TransactionRecord record);
+  }
+
   private final ModelTables tables;
   private final Link link;
+  private final @Nullable Creator creator;
   private final RemovedSafeguard removed;
 
   public ModelCatalog(ModelTables tables, Link link, RemovedSafeguard removed) {
+    this(tables, link, null, removed);
+  }
+
+  ModelCatalog(ModelTables tables, Link link, @Nullable Creator creator, RemovedSafeguard removed) {
+    this.creator = creator;
     this.tables = tables;
     this.link = link;
     this.removed = removed;
@@ -42,7 +56,7 @@ public final class ModelCatalog implements TableCatalog {
   @Override
   public LoadedTable loadTable(TableTarget target) {
     link.awaitRead();
-    return new ModelTable(target.name(), tables.findVersion(target.name()));
+    return new ModelTable(target, tables.findVersion(target.name()));
   }
 
   /** Models an endpoint that is not atomic, and that starts with the last table. */
@@ -53,11 +67,13 @@ public final class ModelCatalog implements TableCatalog {
   }
 
   private final class ModelTable implements LoadedTable {
+    private final TableTarget target;
     private final String name;
     private final ModelTables.@Nullable Version base;
 
-    ModelTable(String name, ModelTables.@Nullable Version base) {
-      this.name = name;
+    ModelTable(TableTarget target, ModelTables.@Nullable Version base) {
+      this.target = target;
+      this.name = target.name();
       this.base = base;
     }
 
@@ -91,7 +107,6 @@ public final class ModelCatalog implements TableCatalog {
 
     @Override
     public void checkConflicts(TransactionRecord record, TableUpdate update) {
-      TableTarget target = update.target();
       if (target.readByJob()
           && !Objects.equals(target.baseSnapshotId(), base == null ? null : base.snapshotId())) {
         throw new LinealException(ErrorCode.COMMIT_CONFLICT, "Table " + name + " has changed");
@@ -104,6 +119,7 @@ public final class ModelCatalog implements TableCatalog {
       if (!isForced) {
         checkConflicts(record, update);
       }
+      revokeCreations(record);
       link.awaitRead();
       if (!tables.getContents().hasFiles(record, update)) {
         throw new LinealException(
@@ -125,7 +141,7 @@ public final class ModelCatalog implements TableCatalog {
 
         @Override
         public boolean tryCommit() {
-          return link.sendCommit(
+          BooleanSupplier publication =
               () -> {
                 boolean isApplied = tables.trySwap(name, base, commit.snapshotId(), markers);
                 if (isApplied) {
@@ -133,9 +149,19 @@ public final class ModelCatalog implements TableCatalog {
                   tables.getContents().publishUpdate(record, update, commit);
                 }
                 return isApplied;
-              });
+              };
+          return base == null && creator != null
+              ? creator.tryCreate(record, publication)
+              : link.sendCommit(publication);
         }
       };
+    }
+
+    @Override
+    public void revokeCreations(TransactionRecord record) {
+      if (creator != null && record.isNewTable(target)) {
+        creator.revokeCreations(record);
+      }
     }
 
     @Override

@@ -42,6 +42,10 @@ public final class ModelTables {
     trySwap(name, base, allocateSnapshotId(), base == null ? List.of() : base.markers());
   }
 
+  void dropTable(String name) {
+    versionsByName.remove(name);
+  }
+
   boolean trySwap(String name, @Nullable Version base, long snapshotId, List<Marker> markers) {
     if (!Objects.equals(base, findVersion(name))) {
       return false;

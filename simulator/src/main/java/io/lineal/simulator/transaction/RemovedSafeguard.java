@@ -16,5 +16,11 @@ public enum RemovedSafeguard {
   /** A revocation commits nothing, so a request in flight can still apply. */
   REVOKED_MARKER,
   /** No job finishes the transactions of others before it reads their tables. */
-  RECOVERY
+  RECOVERY,
+  /** A revocation leaves the transit table, so a delayed rename finds its source. */
+  TRANSIT_DROP,
+  /** An attempt to create a table does not check whether its transaction has ended. */
+  CREATION_OUTCOME_CHECK,
+  /** A table is dropped although a direct request to create it may be in flight. */
+  NAME_RESERVATION
 }

@@ -33,6 +33,7 @@ final class TransactionChecker implements ModelTables.Contents {
   private final Map<String, Job> jobsById = new TreeMap<>();
   private final Map<String, List<Integer>> rowsByTable = new TreeMap<>();
   private int rowCount;
+  private int dropCount;
 
   TransactionChecker(Store objects) {
     this.objects = objects;
@@ -49,6 +50,12 @@ final class TransactionChecker implements ModelTables.Contents {
 
   void appendExternally(String table) {
     rowsByTable.put(table, addNewRow(getRows(table)));
+  }
+
+  /** The rows still count as conserved. */
+  void dropTable(String table) {
+    rowsByTable.put(table + "-dropped-" + ++dropCount, getRows(table));
+    rowsByTable.remove(table);
   }
 
   void stageChange(String jobId, String table, UnaryOperator<List<Integer>> change) {

@@ -1,5 +1,7 @@
 package io.lineal.simulator.transaction;
 
+import io.lineal.transaction.TransactionDirectory;
+import org.jspecify.annotations.Nullable;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
@@ -40,6 +42,7 @@ public final class TransactionSimulation {
   private static final List<String> LATE_TABLE_NAMES = List.of("x", "y", "z", "new");
 
   private static final int MAX_ATTEMPT_COUNT = 30;
+  private static final int DROP_COUNT = 12;
 
   private final SplittableRandom random;
   private final RemovedSafeguard removed;
@@ -47,13 +50,13 @@ public final class TransactionSimulation {
   private final FaultyLink link;
   private final TransactionChecker checker;
   private final ModelTables tables;
-  private final TransactionContext context;
+  private final Store objects = new MemoryStore();
   private final boolean usesEndpoint;
   private final Set<String> observations = new TreeSet<>();
+  private TransactionContext context;
   private boolean areOwnersDead;
 
   public TransactionSimulation(long seed, RemovedSafeguard removed) {
-    Store objects = new MemoryStore();
     this.removed = removed;
     random = new SplittableRandom(seed);
     interleaver = new Interleaver(random);
@@ -61,11 +64,14 @@ public final class TransactionSimulation {
     checker = new TransactionChecker(objects);
     tables = new ModelTables(checker);
     usesEndpoint = random.nextInt(4) == 0;
+    context = createContext(null);
+  }
+
+  private TransactionContext createContext(ModelCatalog.@Nullable Creator creator) {
     // Liveness is a guess, and each request takes seconds, so that all timeouts expire.
-    context =
-        new TransactionContext(
+    return new TransactionContext(
             link,
-            new ModelCatalog(tables, link, removed),
+            new ModelCatalog(tables, link, creator, removed),
             _ -> !areOwnersDead && random.nextInt(8) > 0,
             () -> 2000 * interleaver.getStep());
   }
@@ -96,14 +102,7 @@ public final class TransactionSimulation {
         interleaver.startProcess(400, () -> appendExternally(names.get(random.nextInt(3))));
       }
     }
-    interleaver.runProcesses();
-
-    interleaver.setFaultRates(0, 0);
-    link.setErrorRate(0);
-    areOwnersDead = true;
-    interleaver.startProcess(0, () -> names.forEach(this::recoverOrForce));
-    interleaver.runProcesses();
-    checker.checkAtomicity();
+    finishSchedule(names);
     if (observations.contains("Forced")) {
       Violation.checkThat(
           hasForeignWriter || usesEndpoint || names.contains("new"),
@@ -115,6 +114,59 @@ public final class TransactionSimulation {
       observations.add("PassedMarker");
     }
     return observations;
+  }
+
+  /**
+   * All jobs create one table in a catalog with names, or append to it. It is dropped repeatedly
+   * while their requests are in flight. The catalog allows renames always, never or at random.
+   */
+  public Set<String> runDropSchedule() {
+    double renameRate = random.nextInt(3) * 0.5;
+    ModelCreations creations =
+        new ModelCreations(link, tables, "new", () -> random.nextDouble() < renameRate, removed);
+    context = createContext(creations);
+    appendExternally("a");
+    interleaver.setFaultRates(random.nextInt(3) * 0.005, random.nextInt(3) * 0.03);
+    link.setErrorRate(random.nextInt(3) * 0.12);
+    for (int index = random.nextInt(1, 4); index > 0; index--) {
+      TransactionRecord record =
+          stageJob(
+              "job" + index, random.nextBoolean() ? List.of("new") : List.of("a", "new"), false);
+      interleaver.startProcess(100, () -> runLeaders(record));
+    }
+    for (int index = 0; index < DROP_COUNT; index++) {
+      interleaver.startProcess(600, () -> dropTable("new", creations));
+    }
+    finishSchedule(List.of("a", "new"));
+    checker.checkRows();
+    return observations;
+  }
+
+  /** DROP TABLE is itself a transaction, so it follows those that have marked the table. */
+  private void dropTable(String name, ModelCreations creations) {
+    ModelTables.Version version = tables.findVersion(name);
+    if (version == null
+        || version.markers().stream()
+            .map(marker -> new TransactionDirectory(objects, marker.uri()))
+            .anyMatch(directory -> directory.hasRecord() && directory.findOutcome() == null)) {
+      return;
+    }
+    observations.add(creations.isReserved() ? "DropRefused" : "Dropped");
+    if (!creations.isReserved()) {
+      tables.dropTable(name);
+      checker.dropTable(name);
+    }
+  }
+
+  /** Runs all processes, and then a job without faults that uses each table. */
+  private void finishSchedule(List<String> names) {
+    interleaver.runProcesses();
+    interleaver.setFaultRates(0, 0);
+    link.setErrorRate(0);
+    areOwnersDead = true;
+    interleaver.startProcess(0, () -> names.forEach(this::recoverOrForce));
+    interleaver.runProcesses();
+    checker.checkAtomicity();
   }
 
   private void appendExternally(String name) {
@@ -131,7 +183,10 @@ public final class TransactionSimulation {
     } catch (LinealException _) {
       return;
     }
-    TransactionRecord record = stageJob(jobId, names);
+    runLeaders(stageJob(jobId, names, names.size() > 1 && random.nextInt(3) > 0));
+  }
+
+  private void runLeaders(TransactionRecord record) {
     // Each leader fences its predecessor, whose result then reaches no log.
     AtomicInteger epoch = new AtomicInteger();
     if (random.nextBoolean()) {
@@ -142,8 +197,7 @@ public final class TransactionSimulation {
   }
 
   /** Stages an append to each table, or a rotation, in which each gets the rows of the next. */
-  private TransactionRecord stageJob(String jobId, List<String> names) {
-    boolean isRotation = names.size() > 1 && random.nextInt(3) > 0;
+  private TransactionRecord stageJob(String jobId, List<String> names, boolean isRotation) {
     List<TableUpdate> updates = new ArrayList<>();
     for (int index = 0; index < names.size(); index++) {
       String name = names.get(index);

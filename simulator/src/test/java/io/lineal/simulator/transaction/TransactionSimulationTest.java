@@ -1,5 +1,7 @@
 package io.lineal.simulator.transaction;
 
+import java.util.function.Supplier;
+import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -66,6 +68,28 @@ class TransactionSimulationTest {
   }
 
   @Test
+  void noDelayedRequestRestoresADroppedTable() {
+    assertThat(
+            LongStream.range(0, SCHEDULE_COUNT)
+                .parallel()
+                .boxed()
+                .flatMap(seed -> runDropSchedule(seed, RemovedSafeguard.NONE).stream())
+                .distinct())
+        .contains("Committed", "Aborted", "Dropped", "DropRefused");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TRANSIT_DROP", "CREATION_OUTCOME_CHECK", "NAME_RESERVATION"})
+  void removedSafeguardRestoresADroppedTable(RemovedSafeguard removed) {
+    assertThat(
+            LongStream.range(0, 20_000)
+                .mapToObj(seed -> catchThrowable(() -> runDropSchedule(seed, removed)))
+                .anyMatch(
+                    failure -> failure != null && failure.getMessage().contains("At most once:")))
+        .isTrue();
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     for (long seed = 0; seed < 100; seed++) {
       assertThat(runSchedule(seed, RemovedSafeguard.NONE))
@@ -74,8 +98,16 @@ class TransactionSimulationTest {
   }
 
   private static Set<String> runSchedule(long seed, RemovedSafeguard removed) {
+    return runSchedule(seed, new TransactionSimulation(seed, removed)::runSchedule);
+  }
+
+  private static Set<String> runDropSchedule(long seed, RemovedSafeguard removed) {
+    return runSchedule(seed, new TransactionSimulation(seed, removed)::runDropSchedule);
+  }
+
+  private static Set<String> runSchedule(long seed, Supplier<Set<String>> schedule) {
     try {
-      return new TransactionSimulation(seed, removed).runSchedule();
+      return schedule.get();
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError("Seed " + seed + ": " + e.getMessage(), e);
     }

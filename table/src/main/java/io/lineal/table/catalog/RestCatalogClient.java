@@ -1,5 +1,9 @@
 package io.lineal.table.catalog;
 
+import io.lineal.table.iceberg.CreationRecords;
+import java.util.function.Predicate;
+import org.apache.iceberg.TableMetadata;
+import io.lineal.transaction.CreationAttempts;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lineal.core.Serialization;
@@ -13,7 +17,6 @@ import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.table.iceberg.RestClient;
 import io.lineal.table.iceberg.RestClient.Response;
-import io.lineal.table.iceberg.TransitTable;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -153,7 +156,7 @@ public final class RestCatalogClient implements CatalogClient {
   }
 
   private boolean isHidden(Namespace namespace, String name) {
-    return TransitTable.matchesName(name)
+    return CreationAttempts.isTransitName(name)
         || (TransitName.matchesName(name)
             && TransitName.isPlaceholder(
                 openTable(TableIdentifier.of(namespace, name)).loadMetadata()));
@@ -166,8 +169,10 @@ public final class RestCatalogClient implements CatalogClient {
 
   @Override
   public void removeTable(String address, boolean purges, ChangeContext context) {
+    TableIdentifier source = new RestCatalog(address).parseIdentifier(levelSeparator);
+    checkNameIsUnreserved(source, DroppedTables::isDropped, context);
     var _ =
-        new TransitName(this, context, new RestCatalog(address).parseIdentifier(levelSeparator))
+        new TransitName(this, context, source)
             .moveTable(
                 DroppedTables::isDropped,
                 name -> deleteResource(formatUrl(name, "tables") + "?purgeRequested=" + purges));
@@ -179,9 +184,18 @@ public final class RestCatalogClient implements CatalogClient {
       @Nullable String uuid,
       TableIdentifier destination,
       ChangeContext context) {
+    Predicate<TableMetadata> isExpected = table -> table.uuid().equals(uuid);
+    checkNameIsUnreserved(source, isExpected, context);
     return new TransitName(this, context, source)
-        .moveTable(
-            table -> table.uuid().equals(uuid), name -> renameObject("tables", name, destination));
+        .moveTable(isExpected, name -> renameObject("tables", name, destination));
+  }
+
+  private void checkNameIsUnreserved(
+      TableIdentifier identifier, Predicate<TableMetadata> isExpected, ChangeContext context) {
+    TableMetadata table = openTable(identifier).loadMetadata();
+    if (table != null && isExpected.test(table)) {
+      CreationRecords.checkNameIsUnreserved(context.store(), table);
+    }
   }
 
   /** {@code kind} is "tables" or "views". */

@@ -1,5 +1,6 @@
 package io.lineal.table.commit;
 
+import io.lineal.transaction.CreationAttempts;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
@@ -163,14 +164,13 @@ final class IcebergVersion implements LoadedTable {
       TransactionRecord record, TableUpdate update, List<Marker> otherMarkers, boolean isForced) {
     checkExists(record);
     // Some catalogs refuse a table at the location of an earlier attempt.
-    revokeCreations(record, isForced);
+    revokeCreations(record);
     RestCreation creation =
         base == null && catalog instanceof RestCatalog rest
             ? new RestCreation(
                 rest,
-                new CreationRecords(store, rest, target, record.job().jobId()),
-                () -> new TransactionDirectory(store, record.getUri()).findOutcome() != null,
-                isForced)
+                openAttempts(rest, record),
+                () -> new TransactionDirectory(store, record.getUri()).findOutcome() != null)
             : null;
     CommitRequest request = createRequest(record, update, isForced);
     SnapshotWriter writer = new SnapshotWriter(stagingStore, request, creation);
@@ -202,10 +202,14 @@ final class IcebergVersion implements LoadedTable {
   }
 
   @Override
-  public void revokeCreations(TransactionRecord record, boolean isForced) {
+  public void revokeCreations(TransactionRecord record) {
     if (catalog instanceof RestCatalog rest && record.isNewTable(target)) {
-      new CreationRecords(store, rest, target, record.job().jobId()).revokeAttempts(isForced);
+      openAttempts(rest, record).revokeAttempts();
     }
+  }
+
+  private CreationAttempts openAttempts(RestCatalog rest, TransactionRecord record) {
+    return new CreationRecords(store, rest, target, record.job().jobId(), base).openAttempts();
   }
 
   @Override

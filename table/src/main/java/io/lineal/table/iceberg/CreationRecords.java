@@ -7,27 +7,36 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.transaction.CommitBlockedException;
-import java.nio.ByteBuffer;
+import io.lineal.transaction.CreationAttempts;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Has an object for each attempt of a job to create a REST table whose request may still arrive.
- * The object of a {@link TransitTable} has its name, and is empty until it is revoked.
- */
-public final class CreationRecords {
+/** Where the {@link CreationAttempts} of one job for one REST table are stored. */
+public final class CreationRecords implements CreationAttempts.Names {
   private static final System.Logger LOGGER = System.getLogger(CreationRecords.class.getName());
-  private static final byte REVOKED = 'r';
 
   private final Store store;
   private final RestCatalog catalog;
+  private final String location;
+  private final @Nullable TableMetadata current;
   private final String directoryUri;
 
-  public CreationRecords(Store store, RestCatalog catalog, TableTarget target, String jobId) {
+  /** {@code current} is the table that has the name, which another job may have located. */
+  public CreationRecords(
+      Store store,
+      RestCatalog catalog,
+      TableTarget target,
+      String jobId,
+      @Nullable TableMetadata current) {
     this.store = store;
     this.catalog = catalog;
+    this.location = target.location();
+    this.current = current;
     // REST tables can share a location.
     directoryUri =
         JobLayout.getMetadataDirectory(target, jobId)
@@ -35,73 +44,62 @@ public final class CreationRecords {
             + UUID.nameUUIDFromBytes(catalog.getAddress().getBytes(StandardCharsets.UTF_8));
   }
 
-  /**
-   * After the return, no recorded attempt can create the table.
-   *
-   * @param isForced whether to ignore a request that has no transit name, and so cannot be revoked
-   */
-  public void revokeAttempts(boolean isForced) {
-    revokeOtherAttempts("", isForced);
+  public CreationAttempts openAttempts() {
+    return new CreationAttempts(store, directoryUri, this);
+  }
+
+  /** Throws if a delayed request could create {@code table} again once its name is free. */
+  public static void checkNameIsUnreserved(Store store, TableMetadata table) {
+    // The location of a table that Lineal has never written may be inaccessible.
+    if (table.properties().keySet().stream().noneMatch(key -> key.startsWith("lineal."))) {
+      return;
+    }
+    String uri = formatReservationUri(table.location());
+    if (store.findObject(uri) != null) {
+      throw new LinealException(
+          ErrorCode.TABLE_UNSUPPORTED,
+          "a request that creates the table was not answered, and would restore it. Once no request can be in flight, delete %s and repeat the statement"
+              .formatted(uri));
+    }
   }
 
   /** Drops the transit tables of an ended job, whose files are {@code jobUris}. */
   public void dropTransitTables(Set<String> jobUris) {
     try {
-      jobUris.stream()
-          .filter(uri -> uri.startsWith(directoryUri + "/"))
-          .map(Uris::getFileName)
-          .filter(TransitTable::matchesName)
-          .forEach(this::revokeAttempt);
+      listNames(jobUris)
+          .filter(CreationAttempts::isTransitName)
+          .forEach(openAttempts()::revokeAttempt);
     } catch (CommitBlockedException e) {
       LOGGER.log(System.Logger.Level.WARNING, "Keeping a transit table: " + e.getMessage());
     }
   }
 
-  void revokeOtherAttempts(String ownName, boolean isForced) {
-    for (Store.ObjectInfo object : store.listObjects(directoryUri)) {
-      String name = Uris.getFileName(object.uri());
-      if (name.equals(ownName)) {
-        continue;
-      }
-      if (TransitTable.matchesName(name)) {
-        revokeAttempt(name);
-      } else if (name.startsWith(RestCreation.DIRECT_PREFIX) && !isForced) {
-        throw createUnansweredException();
-      }
-    }
+  /** Returns whether the job has continued without the answer to a direct creation. */
+  public boolean hasIrrevocableAttempt(Set<String> jobUris) {
+    return listNames(jobUris).anyMatch(CreationAttempts::isDirectName)
+        && store.findObject(formatReservationUri(location)) != null;
   }
 
-  /**
-   * The sender reads its record between its creation and its rename, so one of the two stops it.
-   */
-  void revokeAttempt(String name) {
-    store.putObject(getUri(name), List.of(ByteBuffer.wrap(new byte[] {REVOKED})));
-    new TransitTable(catalog, name).dropTable();
+  @Override
+  public void dropTransitTable(String transitName) {
+    new TransitTable(catalog, transitName).dropTable();
   }
 
-  /** Returns false if the record exists. */
-  boolean addRecord(String name) {
-    return store.putIfAbsent(getUri(name), new byte[0]);
+  @Override
+  public void reserveName() {
+    Stream.of(location, current == null ? location : current.location())
+        .map(CreationRecords::formatReservationUri)
+        .distinct()
+        .forEach(uri -> store.putObject(uri, List.of()));
   }
 
-  /** Cleanup deletes the records, so a missing one counts as revoked. */
-  boolean isRevoked(String name) {
-    byte[] content = store.readObject(getUri(name));
-    return content == null || content.length > 0;
+  private Stream<String> listNames(Set<String> jobUris) {
+    return jobUris.stream()
+        .filter(uri -> uri.startsWith(directoryUri + "/"))
+        .map(Uris::getFileName);
   }
 
-  void deleteRecord(String name) {
-    store.deleteObjects(List.of(getUri(name)));
-  }
-
-  LinealException createUnansweredException() {
-    return new CommitBlockedException(
-        ErrorCode.OUTCOME_UNKNOWN,
-        "The request that creates %s may still apply. It is not repeated, because the catalog does not let Lineal rename a new table"
-            .formatted(catalog.getAddress()));
-  }
-
-  private String getUri(String name) {
-    return directoryUri + "/" + name;
+  private static String formatReservationUri(String tableLocation) {
+    return Uris.normalizeUri(tableLocation) + "/metadata/_lineal-unanswered-creation";
   }
 }

@@ -1,5 +1,6 @@
 package io.lineal.table.iceberg;
 
+import io.lineal.transaction.CreationAttempts;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lineal.core.Serialization;
@@ -355,7 +356,7 @@ public final class RestCatalog implements MetadataCatalog {
     TableMetadata table =
         IcebergErrors.translateErrors(
             response.url(), () -> LoadTableResponseParser.fromJson(body).tableMetadata());
-    if (!TransitTable.matchesName(Uris.getFileName(tableUrl))) {
+    if (!CreationAttempts.isTransitName(Uris.getFileName(tableUrl))) {
       VendedCredentials.registerTable(tableUrl, table);
     }
     return table;

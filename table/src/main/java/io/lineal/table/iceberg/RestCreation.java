@@ -1,5 +1,6 @@
 package io.lineal.table.iceberg;
 
+import io.lineal.transaction.CreationAttempts;
 import io.lineal.core.error.LinealException;
 import io.lineal.table.iceberg.RestClient.Response;
 import io.lineal.transaction.CommitBlockedException;
@@ -11,31 +12,19 @@ import java.util.function.Predicate;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One attempt to create a table in a REST catalog.
- *
- * <p>A creation requires only a free name, so a delayed one would undo a later DROP TABLE. The
- * attempt therefore records itself, revokes the others, creates a {@link TransitTable}, checks that
- * the table is still needed, and renames it. Whoever drops the transit table has revoked the
- * rename. Without renames, a job sends at most one creation that is not answered.
- */
+/** One of the {@link CreationAttempts} of a table in a REST catalog. */
 public final class RestCreation {
-  static final String DIRECT_PREFIX = "direct-";
-
   private final RestCatalog catalog;
-  private final CreationRecords records;
+  private final CreationAttempts attempts;
   private final BooleanSupplier hasOutcome;
-  private final boolean isForced;
   private List<String> namespaceLevels = List.of();
   private @Nullable TransitTable transit;
 
   /** {@code hasOutcome} tells whether the transaction has ended. */
-  public RestCreation(
-      RestCatalog catalog, CreationRecords records, BooleanSupplier hasOutcome, boolean isForced) {
+  public RestCreation(RestCatalog catalog, CreationAttempts attempts, BooleanSupplier hasOutcome) {
     this.catalog = catalog;
-    this.records = records;
+    this.attempts = attempts;
     this.hasOutcome = hasOutcome;
-    this.isForced = isForced;
   }
 
   /** Like {@link RestCatalog#stageTable}. Also finds out whether a transit name is possible. */
@@ -61,22 +50,11 @@ public final class RestCreation {
 
   private boolean tryCreateAndRename(
       TransitTable source, TableMetadata table, Predicate<TableMetadata> hasChange) {
-    var _ = records.addRecord(source.name());
-    records.revokeOtherAttempts(source.name(), isForced);
-    boolean isCreated;
-    try {
-      isCreated = source.openCatalog().tryCommit(null, table, hasChange);
-    } catch (CommitRejectedException e) {
-      records.deleteRecord(source.name());
-      throw e;
-    }
-    TableMetadata current = loadTable();
-    if (!isCreated
-        || current != null
-        || hasOutcome.getAsBoolean()
-        || records.isRevoked(source.name())) {
-      records.revokeAttempt(source.name());
-      return isApplied(current, hasChange);
+    if (!attempts.tryPrepareRename(
+        source.name(),
+        () -> source.openCatalog().tryCommit(null, table, hasChange),
+        this::isNeeded)) {
+      return isApplied(loadTable(), hasChange);
     }
     Response response = source.sendRename(namespaceLevels);
     if (response.isTokenRefusal()) {
@@ -89,11 +67,11 @@ public final class RestCreation {
       } catch (CommitBlockedException _) {
         // The table stays, and no request can rename it.
       }
-      records.deleteRecord(source.name());
+      attempts.endAttempt(source.name());
       return tryCreateDirectly(table, hasChange);
     }
     if (response.status() == 204) {
-      records.deleteRecord(source.name());
+      attempts.endAttempt(source.name());
       return true;
     }
     return resolveRename(source, response, hasChange);
@@ -102,39 +80,36 @@ public final class RestCreation {
   private boolean resolveRename(
       TransitTable source, Response response, Predicate<TableMetadata> hasChange) {
     // Afterwards the table shows the final effect of the rename.
-    records.revokeAttempt(source.name());
+    attempts.revokeAttempt(source.name());
     return response.isCatalogError(404)
         ? isApplied(loadTable(), hasChange)
         : catalog.resolveCreation(response, hasChange);
   }
 
   private boolean tryCreateDirectly(TableMetadata table, Predicate<TableMetadata> hasChange) {
-    String name = DIRECT_PREFIX + UUID.randomUUID();
-    var _ = records.addRecord(name);
-    boolean isUnanswered = false;
+    String name = CreationAttempts.formatDirectName(UUID.randomUUID());
+    if (!attempts.tryPrepareDirectCreation(name, this::isNeeded)) {
+      return isApplied(loadTable(), hasChange);
+    }
+    boolean isUnanswered = true;
     try {
-      TableMetadata current = loadTable();
-      if (current != null) {
-        return hasChange.test(current);
-      }
-      records.revokeOtherAttempts(name, isForced);
-      // An attempt that has deleted its record before the listing has created the table.
-      if (loadTable() != null || hasOutcome.getAsBoolean()) {
-        return false;
-      }
-      isUnanswered = true;
       Response response = catalog.sendCreation(table);
-      isUnanswered = !response.isDenial() && !response.isCatalogError(response.status());
-      return catalog.hasReplied(response, hasChange)
-          || catalog.resolveCreation(response, hasChange);
+      boolean hasReplied = catalog.hasReplied(response, hasChange);
+      isUnanswered =
+          !hasReplied && !response.isDenial() && !response.isCatalogError(response.status());
+      return hasReplied || catalog.resolveCreation(response, hasChange);
     } catch (CommitRejectedException e) {
       isUnanswered = false;
       throw e;
     } finally {
       if (!isUnanswered) {
-        records.deleteRecord(name);
+        attempts.endAttempt(name);
       }
     }
+  }
+
+  private boolean isNeeded() {
+    return loadTable() == null && !hasOutcome.getAsBoolean();
   }
 
   private static boolean isApplied(

@@ -1,5 +1,6 @@
 package io.lineal.table.iceberg;
 
+import io.lineal.transaction.CreationAttempts;
 import io.lineal.core.Serialization;
 import io.lineal.storage.Uris;
 import io.lineal.table.TableDefinition;
@@ -13,16 +14,9 @@ import java.util.UUID;
 import java.util.regex.Pattern;
 
 /** A name in the namespace of {@code target} that one attempt to create {@code target} uses. */
-public record TransitTable(RestCatalog target, String name) {
-  private static final String PREFIX = "_lineal_new_";
-  private static final Pattern NAME = Pattern.compile(PREFIX + "[0-9a-f]{32}");
-
+record TransitTable(RestCatalog target, String name) {
   static TransitTable createUnique(RestCatalog target) {
-    return new TransitTable(target, PREFIX + UUID.randomUUID().toString().replace("-", ""));
-  }
-
-  public static boolean matchesName(String name) {
-    return NAME.matcher(name).matches();
+    return new TransitTable(target, CreationAttempts.formatTransitName(UUID.randomUUID()));
   }
 
   /**

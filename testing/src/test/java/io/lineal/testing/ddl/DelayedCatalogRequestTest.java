@@ -1,5 +1,10 @@
 package io.lineal.testing.ddl;
 
+import java.nio.file.Files;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import io.lineal.storage.Uris;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -170,6 +175,38 @@ class DelayedCatalogRequestTest extends CatalogFixture {
     forwardDelayedChange();
 
     assertThat(readRows("SHOW TABLES")).isEmpty();
+    runJob("DROP NAMESPACE $N");
+  }
+
+  /** The token may rename only after the creation, which therefore names the table directly. */
+  @Test
+  void directCreationIsRepeatedAndKeepsItsNameOccupied() throws Exception {
+    server.setGate(
+        request -> {
+          if (request.path().endsWith("/rename")) {
+            return 405;
+          }
+          return request.method().equals("POST")
+                  && request.path().endsWith("/tables/t")
+                  && delayed.compareAndSet(null, request)
+              ? 503
+              : 0;
+        });
+    runJob("CREATE TABLE t AS SELECT 1 a");
+    server.setGate(_ -> 0);
+    assertThat(readRows("TABLE t")).containsExactly("1");
+
+    assertFailure("ALTER TABLE t RENAME TO u", ErrorCode.TABLE_UNSUPPORTED, "was not answered");
+    Matcher reservation =
+        Pattern.compile("delete (\\S+)")
+            .matcher(catchThrowable(() -> runJob("DROP TABLE t")).getMessage());
+    forwardDelayedChange();
+    assertFailure("TABLE t", ErrorCode.TABLE_NOT_FOUND, "t");
+    assertFailure("DROP TABLE IF EXISTS t", ErrorCode.TABLE_UNSUPPORTED, "was not answered");
+
+    assertThat(reservation.find()).isTrue();
+    Files.delete(Uris.convertToPath(reservation.group(1)));
+    runJob("DROP TABLE IF EXISTS t");
     runJob("DROP NAMESPACE $N");
   }
 

@@ -1,0 +1,148 @@
+package io.lineal.transaction;
+
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
+
+/**
+ * The attempts of one job to create a table in a catalog whose creation requires only a free name,
+ * so that a delayed request would undo a later DROP TABLE.
+ *
+ * <p>An attempt records itself, revokes the others, creates the table under a transit name, checks
+ * that it is still needed, and renames it. Whoever drops the transit table has revoked the rename.
+ * Without renames the request names the table directly. It cannot be revoked, but fails as long as
+ * the name stays occupied.
+ *
+ * <p>Each attempt whose request may still arrive has an object, which is empty until it is revoked.
+ */
+public final class CreationAttempts {
+  /** The requests by which an attempt is revoked. */
+  public interface Names {
+    /** Returns only if no table has the name. */
+    void dropTransitTable(String transitName);
+
+    /** Keeps later jobs from freeing the table's own name. */
+    void reserveName();
+  }
+
+  private static final String DIRECT_PREFIX = "direct-";
+  private static final String TRANSIT_PREFIX = "_lineal_new_";
+  private static final Pattern TRANSIT_NAME = Pattern.compile(TRANSIT_PREFIX + "[0-9a-f]{32}");
+  private static final byte REVOKED = 'r';
+
+  private final Store store;
+  private final String directoryUri;
+  private final Names names;
+
+  public CreationAttempts(Store store, String directoryUri, Names names) {
+    this.store = store;
+    this.directoryUri = directoryUri;
+    this.names = names;
+  }
+
+  public static String formatTransitName(UUID attemptId) {
+    return TRANSIT_PREFIX + attemptId.toString().replace("-", "");
+  }
+
+  public static String formatDirectName(UUID attemptId) {
+    return DIRECT_PREFIX + attemptId;
+  }
+
+  public static boolean isTransitName(String name) {
+    return TRANSIT_NAME.matcher(name).matches();
+  }
+
+  public static boolean isDirectName(String name) {
+    return name.startsWith(DIRECT_PREFIX);
+  }
+
+  /**
+   * Returns whether the caller may send the rename. It must then call {@link #endAttempt} if the
+   * rename is answered, and may otherwise call {@link #revokeAttempt}.
+   *
+   * @param creation creates the transit table, with the contract of {@link StagedUpdate#tryCommit}
+   * @param isNeeded whether the table is missing and the transaction has no outcome
+   */
+  public boolean tryPrepareRename(
+      String transitName, BooleanSupplier creation, BooleanSupplier isNeeded) {
+    beginAttempt(transitName);
+    boolean isCreated;
+    try {
+      isCreated = creation.getAsBoolean();
+    } catch (CommitRejectedException e) {
+      endAttempt(transitName);
+      throw e;
+    }
+    if (isCreated && isNeeded.getAsBoolean() && !isRevoked(transitName)) {
+      return true;
+    }
+    revokeAttempt(transitName);
+    return false;
+  }
+
+  /**
+   * Returns whether the caller may send a direct creation. It must then call {@link #endAttempt} if
+   * that is answered.
+   */
+  public boolean tryPrepareDirectCreation(String directName, BooleanSupplier isNeeded) {
+    boolean maySend = false;
+    try {
+      beginAttempt(directName);
+      // An attempt that has deleted its record before the listing has created the table.
+      maySend = isNeeded.getAsBoolean();
+      return maySend;
+    } finally {
+      if (!maySend) {
+        endAttempt(directName);
+      }
+    }
+  }
+
+  /** After the return, no recorded attempt creates the table once a job has dropped it. */
+  public void revokeAttempts() {
+    revokeOtherAttempts("");
+  }
+
+  /**
+   * The sender reads its record between its creation and its rename, so one of the two stops it.
+   */
+  public void revokeAttempt(String transitName) {
+    store.putObject(getUri(transitName), List.of(ByteBuffer.wrap(new byte[] {REVOKED})));
+    names.dropTransitTable(transitName);
+  }
+
+  public void endAttempt(String name) {
+    store.deleteObjects(List.of(getUri(name)));
+  }
+
+  private void beginAttempt(String name) {
+    var _ = store.putIfAbsent(getUri(name), new byte[0]);
+    revokeOtherAttempts(name);
+  }
+
+  private void revokeOtherAttempts(String ownName) {
+    List<String> otherNames =
+        store.listObjects(directoryUri).stream()
+            .map(object -> Uris.getFileName(object.uri()))
+            .filter(name -> !name.equals(ownName))
+            .toList();
+    otherNames.stream().filter(CreationAttempts::isTransitName).forEach(this::revokeAttempt);
+    if (otherNames.stream().anyMatch(CreationAttempts::isDirectName)) {
+      names.reserveName();
+    }
+  }
+
+  /** Cleanup deletes the records, so a missing one counts as revoked. */
+  private boolean isRevoked(String name) {
+    byte[] content = store.readObject(getUri(name));
+    return content == null || content.length > 0;
+  }
+
+  private String getUri(String name) {
+    return directoryUri + "/" + name;
+  }
+}
