@@ -163,6 +163,13 @@ public final class MountedStore implements Store {
   }
 
   @Override
+  public List<ObjectInfo> findObjects(String directoryUri, List<String> names) {
+    return runRequest(
+        names.stream().limit(1).map(name -> Uris.resolveUri(directoryUri, name)).toList(),
+        () -> delegate.findObjects(directoryUri, names));
+  }
+
+  @Override
   public List<ObjectInfo> listObjects(String uri) {
     return runRequest(List.of(uri), () -> delegate.listObjects(uri));
   }

@@ -1,5 +1,6 @@
 package io.lineal.storage;
 
+import java.util.stream.Stream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,6 +108,13 @@ public interface Store extends RangeReader {
   }
 
   @Nullable ObjectInfo findObject(String uri);
+
+  /** Returns those of the objects {@code names} in one directory that exist. */
+  default List<ObjectInfo> findObjects(String directoryUri, List<String> names) {
+    return names.stream()
+        .flatMap(name -> Stream.ofNullable(findObject(Uris.resolveUri(directoryUri, name))))
+        .toList();
+  }
 
   /**
    * Lists all objects below a directory URI, recursively, in URI order. The list includes the

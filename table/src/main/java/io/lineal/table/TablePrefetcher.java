@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import io.lineal.table.iceberg.RecentVersions;
 import io.lineal.core.task.Cancellation;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
@@ -48,6 +49,12 @@ record TablePrefetcher(
     List<String> otherNames = names.stream().filter(name -> !resolver.isDeclared(name)).toList();
     if (resolver.findWarehouse() instanceof DirectoryWarehouse warehouse
         && isRemote(warehouse.getUri())) {
+      // A table that this process knows need not wait for the listing of the warehouse.
+      otherNames.stream()
+          .map(name -> Uris.resolveUri(warehouse.getUri(), name.replace('.', '/')))
+          .filter(uri -> RecentVersions.findVersion(uri) != null)
+          .limit(MAX_TABLE_COUNT)
+          .forEach(uri -> startTask(() -> loadIcebergTable(uri)));
       startTask(
           () ->
               otherNames.stream()

@@ -42,9 +42,13 @@ final class Publisher {
 
   /** Publishes the only table, first with an update that was staged before the decision. */
   Outcome publishStaged(StagedUpdate staged) {
-    staged.checkFiles();
-    publishTable(record.updates().getFirst(), staged);
-    return finishPublication();
+    staged.beginCommit();
+    try {
+      publishTable(record.updates().getFirst(), staged);
+      return finishPublication();
+    } finally {
+      staged.awaitCompletion();
+    }
   }
 
   /** Stages all tables before it sends the first, so that a conflict can still abort them all. */

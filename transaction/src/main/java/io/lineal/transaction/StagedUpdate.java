@@ -9,8 +9,14 @@ public interface StagedUpdate {
   /** Throws if a file of the version cannot be written. {@link #tryCommit} also waits for them. */
   default void awaitFiles() {}
 
-  /** Throws COMMIT_CONFLICT if a data file has been deleted since the version was staged. */
-  default void checkFiles() {}
+  /**
+   * Throws COMMIT_CONFLICT if a data file has been deleted since the version was staged. The caller
+   * then calls {@link #tryCommit} at once, and {@link #awaitCompletion} before it reports a result.
+   */
+  default void beginCommit() {}
+
+  /** Awaits the writes that follow the commit and do not decide it, such as a version hint. */
+  default void awaitCompletion() {}
 
   /**
    * Returns true if the version is published. Returns false if the table lacks its marker and the

@@ -34,11 +34,11 @@ public final class IcebergCatalog implements TableCatalog {
   public boolean sendTogether(List<StagedUpdate> updates) {
     List<RestCatalog.Change> changes = new ArrayList<>();
     for (StagedUpdate update : updates) {
-      StagedVersion staged = (StagedVersion) update;
-      if (!(staged.catalog() instanceof RestCatalog catalog) || staged.base() == null) {
+      RestCatalog.Change change = ((StagedVersion) update).findRestChange();
+      if (change == null) {
         return false;
       }
-      changes.add(new RestCatalog.Change(catalog, staged.base(), staged.updated()));
+      changes.add(change);
     }
     return RestCatalog.sendTogether(changes);
   }

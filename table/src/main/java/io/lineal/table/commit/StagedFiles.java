@@ -1,5 +1,10 @@
 package io.lineal.table.commit;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableTarget;
@@ -37,11 +42,18 @@ final class StagedFiles {
 
   private static Map<String, Long> readSizes(Store store, CommitRequest request, String prefix) {
     Map<String, Long> sizesByName = new HashMap<>();
+    // Normalizing each file's URI would take as long as decoding its entry.
+    Map<String, String> normalizedDirectories = new ConcurrentHashMap<>();
     OutputManifests.mapFiles(
             store,
             request.files().manifests(),
             file -> {
-              String uri = Uris.normalizeUri(file.location());
+              String location = file.location();
+              String uri =
+                  normalizedDirectories.computeIfAbsent(
+                          location.substring(0, location.lastIndexOf('/') + 1), Uris::normalizeUri)
+                      + "/"
+                      + Uris.getFileName(location);
               if (!uri.startsWith(prefix)) {
                 throw createFailure(request.target(), uri, file.fileSizeInBytes());
               }
@@ -71,12 +83,29 @@ final class StagedFiles {
             .gather(Gatherers.windowFixed(1000))
             .gather(
                 Gatherers.mapConcurrent(
-                    CONCURRENT_CHECK_COUNT, files -> files.stream().filter(isChanged).findFirst()))
+                    CONCURRENT_CHECK_COUNT,
+                    files -> removeFound(store, prefix, files).filter(isChanged).findFirst()))
             .flatMap(Optional::stream)
             .findFirst();
     if (changed.isPresent()) {
       throw createFailure(target, prefix + changed.get().getKey(), changed.get().getValue());
     }
+  }
+
+  /** Checks the mount once for all of {@code files}, since that costs more than a file's check. */
+  private static Stream<Map.Entry<String, Long>> removeFound(
+      Store store, String prefix, List<Map.Entry<String, Long>> files) {
+    if (files.size() == 1) {
+      return files.stream();
+    }
+    List<String> names = files.stream().map(Map.Entry::getKey).toList();
+    Set<Map.Entry<String, Long>> foundFiles =
+        StoreErrors.fetchResult(
+                prefix, () -> store.findObjects(prefix.substring(0, prefix.length() - 1), names))
+            .stream()
+            .map(object -> Map.entry(object.uri().substring(prefix.length()), object.size()))
+            .collect(Collectors.toSet());
+    return files.stream().filter(file -> !foundFiles.contains(file));
   }
 
   private static void checkListing(

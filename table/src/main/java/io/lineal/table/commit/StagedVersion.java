@@ -1,5 +1,10 @@
 package io.lineal.table.commit;
 
+import io.lineal.table.iceberg.DirectoryCatalog;
+import io.lineal.table.iceberg.RestCatalog;
+import io.lineal.storage.BackgroundRequest;
+import io.lineal.storage.Uris;
+import io.lineal.core.table.OutputManifest;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableCommit;
 import io.lineal.table.CommitRequest;
@@ -17,15 +22,44 @@ import org.jspecify.annotations.Nullable;
 /**
  * The version {@code updated}, which has the PUBLISHED {@code marker}, and follows {@code base}.
  */
-record StagedVersion(
-    MetadataCatalog catalog,
-    @Nullable TableMetadata base,
-    TableMetadata updated,
-    Marker marker,
-    StagingStore files,
-    CommitRequest request,
-    @Nullable RestCreation creation)
-    implements StagedUpdate {
+final class StagedVersion implements StagedUpdate {
+  /** The check of at most this many files takes one request, so the base's check stays recent. */
+  private static final int MAX_OVERLAPPED_FILE_COUNT = 1000;
+
+  private final MetadataCatalog catalog;
+  private final @Nullable TableMetadata base;
+  private final TableMetadata updated;
+  private final Marker marker;
+  private final StagingStore files;
+  private final CommitRequest request;
+  private final @Nullable RestCreation creation;
+  private DirectoryCatalog.@Nullable CommitReads earlyReads;
+  private @Nullable BackgroundRequest<Boolean> hintUpdate;
+
+  StagedVersion(
+      MetadataCatalog catalog,
+      @Nullable TableMetadata base,
+      TableMetadata updated,
+      Marker marker,
+      StagingStore files,
+      CommitRequest request,
+      @Nullable RestCreation creation) {
+    this.catalog = catalog;
+    this.base = base;
+    this.updated = updated;
+    this.marker = marker;
+    this.files = files;
+    this.request = request;
+    this.creation = creation;
+  }
+
+  /** Returns null unless the transaction endpoint of a REST catalog can publish this version. */
+  RestCatalog.@Nullable Change findRestChange() {
+    return catalog instanceof RestCatalog rest && base != null
+        ? new RestCatalog.Change(rest, base, updated)
+        : null;
+  }
+
   @Override
   public TableCommit getCommit() {
     return Objects.requireNonNull(marker.commit());
@@ -37,8 +71,26 @@ record StagedVersion(
   }
 
   @Override
-  public void checkFiles() {
-    StagedFiles.checkFilesExist(files, request);
+  public void beginCommit() {
+    if (catalog instanceof DirectoryCatalog directory
+        && !directory.getAddress().startsWith(Uris.FILE_PREFIX)
+        && request.files().manifests().stream().mapToLong(OutputManifest::fileCount).sum()
+            <= MAX_OVERLAPPED_FILE_COUNT) {
+      earlyReads = directory.startCommit(base);
+    }
+    try {
+      StagedFiles.checkFilesExist(files, request);
+    } catch (RuntimeException e) {
+      files.drainWrites();
+      throw e;
+    }
+  }
+
+  @Override
+  public void awaitCompletion() {
+    if (hintUpdate != null) {
+      var _ = hintUpdate.awaitResult();
+    }
   }
 
   @Override
@@ -50,9 +102,25 @@ record StagedVersion(
     }
     Predicate<TableMetadata> hasChange =
         current -> MarkerProperties.listMarkers(current).contains(marker) || hasSnapshot(current);
+    DirectoryCatalog.CommitReads reads = earlyReads;
+    earlyReads = null;
+    if (reads != null) {
+      return ((DirectoryCatalog) catalog)
+          .tryCommit(() -> reads, updated, hasChange, this::startHintUpdate);
+    }
     return creation == null
         ? catalog.tryCommit(base, updated, hasChange)
         : creation.tryCommit(updated, hasChange);
+  }
+
+  private void startHintUpdate(Runnable update) {
+    hintUpdate =
+        BackgroundRequest.start(
+            catalog.getAddress(),
+            () -> {
+              update.run();
+              return true;
+            });
   }
 
   /** The snapshot of another attempt has the same id, but another record and sequence number. */

@@ -105,19 +105,19 @@ final class StagingStore implements Store {
 
   @Override
   public List<ObjectInfo> listObjects(String directoryUri) {
-    return getCurrentStore().listObjects(directoryUri);
+    return getCurrentStore(directoryUri).listObjects(directoryUri);
   }
 
   @Override
   public ObjectPage listPage(String directoryUri, @Nullable String token) {
     BackgroundRequest<ObjectPage> page =
         token == null ? firstPagesByUri.remove(directoryUri) : null;
-    return page != null ? page.awaitResult() : getCurrentStore().listPage(directoryUri, token);
+    return page != null ? page.awaitResult() : getCurrentStore(directoryUri).listPage(directoryUri, token);
   }
 
   @Override
   public DirectoryListing listDirectory(String directoryUri) {
-    return getCurrentStore().listDirectory(directoryUri);
+    return getCurrentStore(directoryUri).listDirectory(directoryUri);
   }
 
   @Override
@@ -126,13 +126,18 @@ final class StagingStore implements Store {
         .flatMap(page -> page.awaitResult().objects().stream())
         .filter(object -> object.uri().equals(uri))
         .findFirst()
-        .orElseGet(() -> getCurrentStore().findObject(uri));
+        .orElseGet(() -> getCurrentStore(uri).findObject(uri));
+  }
+
+  @Override
+  public List<ObjectInfo> findObjects(String directoryUri, List<String> names) {
+    return getCurrentStore(directoryUri).findObjects(directoryUri, names);
   }
 
   @Override
   public void readRange(
       String uri, @Nullable String expectedVersion, long offset, ByteBuffer target) {
-    getCurrentStore().readRange(uri, expectedVersion, offset, target);
+    getCurrentStore(uri).readRange(uri, expectedVersion, offset, target);
   }
 
   @Override
@@ -150,8 +155,11 @@ final class StagingStore implements Store {
     return store.getServerIndex(uri);
   }
 
-  private Store getCurrentStore() {
-    awaitWrites();
+  /** Returns the store once it has this attempt's writes to {@code uri}, or below it. */
+  private Store getCurrentStore(String uri) {
+    if (writesByUri.keySet().stream().anyMatch(writtenUri -> writtenUri.startsWith(uri))) {
+      awaitWrites();
+    }
     return store;
   }
 

@@ -1,5 +1,7 @@
 package io.lineal.table.iceberg;
 
+import java.util.function.Supplier;
+import java.util.concurrent.Executor;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CommitIntent;
@@ -57,9 +59,17 @@ public final class DirectoryCatalog implements MetadataCatalog {
     if (location.endsWith(".metadata.json") && store.findObject(location) != null) {
       return readMetadata(location);
     }
+    Long recentVersion = RecentVersions.findVersion(location);
+    Supplier<@Nullable TableMetadata> recentMetadata =
+        recentVersion == null ? () -> null : startLoad(recentVersion);
     Map.Entry<Long, String> listed = findListedVersion();
     if (listed == null) {
       return null;
+    }
+    RecentVersions.recordVersion(location, listed.getKey());
+    TableMetadata recent = listed.getKey().equals(recentVersion) ? recentMetadata.get() : null;
+    if (recent != null) {
+      return recent;
     }
     BackgroundRequest<TableMetadata> listedMetadata =
         BackgroundRequest.start(location, () -> readMetadata(listed.getValue()));
@@ -73,6 +83,22 @@ public final class DirectoryCatalog implements MetadataCatalog {
       // The version has expired since the listing.
       return loadMetadata();
     }
+  }
+
+  /** The result is null if {@code version} is missing or has a successor. */
+  private Supplier<@Nullable TableMetadata> startLoad(long version) {
+    BackgroundRequest<TableMetadata> metadata =
+        BackgroundRequest.start(location, () -> readMetadata(formatVersionUri(version)));
+    BackgroundRequest<Boolean> isLast =
+        BackgroundRequest.start(
+            location, () -> store.findObject(formatVersionUri(version + 1)) == null);
+    return () -> {
+      try {
+        return isLast.awaitResult() ? metadata.awaitResult() : null;
+      } catch (ObjectChangedException _) {
+        return null;
+      }
+    };
   }
 
   @Override
@@ -103,18 +129,41 @@ public final class DirectoryCatalog implements MetadataCatalog {
     return formatVersionUri(lastVersion + 1);
   }
 
+  /** The reads that precede one commit after {@code base}, which should follow them closely. */
+  public record CommitReads(
+      @Nullable TableMetadata base,
+      BackgroundRequest<Boolean> isBaseUnchanged,
+      BackgroundRequest<Optional<String>> hintVersion) {}
+
+  public CommitReads startCommit(@Nullable TableMetadata base) {
+    return new CommitReads(
+        base, startBaseCheck(base), BackgroundRequest.start(location, this::findAtomicHintVersion));
+  }
+
+  private BackgroundRequest<Boolean> startBaseCheck(@Nullable TableMetadata base) {
+    return BackgroundRequest.start(location, () -> base == null || isUnchanged(base));
+  }
+
   @Override
   public boolean tryCommit(
       @Nullable TableMetadata base, TableMetadata updated, Predicate<TableMetadata> hasChange) {
-    String uri = getCommitUri(base);
+    return tryCommit(() -> startCommit(base), updated, hasChange, Runnable::run);
+  }
+
+  /** {@code hintExecutor} runs the update of the version hint that follows the commit. */
+  public boolean tryCommit(
+      Supplier<CommitReads> readsSupplier,
+      TableMetadata updated,
+      Predicate<TableMetadata> hasChange,
+      Executor hintExecutor) {
     byte[] content = MetadataChecksum.appendChecksum(TableMetadataParser.toJson(updated));
-    BackgroundRequest<Optional<String>> hintRequest =
-        BackgroundRequest.start(location, this::findAtomicHintVersion);
-    if ((base == null || isUnchanged(base)) && ConditionalWrites.claimKey(store, uri, content)) {
+    CommitReads reads = readsSupplier.get();
+    TableMetadata base = reads.base();
+    String uri = getCommitUri(base);
+    if (reads.isBaseUnchanged().awaitResult() && ConditionalWrites.claimKey(store, uri, content)) {
       // Read before the listing, so that this hint names no version that the listing lacks.
-      Optional<String> hintVersion = hintRequest.awaitResult();
-      BackgroundRequest<Boolean> isBaseUnchanged =
-          BackgroundRequest.start(location, () -> base == null || isUnchanged(base));
+      Optional<String> hintVersion = reads.hintVersion().awaitResult();
+      BackgroundRequest<Boolean> isBaseUnchanged = startBaseCheck(base);
       // The object proves nothing if another engine had deleted it as an old version (F33).
       NavigableMap<Long, String> versions = listVersions().urisByVersion();
       long version = parseVersion(uri);
@@ -129,9 +178,13 @@ public final class DirectoryCatalog implements MetadataCatalog {
           store.deleteObjects(List.of(uri));
           throw CommitBlockedException.createForMissingTable(location);
         }
-        if (hintVersion.isEmpty() || !tryReplaceHint(hintVersion.get(), version)) {
-          tryUpdateVersionHint();
-        }
+        RecentVersions.recordVersion(location, version);
+        hintExecutor.execute(
+            () -> {
+              if (hintVersion.isEmpty() || !tryReplaceHint(hintVersion.get(), version)) {
+                tryUpdateVersionHint();
+              }
+            });
         return true;
       }
     }
