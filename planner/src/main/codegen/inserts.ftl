@@ -46,6 +46,8 @@ Statement Export(SqlNodeList withList) :
     String path = null;
     final String format;
     final Map<String, String> properties = new LinkedHashMap<String, String>();
+    final List<String> partitionNames = new ArrayList<String>();
+    String name;
     final SqlNode query;
 }
 {
@@ -55,8 +57,13 @@ Statement Export(SqlNodeList withList) :
     |
         Word("STORED") <AS> Word("PARQUET") { format = "parquet"; }
     )
+    [
+        LOOKAHEAD({ ScriptParser.isWord(getToken(1), "PARTITIONED") }) <IDENTIFIER> <BY>
+        <LPAREN> name = Identifier() { partitionNames.add(name); }
+        ( <COMMA> name = Identifier() { partitionNames.add(name); } )* <RPAREN>
+    ]
     query = OrderedQueryOrExpr(ExprContext.ACCEPT_QUERY)
-    { return new Statement.Export(keyword, path, format, properties, addWith(withList, query)); }
+    { return new Statement.Export(keyword, path, format, properties, partitionNames, addWith(withList, query)); }
 }
 
 void AddPartition(List<PartitionField> columns, Map<String, SqlNode> values) :

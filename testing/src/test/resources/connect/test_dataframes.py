@@ -266,7 +266,22 @@ class WriterTest(SessionTest):
             rows.write.format(name).options(**options).mode("overwrite").save(path)
             rows.limit(0).write.format(name).mode("ignore").save(path)
             self.assertEqual(read_rows(self.spark.read.format(name).options(**options).schema(rows.schema).load(path)), read_rows(rows))
-        self.assert_refused("append", lambda: rows.write.mode("append").parquet(path))
+        self.assertRaisesRegex(errors.PySparkException, "atomic", rows.write.mode("append").parquet, path)
+
+    def test_writes_partition_directories(self):
+        path = str(self.directory / "partitioned")
+
+        def write_rows(mode, *rows, **options):
+            self.spark.createDataFrame(rows, "v INT, day STRING").write.partitionBy("day").options(**options).mode(mode).parquet(path)
+            return sorted(map(tuple, self.spark.read.parquet(path).collect()))
+
+        self.assertEqual(write_rows("error", (1, "a"), (2, "b:c")), [(1, "a"), (2, "b:c")])
+        self.assertEqual(sorted(child.name for child in (self.directory / "partitioned").iterdir()), ["_SUCCESS", "day=a", "day=b%3Ac"])
+        self.assertEqual(write_rows("append", (3, "a"), atomic=False), [(1, "a"), (2, "b:c"), (3, "a")])
+        self.assertEqual(write_rows("overwrite", (4, "a"), atomic=False, partitionOverwriteMode="dynamic"), [(2, "b:c"), (4, "a")])
+        self.spark.conf.set("spark.sql.sources.partitionOverwriteMode", "dynamic")
+        self.assertEqual(write_rows("overwrite", (5, "a"), atomic=False), [(2, "b:c"), (5, "a")])
+        self.assertEqual(write_rows("overwrite", (6, "a"), partitionOverwriteMode="static"), [(6, "a")])
 
     def test_merges_rows(self):
         self.create_rows((1, "a"), (2, "b"), (3, "c")).write.saveAsTable("t")

@@ -83,7 +83,7 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
     this.store = store;
     this.executionSequence = execution.sequence();
     this.uploads = new UploadQueue(store, budget);
-    this.schema = new FileSchema(layout.schema(), layout.fieldIds());
+    this.schema = new FileSchema(layout.listFileColumns(), layout.fieldIds());
     this.splitter = new PartitionSplitter(layout);
     this.nullChecker = new NullChecker(tableName, layout);
     this.suffixByChecksum = suffixByChecksum;

@@ -85,6 +85,11 @@ public interface Store extends RangeReader {
     deleteObjects(List.of(write.id()));
   }
 
+  /** Returns whether the object is the hidden sibling of {@link #prepareWrite}. */
+  static boolean isPendingWrite(String uri) {
+    return Uris.getFileName(uri).startsWith(".lineal-") && uri.endsWith(".pending");
+  }
+
   private static PendingWrite createPendingWrite(String uri) {
     String directoryUri = uri.substring(0, uri.lastIndexOf('/'));
     return new PendingWrite(

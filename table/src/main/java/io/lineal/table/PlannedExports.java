@@ -1,5 +1,7 @@
 package io.lineal.table;
 
+import io.lineal.core.table.PartitionField;
+import io.lineal.core.type.DataType;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.ExportFormat;
@@ -82,6 +84,13 @@ final class PlannedExports implements Metastore.Exports {
     checkSeparate(uri, exportUris);
     ExportDirectory destination = new ExportDirectory(store, uri);
     destination.checkReplaceable();
+    boolean keepsFiles = format.mode() != ExportFormat.Mode.REPLACE;
+    if (format.isAtomic() && keepsFiles) {
+      throw new LinealException(
+          ErrorCode.SQL_UNSUPPORTED,
+          "An append or a dynamic partition overwrite cannot change %s atomically. Write a table, or accept with the option atomic 'false' that its files are incomplete while _SUCCESS is missing"
+              .formatted(uri));
+    }
     if (format.isAtomic() && !destination.isAtomicallyReplaceable()) {
       throw new LinealException(
           ErrorCode.STORE_UNSUPPORTED,
@@ -100,16 +109,39 @@ final class PlannedExports implements Metastore.Exports {
     TableUris uris =
         new TableUris(catalog.resolveWriteLocation(metadata), location + "/data", null, null);
     Snapshot current = metadata == null ? null : metadata.currentSnapshot();
+    // Only the last commit is published, so this one must directly follow a published one.
+    if (keepsFiles && current != null && !destination.isPublished(current.sequenceNumber())) {
+      throw new LinealException(
+          ErrorCode.COMMIT_CONFLICT,
+          "The previous export to %s is not completely published. Wait for its job. If that has ended, replace the whole directory, or delete %s and the files part-*-%016x.*"
+              .formatted(uri, location, current.snapshotId()));
+    }
     return new TableTarget(
         uri,
         TableTarget.WriteMode.REPLACE,
         uris,
-        planLayout(uri, metadata, schema, format),
+        planLayout(uri, metadata, renamePartitionColumns(metadata, schema, format), format),
         current == null ? null : current.snapshotId(),
         table.describeBase(),
-        false,
+        keepsFiles,
         List.of(),
         null);
+  }
+
+  /** Iceberg refuses a new column with the name of an earlier partition field. */
+  private static List<Field> renamePartitionColumns(
+      @Nullable TableMetadata metadata, List<Field> schema, ExportFormat format) {
+    int partitionCount = format.partitionNames().size();
+    List<Field> fields = new ArrayList<>(schema.subList(0, schema.size() - partitionCount));
+    int lastColumnId = metadata == null ? 0 : metadata.lastColumnId();
+    for (int index = 0; index < partitionCount; index++) {
+      String name =
+          metadata != null && index < metadata.spec().fields().size()
+              ? metadata.spec().fields().get(index).name()
+              : "_lineal_partition_%d_%d".formatted(lastColumnId, index);
+      fields.add(new Field(name, DataType.STRING));
+    }
+    return fields;
   }
 
   /** Unlike a table's layout, it keeps the types that Iceberg widens, such as TINYINT. */
@@ -122,20 +154,25 @@ final class PlannedExports implements Metastore.Exports {
                 format.codec(),
                 TableProperties.DEFAULT_WRITE_METRICS_MODE,
                 "none"));
+    List<PartitionField> partitionFields =
+        schema.stream()
+            .skip(schema.size() - format.partitionNames().size())
+            .map(field -> PartitionField.createIdentity(field.name()))
+            .toList();
     WritePlanner planner = new WritePlanner(uri, metadata);
     TableTarget.WriteMode mode = TableTarget.WriteMode.REPLACE;
     TableLayout layout =
         planner.planLayout(
             mode,
             planner.planSchema(mode, schema),
-            new TableDeclaration(schema, Map.of(), List.of(), properties));
+            new TableDeclaration(schema, Map.of(), partitionFields, properties));
     properties.putAll(format.createProperties());
     return new TableLayout(
         schema,
         layout.fieldIds(),
         Map.of(),
         List.of(),
-        List.of(),
+        layout.partitionFields(),
         layout.order(),
         layout.fileOptions(),
         properties,

@@ -40,6 +40,7 @@ class ExportPublisherTest {
   @TempDir Path directory;
   private Store store;
   private String uri;
+  private ExportFormat.Mode mode = ExportFormat.Mode.REPLACE;
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -54,21 +55,57 @@ class ExportPublisherTest {
           }
           throw new Kill();
         },
-        10);
+        10L, 11L);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void pausedPublisherDoesNotUndoALaterExport(boolean isAtomic) {
     interruptEachRequest(
-        isAtomic, _ -> new ExportPublisher(store, commitExport(20)).publishExport(), 20);
+        isAtomic, _ -> new ExportPublisher(store, commitExport(20)).publishExport(), 20L, 21L);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void pausedPublisherDoesNotDamageItsOwnFinishedExport(boolean isAtomic) {
     interruptEachRequest(
-        isAtomic, target -> new ExportPublisher(store, target).publishExport(), 10);
+        isAtomic, target -> new ExportPublisher(store, target).publishExport(), 10L, 11L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void killedAppendIsFinishedOnce(boolean isLocal) {
+    mode = ExportFormat.Mode.APPEND;
+    interruptEachRequest(
+        isLocal,
+        _ -> {
+          assertThat(readIds()).contains(0L, 1L);
+          if (store.findObject(uri + "/_SUCCESS") != null) {
+            assertThat(readIds().size()).isIn(2, 4);
+          }
+          throw new Kill();
+        },
+        0L, 1L, 10L, 11L);
+  }
+
+  /** The publisher that overtakes the paused one is killed before it has discarded any attempt. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void pausedPublisherDoesNotUndoALaterAppend(boolean isAtomic) {
+    interruptEachRequest(
+        isAtomic,
+        target -> {
+          try {
+            new ExportPublisher(killAfterRequest("putObject", "/_published/", () -> {}), target)
+                .publishExport();
+          } catch (Kill _) {
+            // The export is published.
+          }
+          mode = ExportFormat.Mode.APPEND;
+          new ExportPublisher(store, commitExport(20)).publishExport();
+          mode = ExportFormat.Mode.REPLACE;
+        },
+        10L, 11L, 20L, 21L);
   }
 
   /** The earlier publisher is killed right after its delayed write, so it can repair nothing. */
@@ -182,7 +219,7 @@ class ExportPublisherTest {
   }
 
   private void interruptEachRequest(
-      boolean isAtomic, Consumer<TableTarget> interruption, long expectedId) {
+      boolean isAtomic, Consumer<TableTarget> interruption, Long... expectedIds) {
     for (int index = 0; ; index++) {
       store = isAtomic ? new FileStore(new StoreMetrics()) : new MemoryStore();
       uri = isAtomic ? Uris.convertToUri(directory.resolve(index + "/out")) : "s3://bucket/out";
@@ -212,8 +249,9 @@ class ExportPublisherTest {
         assertThat(index).isGreaterThan(10);
         return;
       }
-      assertThat(readIds()).as("request %d", index).containsExactly(expectedId, expectedId + 1);
+      assertThat(readIds()).as("request %d", index).containsExactlyInAnyOrder(expectedIds);
       assertThat(store.findObject(uri + "/_SUCCESS")).as("request %d", index).isNotNull();
+      assertThat(store.listObjects(uri)).noneMatch(object -> Store.isPendingWrite(object.uri()));
       assertThat(store.listObjects(target.location()))
           .noneMatch(object -> object.uri().matches(".*\\.(parquet|csv)"));
     }
@@ -233,7 +271,7 @@ class ExportPublisherTest {
             .planExport(
                 uri,
                 TestWarehouse.SCHEMA,
-                new ExportFormat(FileFormat.CSV, "uncompressed", null, false));
+                new ExportFormat(FileFormat.CSV, "uncompressed", null, false, mode, List.of()));
     String jobId = "job" + firstId;
     warehouse.commitFiles(
         target,

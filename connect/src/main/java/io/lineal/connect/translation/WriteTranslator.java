@@ -37,7 +37,7 @@ record WriteTranslator(RelationTranslator relations) {
     boolean namesTable =
         format.equals("iceberg") && write.hasPath() && !write.getPath().contains("/");
     if (!write.hasTable() && !namesTable) {
-      return writeDirectory(write, options, query);
+      return writeDirectory(write, partitions, options, query);
     }
     checkTableFormat(format);
     String table = Names.quotePath(namesTable ? write.getPath() : write.getTable().getTableName());
@@ -88,28 +88,26 @@ record WriteTranslator(RelationTranslator relations) {
     return mode;
   }
 
-  private static String writeDirectory(WriteOperation write, Options options, String query) {
+  private static String writeDirectory(WriteOperation write, List<String> partitions, Options options, String query) {
     String path = write.hasPath() ? write.getPath() : options.takeValue("path");
     if (path == null) {
       throw Refusals.createInvalid("The writer needs a path or a table");
     }
-    Refusals.refuseIf(
-        write.getMode() == WriteOperation.SaveMode.SAVE_MODE_APPEND
-            || write.getPartitioningColumnsCount() > 0,
-        "The mode append or partitionBy for a directory, unlike for saveAsTable,");
     Map<String, String> properties = options.takeAll();
     properties.put(
         "if_exists",
         switch (write.getMode()) {
           case SAVE_MODE_OVERWRITE -> "replace";
+          case SAVE_MODE_APPEND -> "append";
           case SAVE_MODE_IGNORE -> "ignore";
           default -> "error";
         });
-    return "INSERT OVERWRITE DIRECTORY %s USING %s%s %s"
+    return "INSERT OVERWRITE DIRECTORY %s USING %s%s%s %s"
         .formatted(
             SqlText.quoteString(ReadTranslator.translatePath(path)),
             Names.quoteName(write.getSource().isEmpty() ? "parquet" : write.getSource()),
             formatClause(" OPTIONS", formatProperties(properties)),
+            formatClause(" PARTITIONED BY", partitions),
             query);
   }
 

@@ -1,5 +1,6 @@
 package io.lineal.core.table;
 
+import java.util.List;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.lineal.core.Serialization;
 import java.io.UncheckedIOException;
@@ -14,8 +15,23 @@ import org.jspecify.annotations.Nullable;
  *     uncompressed}
  * @param csv null for other formats
  * @param isAtomic false if the user accepts that readers can see a part of the files
+ * @param partitionNames name the directories. The table's last columns have their values as strings
  */
-public record ExportFormat(FileFormat format, String codec, @Nullable Csv csv, boolean isAtomic) {
+public record ExportFormat(
+    FileFormat format,
+    String codec,
+    @Nullable Csv csv,
+    boolean isAtomic,
+    Mode mode,
+    List<String> partitionNames) {
+  /** Which of the directory's files the export deletes. */
+  public enum Mode {
+    REPLACE,
+    /** Those in the partition directories that get rows. */
+    REPLACE_PARTITIONS,
+    APPEND
+  }
+
   /** Spark's options. {@code nullValue} and {@code emptyValue} are written as they are. */
   public record Csv(
       boolean hasHeader,

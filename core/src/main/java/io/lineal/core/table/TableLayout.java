@@ -45,6 +45,12 @@ public record TableLayout(
         null);
   }
 
+  /** Returns the columns that a data file has. An export's partition values are only in paths. */
+  public List<Field> listFileColumns() {
+    ExportFormat format = ExportFormat.findFormat(newProperties);
+    return format == null ? schema : schema.subList(0, schema.size() - partitionFields.size());
+  }
+
   public DataType getValueType(PartitionField field) {
     return switch (field.transform().kind()) {
       case YEAR, MONTH, HOUR, BUCKET, VOID -> DataType.INT;

@@ -1,5 +1,9 @@
 package io.lineal.format.export;
 
+import java.util.SequencedMap;
+import java.util.LinkedHashMap;
+import io.lineal.core.plan.Expression;
+import io.lineal.format.output.PartitionSplitter;
 import io.lineal.core.column.Page;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.DataFileName;
@@ -39,16 +43,25 @@ public final class ExportFiles implements PageSink {
   private final String uriPrefix;
   private final long maxFileBytes;
   private final List<DataFile> storedFiles = new ArrayList<>();
-  private @Nullable ExportedText openFile;
+  private final List<Field> columns;
+  private final PartitionSplitter splitter;
+  private final long maxOpenBytes;
+
+  /** By partition, the least recently written first. */
+  private final SequencedMap<List<Expression.Literal>, ExportedText> openFiles =
+      new LinkedHashMap<>();
+
+  private long openBytes;
 
   public ExportFiles(Store store, TableTarget target, String directoryUri, long memoryBytes) {
     this.store = store;
     this.target = target;
     this.format = Objects.requireNonNull(ExportFormat.findFormat(target.layout().newProperties()));
     this.uriPrefix = Uris.resolveUri(directoryUri, UUID.randomUUID() + "-");
-    this.maxFileBytes =
-        Math.min(
-            target.layout().fileOptions().targetFileBytes(), Math.max(memoryBytes, MIN_FILE_BYTES));
+    this.maxFileBytes = target.layout().fileOptions().targetFileBytes();
+    this.maxOpenBytes = Math.max(memoryBytes, MIN_FILE_BYTES);
+    this.columns = target.layout().listFileColumns();
+    this.splitter = new PartitionSplitter(target.layout());
   }
 
   public static boolean isText(TableTarget target) {
@@ -75,11 +88,8 @@ public final class ExportFiles implements PageSink {
 
   @Override
   public void addPage(Page page, int @Nullable [] partitions) {
-    ExportedText file = openFile != null ? openFile : new ExportedText(target.schema(), format);
-    openFile = file;
-    file.addPage(page);
-    if (file.getByteCount() >= maxFileBytes) {
-      storeFile();
+    if (page.rowCount() > 0) {
+      splitter.splitPage(page, this::writeRows);
     }
   }
 
@@ -88,18 +98,30 @@ public final class ExportFiles implements PageSink {
     return false;
   }
 
-  /** Stores the buffered rows, and returns all files in row order. */
+  /** Stores the buffered rows, and returns all files, those of one partition in row order. */
   public List<DataFile> finishFiles() {
-    storeFile();
+    List.copyOf(openFiles.keySet()).forEach(this::storeFile);
     return storedFiles;
   }
 
-  private void storeFile() {
-    ExportedText file = openFile;
-    openFile = null;
-    if (file == null || file.getRowCount() == 0) {
-      return;
+  private void writeRows(List<Expression.Literal> partition, Page page) {
+    ExportedText file = openFiles.get(partition);
+    openBytes -= file == null ? 0 : file.getRetainedBytes();
+    file = file == null ? new ExportedText(columns, format) : file;
+    file.addPage(page);
+    openFiles.putLast(partition, file);
+    openBytes += file.getRetainedBytes();
+    if (file.getByteCount() >= maxFileBytes) {
+      storeFile(partition);
     }
+    while (openBytes > maxOpenBytes) {
+      storeFile(openFiles.firstEntry().getKey());
+    }
+  }
+
+  private void storeFile(List<Expression.Literal> partition) {
+    ExportedText file = Objects.requireNonNull(openFiles.remove(partition));
+    openBytes -= file.getRetainedBytes();
     List<ByteBuffer> content = file.finishFile();
     CRC32C crc = new CRC32C();
     content.forEach(block -> crc.update(block.duplicate()));
@@ -110,6 +132,6 @@ public final class ExportFiles implements PageSink {
             + new DataFileName(DataFileName.computeTableTag(target), checksum).formatSuffix();
     StoreErrors.runRequest(uri, () -> store.putEquivalentObject(List.of(uri), content));
     storedFiles.add(
-        new DataFile(uri, file.getByteCount(), file.getRowCount(), checksum, List.of(), List.of()));
+        new DataFile(uri, file.getByteCount(), file.getRowCount(), checksum, partition, List.of()));
   }
 }

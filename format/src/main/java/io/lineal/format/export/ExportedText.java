@@ -1,5 +1,6 @@
 package io.lineal.format.export;
 
+import java.util.stream.IntStream;
 import io.lineal.core.column.Page;
 import io.lineal.core.table.ExportFormat;
 import io.lineal.core.type.Field;
@@ -15,8 +16,12 @@ import java.util.zip.GZIPOutputStream;
 
 /** One CSV or JSON Lines file in memory. */
 final class ExportedText {
+  private static final long DEFLATER_BYTES = 384 << 10;
+  private static final long BLOCK_OVERHEAD_BYTES = 80;
+
   private final LineEncoder encoder;
-  private final ByteArrayOutputStream lines = new ByteArrayOutputStream();
+  private final List<Integer> columnIndexes;
+  private final long overheadBytes;
 
   /** Blocks, because one array would be copied as it grows. */
   private final List<ByteBuffer> blocks = new ArrayList<>();
@@ -27,6 +32,8 @@ final class ExportedText {
 
   ExportedText(List<Field> schema, ExportFormat format) {
     encoder = new LineEncoder(format.csv());
+    columnIndexes = IntStream.range(0, schema.size()).boxed().toList();
+    overheadBytes = format.isGzipText() ? DEFLATER_BYTES : 1 << 10;
     OutputStream blockOutput =
         new OutputStream() {
           @Override
@@ -45,13 +52,21 @@ final class ExportedText {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    encoder.writeHeader(schema, lines);
+    ByteArrayOutputStream header = new ByteArrayOutputStream();
+    encoder.writeHeader(schema, header);
+    flushLines(header);
   }
 
+  /** {@code page} may have further columns. */
   void addPage(Page page) {
-    encoder.writeRows(page, lines);
+    ByteArrayOutputStream lines = new ByteArrayOutputStream();
+    encoder.writeRows(page.selectColumns(columnIndexes), lines);
     rowCount += page.rowCount();
-    flushLines();
+    flushLines(lines);
+  }
+
+  long getRetainedBytes() {
+    return byteCount + BLOCK_OVERHEAD_BYTES * blocks.size() + overheadBytes;
   }
 
   long getByteCount() {
@@ -63,7 +78,6 @@ final class ExportedText {
   }
 
   List<ByteBuffer> finishFile() {
-    flushLines();
     try {
       output.close();
     } catch (IOException e) {
@@ -72,12 +86,11 @@ final class ExportedText {
     return blocks;
   }
 
-  private void flushLines() {
+  private void flushLines(ByteArrayOutputStream lines) {
     try {
       lines.writeTo(output);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    lines.reset();
   }
 }

@@ -1,5 +1,8 @@
 package io.lineal.planner.analyzer;
 
+import io.lineal.core.table.FileFormat;
+import io.lineal.core.settings.SqlSettings.PartitionOverwriteMode;
+import java.util.stream.IntStream;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
@@ -33,11 +36,10 @@ final class ExportAnalyzer {
     this.context = context;
   }
 
-  void addExport(Statement.Export statement) {
+  void addExport(Statement.Export statement, PartitionOverwriteMode overwriteMode) {
     ExportOptions options = new ExportOptions(statement);
     String path = options.takePath();
-    ExportFormat format = options.takeFormat();
-    String existingAction = options.takeChoice("if_exists", "replace", "error", "ignore");
+    String existingAction = options.takeChoice("if_exists", "replace", "error", "ignore", "append");
     Relation query = QueryAnalyzer.analyzeQuery(statement.query(), context);
     List<Field> fields = WriteAnalyzer.getStorableFields(query);
     if (query.getNames().stream().map(name -> name.toLowerCase(Locale.ROOT)).distinct().count()
@@ -46,20 +48,19 @@ final class ExportAnalyzer {
           statement.keyword(),
           "The columns %s need different names; add an alias".formatted(query.getNames()));
     }
+    List<Integer> partitionIndexes = findPartitionIndexes(statement, fields);
+    ExportFormat format =
+        options.takeFormat(
+            options.takeMode(existingAction, overwriteMode),
+            Lists.map(partitionIndexes, query.getNames()::get));
     Relation typed = QueryAnalyzer.castColumns(query, Lists.map(fields, Field::type), context);
     Relation rows =
-        switch (format.format()) {
-          case PARQUET -> typed;
-          default ->
-              RewrittenTable.projectValues(
-                  typed, List.of("line"), List.of(formatJson(typed)), context);
-          case CSV ->
-              RewrittenTable.projectValues(
-                  typed, query.getNames(), formatCsv(typed, options), context);
-        };
+        format.format() == FileFormat.PARQUET && partitionIndexes.isEmpty()
+            ? typed
+            : formatRows(typed, format, partitionIndexes, options);
     options.checkAllTaken();
     Metastore.Exports directories = context.namespace().getNames().getMetastore().getExports();
-    if (existingAction.equals("replace") || !directories.hasFiles(path)) {
+    if (existingAction.matches("replace|append") || !directories.hasFiles(path)) {
       exports.add(
           new Export(
               rows,
@@ -84,11 +85,66 @@ final class ExportAnalyzer {
                 export.position()));
   }
 
-  private Expression formatJson(Relation rows) {
+  private static List<Integer> findPartitionIndexes(Statement.Export statement, List<Field> fields) {
+    List<Integer> indexes = new ArrayList<>();
+    for (String name : statement.partitionNames()) {
+      List<Integer> matches = Lists.findIndexes(fields, field -> field.name().equalsIgnoreCase(name));
+      if (matches.isEmpty() || indexes.contains(matches.getFirst())) {
+        throw SqlErrors.createInvalid(
+            statement.keyword(),
+            "Partition column %s is repeated, or is not one of %s"
+                .formatted(name, Lists.map(fields, Field::name)));
+      }
+      DataType type = fields.get(matches.getFirst()).type();
+      if (!hasText(type)) {
+        throw SqlErrors.createInvalid(
+            statement.keyword(),
+            "Column %s of type %s cannot name a partition directory".formatted(name, type));
+      }
+      indexes.add(matches.getFirst());
+    }
+    if (indexes.size() == fields.size()) {
+      throw SqlErrors.createInvalid(
+          statement.keyword(), "The files need a column that is not a partition column");
+    }
+    return indexes;
+  }
+
+  private static boolean hasText(DataType type) {
+    return type.children().isEmpty() && type.kind() != TypeKind.BINARY;
+  }
+
+  /** Returns the columns of the files, followed by the texts of the partition columns. */
+  private Relation formatRows(
+      Relation rows, ExportFormat format, List<Integer> partitionIndexes, ExportOptions options) {
+    List<Integer> fileIndexes =
+        IntStream.range(0, rows.getColumns().size())
+            .filter(index -> !partitionIndexes.contains(index))
+            .boxed()
+            .toList();
+    List<String> fileNames = Lists.map(fileIndexes, rows.getNames()::get);
+    List<ColumnReference> columns = Lists.map(fileIndexes, rows.getColumns()::get);
+    List<Expression> values =
+        new ArrayList<>(
+            switch (format.format()) {
+              case PARQUET -> columns;
+              case CSV -> formatCsv(fileNames, columns, options);
+              default -> List.of(formatJson(fileNames, columns));
+            });
+    List<String> names =
+        new ArrayList<>(format.format() == FileFormat.JSON_LINES ? List.of("line") : fileNames);
+    for (int index : partitionIndexes) {
+      values.add(context.factory().createCast(rows.getColumns().get(index), DataType.STRING));
+      names.add("_lineal_partition_" + index);
+    }
+    return RewrittenTable.projectValues(rows, names, values, context);
+  }
+
+  private Expression formatJson(List<String> names, List<ColumnReference> columns) {
     List<Expression> arguments = new ArrayList<>();
-    for (int i = 0; i < rows.getColumns().size(); i++) {
-      arguments.add(createString(rows.getNames().get(i)));
-      arguments.add(rows.getColumns().get(i));
+    for (int i = 0; i < columns.size(); i++) {
+      arguments.add(createString(names.get(i)));
+      arguments.add(columns.get(i));
     }
     return context
         .factory()
@@ -97,7 +153,7 @@ final class ExportAnalyzer {
             context.factory().createCall("named_struct", arguments.toArray(Expression[]::new)));
   }
 
-  private List<Expression> formatCsv(Relation rows, ExportOptions options) {
+  private List<Expression> formatCsv(List<String> names, List<ColumnReference> columns, ExportOptions options) {
     Map<TypeKind, String> patterns =
         Map.of(
             TypeKind.DATE, options.takeText("dateFormat", "yyyy-MM-dd"),
@@ -105,13 +161,13 @@ final class ExportAnalyzer {
             TypeKind.TIMESTAMP_NTZ,
                 options.takeText("timestampNTZFormat", "yyyy-MM-dd'T'HH:mm:ss.SSS"));
     List<Expression> texts = new ArrayList<>();
-    for (ColumnReference column : rows.getColumns()) {
+    for (ColumnReference column : columns) {
       TypeKind kind = column.type().kind();
-      if (!column.type().children().isEmpty() || kind == TypeKind.BINARY) {
+      if (!hasText(column.type())) {
         throw new LinealException(
             ErrorCode.SQL_INVALID,
             "CSV cannot hold column %s of type %s; convert it with to_json or base64"
-                .formatted(rows.getNames().get(texts.size()), column.type()));
+                .formatted(names.get(texts.size()), column.type()));
       }
       texts.add(
           patterns.containsKey(kind)

@@ -1,5 +1,6 @@
 package io.lineal.planner.analyzer;
 
+import io.lineal.core.settings.SqlSettings.PartitionOverwriteMode;
 import io.lineal.core.table.ExportFormat;
 import io.lineal.core.table.FileFormat;
 import io.lineal.planner.parser.SqlErrors;
@@ -31,7 +32,21 @@ final class ExportOptions {
     return Objects.requireNonNullElse(option, statement.path());
   }
 
-  ExportFormat takeFormat() {
+  /** Spark applies the dynamic mode only to an overwrite with partition columns. */
+  ExportFormat.Mode takeMode(String existingAction, PartitionOverwriteMode sessionMode) {
+    String defaultMode = sessionMode == PartitionOverwriteMode.DYNAMIC ? "dynamic" : "static";
+    String otherMode = defaultMode.equals("static") ? "dynamic" : "static";
+    boolean isDynamic =
+        takeChoice("partitionOverwriteMode", defaultMode, otherMode).equals("dynamic");
+    if (existingAction.equals("append")) {
+      return ExportFormat.Mode.APPEND;
+    }
+    return isDynamic && existingAction.equals("replace") && !statement.partitionNames().isEmpty()
+        ? ExportFormat.Mode.REPLACE_PARTITIONS
+        : ExportFormat.Mode.REPLACE;
+  }
+
+  ExportFormat takeFormat(ExportFormat.Mode mode, List<String> partitionNames) {
     FileFormat format =
         switch (statement.format().toLowerCase(Locale.ROOT)) {
           case "parquet" -> FileFormat.PARQUET;
@@ -52,7 +67,7 @@ final class ExportOptions {
         format,
         codec.equals("none") ? "uncompressed" : codec,
         format == FileFormat.CSV ? takeCsv() : null,
-        takeBoolean("atomic", true));
+        takeBoolean("atomic", true), mode, partitionNames);
   }
 
   /** Returns the value in lower case. The first choice is the default. */

@@ -69,6 +69,10 @@ final class WriteAnalyzer {
     this.overwriteMode = overwriteMode;
   }
 
+  PartitionOverwriteMode getOverwriteMode() {
+    return overwriteMode;
+  }
+
   void setOverwriteMode(PartitionOverwriteMode mode) {
     overwriteMode = mode;
   }

@@ -142,6 +142,7 @@ public sealed interface Statement {
       @Nullable String path,
       String format,
       Map<String, String> options,
+      List<String> partitionNames,
       SqlNode query)
       implements Statement {}
 

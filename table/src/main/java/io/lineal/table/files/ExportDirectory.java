@@ -23,6 +23,15 @@ public record ExportDirectory(Store store, String uri) {
         + Uris.getFileName(uri).replace("%", "%25").replace("=", "%3D");
   }
 
+  /** Has an object that is named after the sequence number of the last published snapshot. */
+  public String getMarkersUri() {
+    return getStagingUri() + "/_published";
+  }
+
+  public boolean isPublished(long sequenceNumber) {
+    return store.findObject(getMarkersUri() + "/" + sequenceNumber) != null;
+  }
+
   /**
    * Refuses a path that holds more than an export, such as a table, a warehouse or a home
    * directory.

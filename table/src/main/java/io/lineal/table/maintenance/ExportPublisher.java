@@ -1,5 +1,6 @@
 package io.lineal.table.maintenance;
 
+import java.util.function.Predicate;
 import com.google.common.util.concurrent.Striped;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -53,7 +54,6 @@ public final class ExportPublisher {
 
   private final String successUri;
 
-  /** Has an object that is named after the sequence number of the last published snapshot. */
   private final String markersUri;
 
   /** A deletion that a pause has delayed can hit the object of another publisher. */
@@ -67,7 +67,7 @@ public final class ExportPublisher {
     this.attemptsUri = target.location() + "/_attempts";
     this.writesUri = target.location() + "/_writes";
     this.successUri = destination.uri() + "/" + ExportDirectory.SUCCESS_NAME;
-    this.markersUri = target.location() + "/_published";
+    this.markersUri = destination.getMarkersUri();
   }
 
   /** Keeps one job from deleting _SUCCESS for a moment after a later one has ended. */
@@ -93,7 +93,7 @@ public final class ExportPublisher {
             return;
           }
           restoreSuccess(table);
-        } else if (tryPublish(table, listStagedUris(table))) {
+        } else if (tryPublish(table)) {
           store.putObject(markersUri + "/" + getNumber(table), List.of());
         }
       } catch (RuntimeException e) {
@@ -109,7 +109,9 @@ public final class ExportPublisher {
 
   private void deleteStagedFiles(TableMetadata table) {
     try {
-      store.deleteObjects(listStagedUris(table));
+      store.deleteObjects(
+          new ExportedFiles(store, table)
+              .listFiles().stream().map(ExportedFiles.File::stagedUri).filter(Objects::nonNull).toList());
     } catch (ObjectChangedException _) {
       // The publisher of a later export has expired the snapshot.
     }
@@ -119,13 +121,15 @@ public final class ExportPublisher {
   }
 
   /** Returns false if another publisher has finished, or a later export was committed. */
-  private boolean tryPublish(TableMetadata table, List<String> stagedUris) {
-    ExportFormat format = Objects.requireNonNull(ExportFormat.findFormat(table.properties()));
+  private boolean tryPublish(TableMetadata table) {
+    ExportedFiles export = new ExportedFiles(store, table);
+    List<ExportedFiles.File> files = export.listFiles();
+    ExportFormat format = export.getFormat();
     destination.checkReplaceable();
     var _ = maintenance.expireSnapshots(Instant.ofEpochMilli(Long.MAX_VALUE), 1);
     revokeWrites(number -> number < getNumber(table));
-    if (destination.isAtomicallyReplaceable()) {
-      return tryExchange(table, format, stagedUris);
+    if (format.mode() == ExportFormat.Mode.REPLACE && destination.isAtomicallyReplaceable()) {
+      return tryExchange(table, export, files);
     }
     if (format.isAtomic()) {
       throw new LinealException(
@@ -133,25 +137,27 @@ public final class ExportPublisher {
           "%s was created during the job, and its file system cannot replace it atomically"
               .formatted(destination.uri()));
     }
-    return tryReplaceFiles(table, format, stagedUris);
+    // A delayed exchange of an earlier export would discard the files of this one.
+    listEntries(attemptsUri, number -> number < getNumber(table)).forEach(this::discardAttempt);
+    return tryReplaceFiles(table, export, files);
   }
 
-  private boolean tryExchange(TableMetadata table, ExportFormat format, List<String> stagedUris) {
+  private boolean tryExchange(
+      TableMetadata table, ExportedFiles export, List<ExportedFiles.File> files) {
     String attemptUri = createEntryUri(attemptsUri, table);
     try {
-      if (stagedUris.isEmpty()) {
-        store.putObject(
-            formatFileUri(table, format, attemptUri, 0),
-            List.of(ByteBuffer.wrap(encodeEmptyFile(table, format))));
-      }
       var _ =
           ParallelTasks.mapAll(
-              IntStream.range(0, stagedUris.size()).boxed().toList(),
+              files,
               FencedWrites.CONCURRENT_REQUEST_COUNT,
-              index -> {
-                store.copyObject(
-                    stagedUris.get(index), formatFileUri(table, format, attemptUri, index));
-                return index;
+              file -> {
+                String uri = attemptUri + "/" + file.relativePath();
+                if (file.stagedUri() == null) {
+                  store.putObject(uri, List.of(ByteBuffer.wrap(export.encodeEmptyFile())));
+                } else {
+                  store.copyObject(file.stagedUri(), uri);
+                }
+                return file;
               });
       store.putObject(attemptUri + "/" + ExportDirectory.SUCCESS_NAME, List.of());
       listEntries(attemptsUri, number -> number < getNumber(table)).forEach(this::discardAttempt);
@@ -179,21 +185,24 @@ public final class ExportPublisher {
    * precedes the check of the table, so it has none of a later export.
    */
   private boolean tryReplaceFiles(
-      TableMetadata table, ExportFormat format, List<String> stagedUris) {
+      TableMetadata table, ExportedFiles export, List<ExportedFiles.File> files) {
+    String prefix = destination.uri() + "/";
+    Predicate<String> isReplaced = export.matchReplacedPaths(files);
     List<String> otherUris =
         store.listObjects(destination.uri()).stream()
             .map(Store.ObjectInfo::uri)
-            .filter(uri -> !isOwnFile(table, uri) && !uri.equals(successUri))
+            .filter(uri -> !uri.equals(successUri) && isReplaced.test(uri.substring(prefix.length())))
             .toList();
-    IntFunction<String> formatUri = index -> formatFileUri(table, format, destination.uri(), index);
     List<Supplier<PendingWrite>> fileWrites =
-        stagedUris.isEmpty()
-            ? List.of(() -> store.prepareWrite(formatUri.apply(0), encodeEmptyFile(table, format)))
-            : IntStream.range(0, stagedUris.size())
-                .<Supplier<PendingWrite>>mapToObj(
-                    index -> () -> store.prepareCopy(stagedUris.get(index), formatUri.apply(index)))
-                .toList();
-    try (FencedWrites writes = new FencedWrites(store, createEntryUri(writesUri, table))) {
+        files.stream()
+            .<Supplier<PendingWrite>>map(
+                file ->
+                    () ->
+                        file.stagedUri() == null
+                            ? store.prepareWrite(prefix + file.relativePath(), export.encodeEmptyFile())
+                            : store.prepareCopy(file.stagedUri(), prefix + file.relativePath()))
+            .toList();
+    try (FencedWrites writes = openWrites(table)) {
       writes.prepareWrites(fileWrites, successUri);
       if (!isPending(table)) {
         return false;
@@ -201,7 +210,9 @@ public final class ExportPublisher {
       hasDeletedSuccess = true;
       store.deleteObjects(List.of(successUri));
       store.deleteObjects(otherUris);
-      store.deleteEmptyDirectories(destination.uri());
+      if (!otherUris.isEmpty() || export.getFormat().mode() == ExportFormat.Mode.REPLACE) {
+        store.deleteEmptyDirectories(destination.uri());
+      }
       writes.completeWrites();
       hasDeletedSuccess = false;
       return true;
@@ -209,7 +220,7 @@ public final class ExportPublisher {
   }
 
   private void restoreSuccess(TableMetadata table) {
-    try (FencedWrites writes = new FencedWrites(store, createEntryUri(writesUri, table))) {
+    try (FencedWrites writes = openWrites(table)) {
       writes.prepareWrites(List.of(), successUri);
       if (isCurrent(table)) {
         writes.completeWrites();
@@ -224,32 +235,12 @@ public final class ExportPublisher {
         .forEach(uri -> FencedWrites.revokeRecord(store, uri, destination.uri()));
   }
 
-  /** As in Spark, an export without rows has a file with its schema or header. */
-  private byte[] encodeEmptyFile(TableMetadata table, ExportFormat format) {
-    List<ByteBuffer> buffers =
-        ExportFiles.encodeEmptyFile(
-            IcebergSchemas.convertSchema(destination.uri(), table.schema()), format);
-    ByteBuffer content =
-        ByteBuffer.allocate(buffers.stream().mapToInt(ByteBuffer::remaining).sum());
-    buffers.forEach(content::put);
-    return content.array();
-  }
-
-  private static String formatFileUri(
-      TableMetadata table, ExportFormat format, String directoryUri, int index) {
-    return "%s/part-%05d%s%s"
-        .formatted(directoryUri, index, getNameSuffix(table), format.getExtension());
+  private FencedWrites openWrites(TableMetadata table) {
+    return new FencedWrites(store, createEntryUri(writesUri, table), destination.uri());
   }
 
   private static String createEntryUri(String directoryUri, TableMetadata table) {
     return "%s/%d-%s".formatted(directoryUri, getNumber(table), UUID.randomUUID());
-  }
-
-  private List<String> listStagedUris(TableMetadata table) {
-    Manifests manifests = new Manifests(store, table);
-    return manifests.mapDataFiles(
-        manifests.listLiveManifests(table.currentSnapshot(), ManifestContent.DATA),
-        file -> Uris.normalizeUri(file.location()));
   }
 
   /** Lists the entries whose names start with a sequence number that {@code filter} accepts. */
@@ -270,7 +261,7 @@ public final class ExportPublisher {
   }
 
   private boolean isPublished(TableMetadata table) {
-    return store.findObject(markersUri + "/" + getNumber(table)) != null;
+    return destination.isPublished(getNumber(table));
   }
 
   private boolean isCurrent(TableMetadata table) {
@@ -285,14 +276,6 @@ public final class ExportPublisher {
           "The staged files in %s were deleted".formatted(catalog.getAddress()));
     }
     return table;
-  }
-
-  private static boolean isOwnFile(TableMetadata table, String uri) {
-    return Uris.getFileName(uri).contains(getNameSuffix(table) + ".");
-  }
-
-  private static String getNameSuffix(TableMetadata table) {
-    return "-" + HexFormat.of().toHexDigits(table.currentSnapshot().snapshotId());
   }
 
   private static long getNumber(TableMetadata table) {

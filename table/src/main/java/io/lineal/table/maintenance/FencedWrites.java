@@ -23,22 +23,24 @@ final class FencedWrites implements AutoCloseable {
 
   private final Store store;
   private final String recordUri;
+  private final String directoryUri;
   private final Queue<PendingWrite> writes = new ConcurrentLinkedQueue<>();
   private boolean isComplete;
 
-  FencedWrites(Store store, String recordUri) {
+  FencedWrites(Store store, String recordUri, String directoryUri) {
     this.store = store;
+    this.directoryUri = directoryUri;
     this.recordUri = recordUri;
   }
 
-  /** Revokes the writes of another attempt, whose record has a line "NAME ID" for each. */
+  /** Revokes the writes of another attempt, whose record has a line "PATH<tab>ID" for each. */
   static void revokeRecord(Store store, String recordUri, String directoryUri) {
     byte[] content = store.readObject(recordUri);
     if (content != null) {
       runConcurrently(
           new String(content, StandardCharsets.UTF_8)
               .lines()
-              .map(line -> line.split(" ", 2))
+              .map(line -> line.split("\t", 2))
               .map(fields -> new PendingWrite(directoryUri + "/" + fields[0], fields[1]))
               .toList(),
           store::revokeWrite);
@@ -52,7 +54,7 @@ final class FencedWrites implements AutoCloseable {
     writes.add(store.prepareWrite(successUri, new byte[0]));
     String content =
         writes.stream()
-            .map(write -> Uris.getFileName(write.uri()) + " " + write.id() + "\n")
+            .map(write -> write.uri().substring(directoryUri.length() + 1) + "\t" + write.id() + "\n")
             .collect(Collectors.joining());
     store.putObject(recordUri, List.of(ByteBuffer.wrap(content.getBytes(StandardCharsets.UTF_8))));
   }

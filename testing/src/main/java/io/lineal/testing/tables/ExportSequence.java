@@ -1,5 +1,7 @@
 package io.lineal.testing.tables;
 
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
 import static io.lineal.testing.tables.TablePair.checkEqual;
 
 import io.lineal.core.error.ErrorCode;
@@ -100,16 +102,41 @@ final class ExportSequence implements Sequence {
       checkEqual("the files", readFiles("expected", format), readFiles("actual", format));
       counts.merge("exports as " + format.split(" ", 2)[0], 1, Integer::sum);
     }
+    for (int i = 0; i < stepCount; i += 4) {
+      comparePartitionedExport(choose(table.schema().columns()), i);
+    }
+  }
+
+  /** Spark's SQL has no partitioned export, but a table of plain files has the same writer. */
+  private void comparePartitionedExport(Types.NestedField column, int step) {
+    if (column.type().isNestedType() || column.type().typeId() == Type.TypeID.BINARY) {
+      return;
+    }
+    String format = choose(FORMATS);
+    String clause = "USING %s PARTITIONED BY (`p:1`, q)".formatted(format);
+    String query =
+        "SELECT CAST(%s AS STRING) q, CAST(%s AS STRING) a, `%s` AS `p:1`, 1 b FROM %s"
+            .formatted(choose(TEXTS).replace("ü", "%/=u"), choose(TEXTS), column.name(), tableName);
+    log.add(clause + " " + query);
+    String name = tableName.replace('.', '_') + "_" + step;
+    spark.readRows(
+        "CREATE TABLE spark_catalog.default.%s %s LOCATION '%s' AS %s"
+            .formatted(name, clause, directory.resolve(name), query));
+    lineal.runJob(
+        "INSERT OVERWRITE DIRECTORY '%s' %s %s"
+            .formatted(directory.resolve("actual"), clause, query));
+    checkEqual("the partitions", readFiles(name, format), readFiles("actual", format));
+    counts.merge("partitioned exports", 1, Integer::sum);
   }
 
   private List<?> readFiles(String name, String format) {
     boolean isParquet = format.equals("parquet");
     spark.readRows(
-        "CREATE OR REPLACE TEMPORARY VIEW files USING %s OPTIONS (path '%s')"
+        "CREATE OR REPLACE TEMPORARY VIEW files USING %s OPTIONS (path '%s', recursiveFileLookup true)"
             .formatted(isParquet ? format : "text", directory.resolve(name)));
     // Each file has the header.
     return spark.readRows(
-        "SELECT %s CAST(struct(*) AS STRING) FROM files"
+        "SELECT %s regexp_extract(input_file_name(), '/([^/]*=.*)/part-'), CAST(struct(*) AS STRING) FROM files"
             .formatted(format.contains("header") ? "DISTINCT" : ""));
   }
 

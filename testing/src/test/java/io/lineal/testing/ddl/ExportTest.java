@@ -110,6 +110,73 @@ class ExportTest extends CatalogFixture {
         .containsExactly("0");
   }
 
+  /** Each export changes the staging table's partitioning. */
+  @ParameterizedTest
+  @ValueSource(strings = {"parquet", "json OPTIONS (compression 'gzip')", "csv OPTIONS (header true)"})
+  void partitionColumnsNameTheDirectories(String format) throws IOException {
+    String query = "SELECT * FROM VALUES ('a b/c%', 1, 7), ('', 2, 7), (NULL, 3, 8), (NULL, 4, 8) t(k, v, Day)";
+    runExport(format + " PARTITIONED BY (v)", query);
+    runExport(format, query);
+
+    runExport(format + " PARTITIONED BY (day, k)", query);
+
+    assertThat(listNames(destination)).containsExactly("Day=7", "Day=8", "_SUCCESS");
+    assertThat(listNames(destination.resolve("Day=7")))
+        .containsExactly("k=__HIVE_DEFAULT_PARTITION__", "k=a b%2Fc%25");
+    assertThat(readFiles("")).containsExactly("1|7|a b/c%", "2|7|null", "3|8|null", "4|8|null");
+    assertThat(readFiles("?partitions=ignore")).containsExactly("1", "2", "3", "4");
+    runExport(format + " PARTITIONED BY (k)", query + " WHERE false");
+    assertThat(listNames(destination)).containsExactly("_SUCCESS");
+  }
+
+  /** The open gzip files exceed a batch's memory. */
+  @Test
+  void manyPartitionsKeepEveryRow() {
+    runExport(
+        "csv OPTIONS (compression 'gzip', header true) PARTITIONED BY (p)",
+        "SELECT /*+ COALESCE(1) */ id, id % 700 p FROM range(20000)");
+
+    assertThat(
+            warehouse.readRows(
+                "SELECT count(*), count(DISTINCT id), count_if(id % 700 = p) FROM files",
+                Map.of("files", destination.toString())))
+        .containsExactly("20000|20000|20000");
+  }
+
+  @Test
+  void appendAndDynamicOverwriteKeepTheOtherFiles() throws IOException {
+    String append = "parquet OPTIONS (if_exists 'append', atomic false) PARTITIONED BY (p)";
+    runExport(append, "SELECT * FROM VALUES (1, 1), (2, 10) t(v, p)");
+    runExport(append, "SELECT 3 v, 1 p");
+    assertThat(readFiles("")).containsExactly("1|1", "2|10", "3|1");
+
+    runJob(
+        "SET spark.sql.sources.partitionOverwriteMode = dynamic; INSERT OVERWRITE DIRECTORY '%s' USING parquet OPTIONS (atomic false) PARTITIONED BY (p) SELECT 4 v, 1 p"
+            .formatted(destination));
+    assertThat(readFiles("")).containsExactly("2|10", "4|1");
+    assertThat(listNames(destination)).containsExactly("_SUCCESS", "p=1", "p=10");
+
+    runExport("parquet PARTITIONED BY (p)", "SELECT 5 v, 2 p");
+    assertThat(readFiles("")).containsExactly("5|2");
+  }
+
+  /** Only the last commit is published, which would lose the rows of the one before an append. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appendFollowsOnlyAPublishedExport(boolean exists) throws IOException {
+    String append = "INSERT OVERWRITE DIRECTORY '%s' USING csv OPTIONS (if_exists 'append', atomic false) SELECT 3 a".formatted(destination);
+    if (exists) {
+      runExport("csv", "SELECT 1 a");
+    }
+
+    assertThatThrownBy(() -> runAroundAction(append, () -> runExport("csv", "SELECT 2 a")))
+        .hasMessageContaining("another writer");
+    Deletions.deleteTree(destination.resolveSibling("_lineal-export-out/_published"));
+    assertFailure(append, ErrorCode.COMMIT_CONFLICT, "is not completely published");
+
+    assertThat(readLines()).containsExactly("2");
+  }
+
   @Test
   void failedJobLeavesTheDirectoryUnchanged() throws IOException {
     runExport("csv", "SELECT 1 a");
@@ -141,6 +208,12 @@ class ExportTest extends CatalogFixture {
     '$D' USING csv SELECT array(1) a ==> SQL_INVALID ==> CSV cannot hold column a
     '$D' USING csv OPTIONS (if_exists 'error') SELECT 1 a ==> SQL_INVALID ==> is not empty
     '$D' USING csv OPTIONS (heder true) SELECT 1 a ==> SQL_UNSUPPORTED ==> heder
+    '$D' USING csv OPTIONS (if_exists 'append') SELECT 1 a ==> SQL_UNSUPPORTED ==> atomic 'false'
+    '$D' USING csv OPTIONS (partitionOverwriteMode 'dynamic') PARTITIONED BY (a) SELECT 1 a, 2 b ==> SQL_UNSUPPORTED ==> atomic 'false'
+    '$D' USING csv PARTITIONED BY (a) SELECT 1 a ==> SQL_INVALID ==> not a partition column
+    '$D' USING csv PARTITIONED BY (c) SELECT 1 a, 2 b ==> SQL_INVALID ==> is not one of [a, b]
+    '$D' USING csv PARTITIONED BY (a, A) SELECT 1 a, 2 b, 3 c ==> SQL_INVALID ==> is repeated
+    '$D' USING json PARTITIONED BY (a) SELECT array(1) a, 2 b ==> SQL_INVALID ==> cannot name
     '$D' USING orc SELECT 1 a ==> SQL_UNSUPPORTED ==> parquet, csv or json
     '$D' USING csv SELECT 1 a; INSERT OVERWRITE DIRECTORY '$D/x=1' USING csv SELECT 1 a ==> SQL_UNSUPPORTED ==> also reads or writes
     """
@@ -166,6 +239,10 @@ class ExportTest extends CatalogFixture {
 
   private void runExport(String format, String query) {
     runJob("INSERT OVERWRITE DIRECTORY '%s' USING %s %s".formatted(destination, format, query));
+  }
+
+  private List<String> readFiles(String options) {
+    return warehouse.readRows("TABLE files", Map.of("files", destination + options));
   }
 
   private List<String> readLines() throws IOException {
