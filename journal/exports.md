@@ -40,3 +40,16 @@ Reading the code also showed that the hard link failed for a destination that is
 
 `bin/table-differential --exports` compared 132 exports of random columns with Spark 4.1.4: the lines of 71 as CSV and 34 as JSON, and the rows of 27 as Parquet. None differed.
 Its first run found that `escape`, a keyword, was refused as an option's name.
+
+## Partitions and appends
+
+The staging table is partitioned by the values as strings, so the planner's shuffle and the writers' grouping are those of a table. The writers omit those columns, and the publisher derives each directory from the manifest.
+Iceberg refuses a new column with the name of an earlier partition field, so the staged columns have generated names.
+
+| Question | Chosen | Rejected, by reasoning only |
+| --- | --- | --- |
+| How an append is published | File by file, only with `atomic 'false'` | An exchange with hard links to the old files, which loses a file that another program adds meanwhile |
+| Only the last commit is published, so an append could lose the export before it | It needs a published base at submit, and conflicts with any commit since | Publishing each snapshot in turn, which needs a format per snapshot, and an expiry that knows of them |
+| `partitionOverwriteMode=dynamic` | Supported like an append | Ignoring the session's setting, which deletes partitions that Spark keeps |
+
+A paused publisher of an overwrite could exchange the directory after a later append, so that append first discards earlier attempts.

@@ -58,8 +58,19 @@ A cycle of three such jobs still ends by the abort.
 ## Latency
 
 A one-row `INSERT` behind `s3_proxy.py` takes 1.57 s, against 3.39 s in 0.3.0 (medians of 12 jobs, one pair of runs on a loaded machine).
-The target of a third is missed. Independent requests now overlap, and 20 sequential round trips remain: 6 for the submit, 2 for the worker, 2 for the log and 10 for the transaction.
-The next candidates are the key lookup beside planning, one check of put-if-absent per server instead of per commit, and the version hint beside the outcome.
+Independent requests overlapped, but a trace with a fixed latency (`small_insert.py --trace`) still showed 21 serial round trips. These were then overlapped, and none was dropped:
+
+| Round trips saved | Change | Why it is safe |
+| --- | --- | --- |
+| 2 | The version that the process saw last is read, and its successor probed, beside the listing: at submit and at commit | It is used only if the listing ends there |
+| 1 | That load starts beside the listing of the warehouse | The analyzer still resolves the name from the listing |
+| 2 | The test of put-if-absent, the second check of the files and the check of the base run together | All three still precede the commit. Above 1,000 files the base is checked last, so that this check stays recent |
+| 1 | The version hint is written beside the outcome | Both precede the job's success, and cleanup repairs the hint |
+
+The median went from 1.74 s (9 jobs) to 1.38 s (15 jobs), in consecutive runs on 3 cores of a machine with a load of 45 to 50 on 32.
+The 15 that remain are the key lookup, the table, its manifest list, the submit's log entry, the data file, its manifest, the commit's log entry, the record, the reads, the decision, the checks,
+the version, the listing that confirms it, the outcome and the last log entry. At 65 ms each, and about 80 ms for the slowest of several, they take about 1.1 s without any CPU time.
+The target of 1.13 s would need the key lookup beside planning, and a batch's manifest beside its last data file. Neither was built.
 
 ## Wrong guesses
 

@@ -58,7 +58,7 @@ final class CachedRelations {
   /** Records the target of CACHE, UNCACHE or REFRESH. */
   void addName(SqlIdentifier givenName, Namespace namespace) {
     NameResolver resolver = namespace.getNames();
-    View view = namespace.findTemporaryView(givenName);
+    View view = namespace.getViews().findTemporaryView(givenName);
     String name = Namespace.getKey(view != null ? givenName : resolver.resolveName(givenName));
     names.add(
         new CacheUsage.Name(

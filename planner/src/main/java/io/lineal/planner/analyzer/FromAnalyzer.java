@@ -106,7 +106,7 @@ final class FromAnalyzer {
       return readTable(table.name(), context);
     }
     if (context.commonTables().containsKey(Namespace.getKey(table.name()))
-        || context.namespace().isView(table.name())) {
+        || context.namespace().getViews().isView(table.name())) {
       throw SqlErrors.createInvalid(table.name(), "AS OF needs a table, not a CTE or view");
     }
     return context

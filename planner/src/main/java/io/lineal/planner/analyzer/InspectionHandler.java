@@ -170,13 +170,13 @@ record InspectionHandler(QueryContext context, NameResolver names) {
     ResultRows result = new ResultRows("namespace", "viewName", "isTemporary");
     filterNames(names.getMetastore().getViews().listViews(levels), show.pattern())
         .forEach(name -> result.addRow(SqlText.formatName(levels), name, false));
-    filterNames(context.namespace().describeViews().keySet(), show.pattern())
+    filterNames(context.namespace().getViews().describeViews().keySet(), show.pattern())
         .forEach(name -> result.addRow("", name, true));
     return result;
   }
 
   private RelationFormatter findRelation(SqlIdentifier givenName) {
-    if (context.namespace().isView(givenName)) {
+    if (context.namespace().getViews().isView(givenName)) {
       return describeColumns(givenName.names, context.namespace().readRelation(givenName, context));
     }
     SqlIdentifier name = names.resolveName(givenName);

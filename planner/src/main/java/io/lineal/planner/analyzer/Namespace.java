@@ -34,25 +34,17 @@ import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The views and tables of a script. A statement sees what earlier statements wrote. A parameter
+ * The tables of a script, and what its names denote. A statement sees what earlier statements wrote. A parameter
  * {@code givenName} is as in the script, and any other table name comes from {@link NameResolver}.
  */
 final class Namespace {
-  /** An analyzed view, valid until one of the names that it reads is redefined or written. */
-  private record ResolvedView(SharedRelation relation, Set<Dependency> dependencies) {}
-
   private final Catalog catalog;
   private final NameResolver names;
   private final CachedRelations caches;
-  private final Map<String, View> views = new HashMap<>();
-  private final Map<String, View> persistentViews = new HashMap<>();
-  private final Map<View, ResolvedView> resolvedViews = new HashMap<>();
-  private final SequencedMap<View, Set<Dependency>> dependenciesOfOpenViews = new LinkedHashMap<>();
+  private final ScriptViews views;
   private final Set<String> writtenKeys = new HashSet<>();
   private final Map<String, SharedRelation> writtenTables = new HashMap<>();
   private final PinnedTables pinnedTables;
-
-  private final Set<String> readKeys = new HashSet<>();
 
   private final ColumnNameTracker columnNames = new ColumnNameTracker();
 
@@ -66,7 +58,6 @@ final class Namespace {
   private final GeneratedSeeds seeds = new GeneratedSeeds();
   private final JsonHashCheck jsonHashCheck = new JsonHashCheck();
 
-  private final Consumer<String> readListener;
   private final PythonState python;
 
   /** {@code readListener} gets the key of each table and view that a statement reads. */
@@ -74,10 +65,9 @@ final class Namespace {
     this.catalog = catalog;
     this.pinnedTables = new PinnedTables(catalog);
     this.names = new NameResolver(catalog.findMetastore(), session.currentNamespace());
-    this.readListener = readListener;
     this.python = session.python();
     this.caches = new CachedRelations(session.caches());
-    session.temporaryViews().forEach((key, view) -> views.put(key, View.restoreView(key, view)));
+    this.views = new ScriptViews(names, session, readListener, this::checkRead);
   }
 
   PythonState getPython() {
@@ -88,20 +78,12 @@ final class Namespace {
     return caches;
   }
 
-  @Nullable View findTemporaryView(SqlIdentifier givenName) {
-    return views.get(getKey(givenName));
+  ScriptViews getViews() {
+    return views;
   }
 
   NameResolver getNames() {
     return names;
-  }
-
-  /** Returns the temporary views in the order of their keys. */
-  Map<String, SessionState.TemporaryView> describeViews() {
-    Map<String, SessionState.TemporaryView> described = new TreeMap<>();
-    views.forEach(
-        (key, view) -> described.put(key, view.describeTemporaryView(names.getDefaultNamespace())));
-    return described;
   }
 
   List<Catalog.Table> getPinnedTables() {
@@ -145,75 +127,10 @@ final class Namespace {
     return String.join(".", name.names).toLowerCase(Locale.ROOT);
   }
 
-  void defineView(Statement.CreateView statement, QueryContext context) {
-    String key = getKey(statement.name());
-    View view = new View(statement, names.findUsedNamespace());
-    View replaced = views.put(key, view);
-    if (replaced == null) {
-      view.tableKeys.add(key);
-    } else if (!statement.replace()) {
-      throw SqlErrors.createInvalid(
-          statement.name(), "View '" + key + "' exists; use CREATE OR REPLACE");
-    } else {
-      views.values().forEach(reader -> reader.keepReplacedView(key, replaced));
-      view.offerReplacedView(key, replaced);
-    }
-    invalidateViews(new Dependency(key, true));
-    resolveView(view, context);
-    view.replacedViews.keySet().retainAll(view.viewKeys);
-    // Only a statement that uses the view reads its tables.
-    readKeys.clear();
-  }
-
-  /** Returns the tables that queries have named since the previous call, also through views. */
-  Set<String> takeReadKeys() {
-    Set<String> keys = Set.copyOf(readKeys);
-    readKeys.clear();
-    return keys;
-  }
-
-  void dropView(SqlIdentifier name) {
-    View dropped = views.remove(getKey(name));
-    if (dropped != null) {
-      views.values().forEach(reader -> reader.keepReplacedView(getKey(name), dropped));
-    }
-    invalidateViews(new Dependency(getKey(name), true));
-  }
-
-  /** Analyzes the query of a view for the catalog, which would outlast any temporary view. */
-  ViewDefinition analyzePersistentView(Statement.CreateView statement, QueryContext context) {
-    View view = new View(statement, names.findUsedNamespace());
-    Set<Dependency> dependencies = new HashSet<>();
-    dependenciesOfOpenViews.put(view, dependencies);
-    view.analyzeQuery(context);
-    dependenciesOfOpenViews.remove(view);
-    for (Dependency dependency : dependencies) {
-      if (dependency.isView()) {
-        throw SqlErrors.createInvalid(
-            statement.name(),
-            "A view of the catalog cannot read the temporary view '%s'"
-                .formatted(dependency.key()));
-      }
-      if (dependency.getLowerCaseKey().equals(getKey(names.resolveName(statement.name())))) {
-        throw SqlErrors.createInvalid(
-            statement.name(), "View '%s' refers to itself".formatted(statement.name()));
-      }
-    }
-    readKeys.clear();
-    return view.createDefinition(names.getDefaultNamespace());
-  }
-
   /** Makes later statements ask the catalog again, in which DDL has changed the table or view. */
   void reloadDefinition(SqlIdentifier name) {
     pinnedTables.unpinTable(getKey(name));
-    persistentViews.remove(getKey(name));
-    resolvedViews
-        .values()
-        .removeIf(
-            view ->
-                view.dependencies().stream()
-                    .anyMatch(
-                        item -> !item.isView() && Dependency.isOfTable(item.key(), getKey(name))));
+    views.forgetDefinition(name);
   }
 
   /** Forgets the rows that the script has written to a dropped table. */
@@ -225,7 +142,7 @@ final class Namespace {
 
   /** Returns the key of the temporary view or table that a statement of the script would read. */
   String checkRelationExists(SqlIdentifier givenName, ColumnRegistry registry) {
-    if (isView(givenName)) {
+    if (views.isView(givenName)) {
       return getKey(givenName);
     }
     SqlIdentifier name = names.resolveName(givenName);
@@ -253,28 +170,13 @@ final class Namespace {
     }
   }
 
-  /** Returns whether the name denotes a temporary view where it is used. */
-  boolean isView(SqlIdentifier givenName) {
-    View reader = findOpenView();
-    String key = getKey(givenName);
-    return views.containsKey(key)
-        && (reader == null || !(reader.isPersistent || reader.tableKeys.contains(key)));
-  }
-
   /** Returns the job's name for a table that a statement changes. */
   SqlIdentifier resolveTarget(SqlIdentifier givenName) {
-    if (isView(givenName)) {
+    if (views.isView(givenName)) {
       throw SqlErrors.createInvalid(
           givenName, "'" + getKey(givenName) + "' is a view, not a table");
     }
     return names.resolveName(givenName);
-  }
-
-  /** Returns the innermost view whose query is being analyzed. */
-  private @Nullable View findOpenView() {
-    return dependenciesOfOpenViews.isEmpty()
-        ? null
-        : dependenciesOfOpenViews.sequencedKeySet().getLast();
   }
 
   /** If {@code content} is null, the catalog refuses later reads. */
@@ -286,38 +188,8 @@ final class Namespace {
     } else {
       writtenTables.put(getKey(name), new SharedRelation(getKey(name), content));
     }
-    invalidateViews(new Dependency(getKey(name), false));
+    views.invalidateViews(new Dependency(getKey(name), false));
     pinnedTables.forgetCheckedReads();
-  }
-
-  void invalidateViews(Dependency changed) {
-    resolvedViews
-        .values()
-        .removeIf(
-            view ->
-                changed.isView()
-                    ? view.dependencies().contains(changed)
-                    : view.dependencies().stream()
-                        .filter(item -> !item.isView())
-                        .anyMatch(
-                            item ->
-                                changed.equals(
-                                    new Dependency(
-                                        item.getLowerCaseKey(), false, item.version()))));
-  }
-
-  void addDependencies(Set<Dependency> added) {
-    dependenciesOfOpenViews.values().forEach(dependencies -> dependencies.addAll(added));
-    added.stream()
-        .filter(item -> !item.isView())
-        .forEach(item -> readKeys.add(item.getLowerCaseKey()));
-    if (dependenciesOfOpenViews.isEmpty()) {
-      added.stream()
-          .filter(item -> item.version() == null)
-          .map(Dependency::getLowerCaseKey)
-          .sorted()
-          .forEach(readListener);
-    }
   }
 
   /** A table that was pinned earlier may since have been written under another name. */
@@ -334,17 +206,17 @@ final class Namespace {
     if (location != null) {
       return readLocation(location, givenName, context.registry());
     }
-    View reader = findOpenView();
+    View reader = views.findOpenView();
     View replaced = reader == null ? null : reader.replacedViews.get(getKey(givenName));
-    if (replaced != null || isView(givenName)) {
+    if (replaced != null || views.isView(givenName)) {
       if (reader != null) {
         reader.viewKeys.add(getKey(givenName));
       }
       return replaced != null
-          ? readView(replaced, context)
+          ? views.readView(replaced, context)
           : caches.substituteRows(
               CacheUsage.VIEW_PREFIX + getKey(givenName),
-              readView(Objects.requireNonNull(findTemporaryView(givenName)), context),
+              views.readView(Objects.requireNonNull(views.findTemporaryView(givenName)), context),
               givenName,
               context);
     }
@@ -353,7 +225,7 @@ final class Namespace {
     }
     SqlIdentifier name = names.applyAuditBranch(names.resolveName(givenName, reader));
     pinnedTables.recordName(name);
-    addDependencies(Set.of(new Dependency(Dependency.getPinKey(name), false)));
+    views.addDependencies(Set.of(new Dependency(Dependency.getPinKey(name), false)));
     return caches.substituteRows(
         caches.formatTableKey(getKey(name)),
         readCatalogRelation(name, context),
@@ -370,16 +242,7 @@ final class Namespace {
     if (definition == null) {
       throw NameResolver.createTableNotFoundError(name);
     }
-    return readView(
-        persistentViews.computeIfAbsent(getKey(name), _ -> new View(name, definition, true)),
-        context);
-  }
-
-  private Relation readView(View view, QueryContext context) {
-    ResolvedView resolved = resolveView(view, context);
-    resolved.dependencies().forEach(this::checkRead);
-    addDependencies(resolved.dependencies());
-    return resolved.relation().createRead(context.registry());
+    return views.readPersistentView(name, definition, context);
   }
 
   /** Returns the table's content at this point of the script, or null if it does not exist. */
@@ -417,34 +280,13 @@ final class Namespace {
   }
 
   Relation readSnapshot(SqlIdentifier givenName, TableVersion version, ColumnRegistry registry) {
-    SqlIdentifier name = names.resolveName(givenName, findOpenView());
-    addDependencies(Set.of(new Dependency(Dependency.getPinKey(name), false, version)));
+    SqlIdentifier name = names.resolveName(givenName, views.findOpenView());
+    views.addDependencies(Set.of(new Dependency(Dependency.getPinKey(name), false, version)));
     Catalog.Table table = pinnedTables.pinTable(name, version);
     if (table == null) {
       throw NameResolver.createTableNotFoundError(name);
     }
     return createScan(name, table, registry);
-  }
-
-  private ResolvedView resolveView(View view, QueryContext context) {
-    String key = getKey(view.name);
-    ResolvedView resolved = resolvedViews.get(view);
-    if (resolved == null) {
-      Set<Dependency> dependencies =
-          new HashSet<>(
-              Set.of(
-                  new Dependency(
-                      view.isPersistent ? Dependency.getPinKey(view.name) : key,
-                      !view.isPersistent)));
-      if (dependenciesOfOpenViews.put(view, dependencies) != null) {
-        throw SqlErrors.createInvalid(view.name, "View '" + key + "' refers to itself");
-      }
-      resolved =
-          new ResolvedView(new SharedRelation(key, view.analyzeQuery(context)), dependencies);
-      dependenciesOfOpenViews.remove(view);
-      resolvedViews.put(view, resolved);
-    }
-    return resolved;
   }
 
   private Relation createScan(SqlIdentifier name, Catalog.Table table, ColumnRegistry registry) {

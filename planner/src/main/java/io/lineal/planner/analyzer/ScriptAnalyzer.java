@@ -119,7 +119,7 @@ public final class ScriptAnalyzer {
       case Statement.ChangeRows change -> writes.addChange(change, commitGroup);
       case Statement.Definition definition ->
           SqlErrors.runAt(definition.name(), () -> analyzeDefinition(definition));
-      case Statement.CreateView view -> namespace.defineView(view, context);
+      case Statement.CreateView view -> namespace.getViews().defineView(view, context);
       case Statement.Cache cache -> {
         namespace.getCaches().addName(cache.name(), namespace);
         caches.addCache(cache, commitGroup);
@@ -172,7 +172,7 @@ public final class ScriptAnalyzer {
     return new SessionState(
         new Settings(new TreeMap<>(settings)),
         names.findUsedNamespace(),
-        context.namespace().describeViews());
+        context.namespace().getViews().describeViews());
   }
 
   public CacheUsage describeCacheUsage() {

@@ -167,8 +167,8 @@ final class TableHandler {
 
   private void dropTable(TableStatement.Drop statement, int commitGroup) {
     Namespace namespace = context.namespace();
-    if (namespace.isView(statement.name())) {
-      namespace.dropView(statement.name());
+    if (namespace.getViews().isView(statement.name())) {
+      namespace.getViews().dropView(statement.name());
       return;
     }
     SqlIdentifier name = names.resolveName(statement.name());

@@ -59,7 +59,7 @@ final class Variables {
       return null;
     }
     QueryContext context = analyzer.context();
-    context.namespace().addDependencies(Set.of(new Dependency(getKey(names.get(index)), true)));
+    context.namespace().getViews().addDependencies(Set.of(new Dependency(getKey(names.get(index)), true)));
     Expression value =
         variable.row() == null
             ? variable.value()
@@ -95,7 +95,7 @@ final class Variables {
     }
     String key = getKey(name.getSimple());
     variablesByKey.put(key, new Variable(value, row));
-    context.namespace().invalidateViews(new Dependency(key, true));
+    context.namespace().getViews().invalidateViews(new Dependency(key, true));
     return row == null ? null : row.createRead(context.registry());
   }
 }

@@ -24,7 +24,7 @@ record ViewHandler(QueryContext context, NameResolver names) {
 
   private void createView(ViewStatement.Create statement) {
     SqlIdentifier name = names.resolveName(statement.name());
-    ViewDefinition query = context.namespace().analyzePersistentView(statement.view(), context);
+    ViewDefinition query = context.namespace().getViews().analyzePersistentView(statement.view(), context);
     if (statement.ifNotExists() && names.findView(name) != null) {
       return;
     }
@@ -72,8 +72,8 @@ record ViewHandler(QueryContext context, NameResolver names) {
   }
 
   private void dropView(ViewStatement.Drop statement) {
-    if (context.namespace().isView(statement.name())) {
-      context.namespace().dropView(statement.name());
+    if (context.namespace().getViews().isView(statement.name())) {
+      context.namespace().getViews().dropView(statement.name());
       return;
     }
     SqlIdentifier name = names.resolveName(statement.name());
@@ -88,7 +88,7 @@ record ViewHandler(QueryContext context, NameResolver names) {
   }
 
   private ViewDefinition getView(SqlIdentifier givenName) {
-    if (context.namespace().isView(givenName)) {
+    if (context.namespace().getViews().isView(givenName)) {
       throw SqlErrors.createUnsupported(givenName, "ALTER VIEW of a temporary view");
     }
     ViewDefinition view = names.findView(names.resolveName(givenName));

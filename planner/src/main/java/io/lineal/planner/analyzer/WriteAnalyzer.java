@@ -83,7 +83,7 @@ final class WriteAnalyzer {
 
   /** Records the reads of the query that was just analyzed. */
   void addQuery(int commitGroup) {
-    dependencies.addStatement(commitGroup, context.namespace().takeReadKeys(), null);
+    dependencies.addStatement(commitGroup, context.namespace().getViews().takeReadKeys(), null);
   }
 
   void addWrite(Statement.Write statement, int commitGroup) {
@@ -114,7 +114,7 @@ final class WriteAnalyzer {
         needsContent(statement) ? context.namespace().findTarget(name, context.registry()) : null;
     if (content != null && statement.ifNotExists() && statement.mode() == WriteMode.CREATE) {
       // The query does not run.
-      context.namespace().takeReadKeys();
+      context.namespace().getViews().takeReadKeys();
       return;
     }
     List<String> queryNames = query.getNames();
@@ -300,7 +300,7 @@ final class WriteAnalyzer {
     }
     dependencies.addStatement(
         commitGroup,
-        context.namespace().takeReadKeys(),
+        context.namespace().getViews().takeReadKeys(),
         removesAllRows && isVisible ? Namespace.getKey(name) : null);
   }
 
