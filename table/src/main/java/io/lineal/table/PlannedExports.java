@@ -1,15 +1,15 @@
 package io.lineal.table;
 
-import io.lineal.core.table.PartitionField;
-import io.lineal.core.type.DataType;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.ExportFormat;
 import io.lineal.core.table.Metastore;
+import io.lineal.core.table.PartitionField;
 import io.lineal.core.table.TableDeclaration;
 import io.lineal.core.table.TableLayout;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUris;
+import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;

@@ -1,12 +1,12 @@
 package io.lineal.table;
 
-import io.lineal.table.iceberg.RecentVersions;
 import io.lineal.core.task.Cancellation;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.table.iceberg.RecentVersions;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Set;

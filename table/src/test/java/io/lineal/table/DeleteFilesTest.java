@@ -9,6 +9,7 @@ import io.lineal.core.Serialization;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.table.Catalog;
 import io.lineal.core.table.CompactionRequest;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.InputFile;
@@ -35,7 +36,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.MetadataColumns;
@@ -194,6 +197,51 @@ class DeleteFilesTest {
     assertFailure(ErrorCode.CORRUPT_INPUT, "CRC-32", this::readIds);
     store.putObject(uri, List.of(ByteBuffer.wrap(content)));
     assertThat(readIds()).containsExactly(1L, 3L, 4L, 5L, 6L);
+    Map<String, Long> offsets =
+        vectors.stream()
+            .collect(Collectors.toMap(DeleteFile::referencedDataFile, DeleteFile::contentOffset));
+    assertThat(readPositionDeletes("pos", "content_offset"))
+        .containsExactlyInAnyOrder(
+            Arrays.asList(0L, null),
+            List.of(0L, offsets.get(first)),
+            List.of(2L, offsets.get(first)),
+            List.of(3L, offsets.get(second)));
+  }
+
+  @Test
+  void positionDeletesTableHasTheStoredRowsAndNoEqualityDeletes() {
+    String uri = appendRange(0, 4);
+    List<Types.NestedField> fields = new ArrayList<>(POSITION_SCHEMA.columns());
+    fields.add(
+        Types.NestedField.optional(
+            MetadataColumns.DELETE_FILE_ROW_FIELD_ID,
+            "row",
+            loadMetadata().schema().select("id").asStruct()));
+    commitDeletes(
+        describeFile(new Schema(fields), List.of(List.of(uri, 2L, List.of(2L))))
+            .ofPositionDeletes()
+            .build());
+    commitDeletes(describeKeys("id", List.of(3L)).build());
+
+    TableScan scan = findPositionDeletes().planScan(List.of(0, 1, 2), null);
+    try (TaskInput input = FileScans.open(store, scan, 1, new TaskRange(0, 1))) {
+      Page page = input.readPage(0);
+      assertThat(page.rowCount()).isEqualTo(1);
+      assertThat(JavaValues.getValue(DataType.STRING, page.getColumn(0), 0)).isEqualTo(uri);
+      assertThat((List<?>) JavaValues.getValue(scan.schema().get(2).type(), page.getColumn(2), 0))
+          .first()
+          .isEqualTo(2L);
+    }
+  }
+
+  private Catalog.Table findPositionDeletes() {
+    return warehouse.createCatalog().findTable("t.position_deletes", null);
+  }
+
+  private List<List<Long>> readPositionDeletes(String... columnNames) {
+    Catalog.Table table = findPositionDeletes();
+    List<String> names = table.getSchema().stream().map(Field::name).toList();
+    return readLongs(table.planScan(Stream.of(columnNames).map(names::indexOf).toList(), null), 1);
   }
 
   @Test
@@ -256,7 +304,7 @@ class DeleteFilesTest {
             .createCatalog()
             .findMetastore()
             .getSnapshots()
-            .planCompaction("t", new CompactionRequest(null, null, Map.of()));
+            .planCompaction("t", new CompactionRequest(null, null, false, Map.of()));
     TableTarget target = compaction.target();
     List<DataFile> files =
         TableRows.writeFiles(

@@ -1,6 +1,5 @@
 package io.lineal.table;
 
-import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -22,6 +21,7 @@ import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -55,7 +55,8 @@ class ExportPublisherTest {
           }
           throw new Kill();
         },
-        10L, 11L);
+        10L,
+        11L);
   }
 
   @ParameterizedTest
@@ -85,7 +86,10 @@ class ExportPublisherTest {
           }
           throw new Kill();
         },
-        0L, 1L, 10L, 11L);
+        0L,
+        1L,
+        10L,
+        11L);
   }
 
   /** The publisher that overtakes the paused one is killed before it has discarded any attempt. */
@@ -105,7 +109,10 @@ class ExportPublisherTest {
           new ExportPublisher(store, commitExport(20)).publishExport();
           mode = ExportFormat.Mode.REPLACE;
         },
-        10L, 11L, 20L, 21L);
+        10L,
+        11L,
+        20L,
+        21L);
   }
 
   /** The earlier publisher is killed right after its delayed write, so it can repair nothing. */

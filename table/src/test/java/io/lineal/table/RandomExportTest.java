@@ -198,7 +198,13 @@ class RandomExportTest {
               .planExport(
                   uri,
                   TestWarehouse.SCHEMA,
-                  new ExportFormat(FileFormat.CSV, "uncompressed", null, false, ExportFormat.Mode.REPLACE, List.of()));
+                  new ExportFormat(
+                      FileFormat.CSV,
+                      "uncompressed",
+                      null,
+                      false,
+                      ExportFormat.Mode.REPLACE,
+                      List.of()));
       String jobId = "job" + export;
       warehouse.commitFiles(
           target,

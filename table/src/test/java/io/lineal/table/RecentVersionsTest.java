@@ -58,7 +58,9 @@ class RecentVersionsTest {
         warehouse.interceptRequests(
                 _ -> {
                   pendingRequests.countDown();
-                  assertThat(Uninterruptibles.awaitUninterruptibly(pendingRequests, 1, TimeUnit.MINUTES))
+                  assertThat(
+                          Uninterruptibles.awaitUninterruptibly(
+                              pendingRequests, 1, TimeUnit.MINUTES))
                       .isTrue();
                 })
             .store;

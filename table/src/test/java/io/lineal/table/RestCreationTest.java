@@ -1,24 +1,21 @@
 package io.lineal.table;
 
-import io.lineal.testsupport.KnownIssue;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.jspecify.annotations.Nullable;
-import org.apache.iceberg.TableMetadata;
-import io.lineal.table.iceberg.CreationRecords;
-import io.lineal.core.error.LinealException;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
 import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableTarget;
 import io.lineal.fixtures.FaultyProxy;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.table.iceberg.CreationRecords;
 import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.table.iceberg.RestClient;
+import io.lineal.testsupport.KnownIssue;
 import io.lineal.transaction.StepResult;
 import io.lineal.transaction.TransactionOwner;
 import io.lineal.transaction.TransactionRecord;
@@ -30,6 +27,8 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A leader that creates a table is interrupted at each of its requests in turn. A successor ends

@@ -41,7 +41,9 @@ public interface LoadedTable {
   StagedUpdate stageUpdate(
       TransactionRecord record, TableUpdate update, List<Marker> otherMarkers, boolean isForced);
 
-  /** Keeps the transaction's delayed requests from creating the table after a job has dropped it. */
+  /**
+   * Keeps the transaction's delayed requests from creating the table after a job has dropped it.
+   */
   default void revokeCreations(TransactionRecord record) {}
 
   /** Like {@link StagedUpdate#tryCommit}, for a version that differs only in its markers. */

@@ -88,7 +88,8 @@ record WriteTranslator(RelationTranslator relations) {
     return mode;
   }
 
-  private static String writeDirectory(WriteOperation write, List<String> partitions, Options options, String query) {
+  private static String writeDirectory(
+      WriteOperation write, List<String> partitions, Options options, String query) {
     String path = write.hasPath() ? write.getPath() : options.takeValue("path");
     if (path == null) {
       throw Refusals.createInvalid("The writer needs a path or a table");

@@ -14,4 +14,5 @@ import org.jspecify.annotations.Nullable;
 public record CompactionRequest(
     @Nullable Expression predicate,
     @Nullable List<WriteOrder.SortField> sortFields,
+    boolean isZOrder,
     Map<String, String> options) {}

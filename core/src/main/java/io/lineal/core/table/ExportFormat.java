@@ -1,9 +1,9 @@
 package io.lineal.core.table;
 
-import java.util.List;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.lineal.core.Serialization;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -45,6 +45,20 @@ public record TableLayout(
         null);
   }
 
+  public TableLayout withOrder(WriteOrder newOrder) {
+    return new TableLayout(
+        schema,
+        fieldIds,
+        declarations,
+        requiredPaths,
+        partitionFields,
+        newOrder,
+        fileOptions,
+        newProperties,
+        ignoredProperties,
+        specJson);
+  }
+
   /** Returns the columns that a data file has. An export's partition values are only in paths. */
   public List<Field> listFileColumns() {
     ExportFormat format = ExportFormat.findFormat(newProperties);

@@ -32,7 +32,7 @@ import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** Reads whole delete files, and checks them against their manifest entries. */
-final class DeleteFileReader {
+public final class DeleteFileReader {
   private static final List<Field> POSITION_SCHEMA =
       List.of(new Field("file_path", DataType.STRING), new Field("pos", DataType.BIGINT));
   private static final Map<String, Integer> POSITION_FIELD_IDS =
@@ -42,7 +42,7 @@ final class DeleteFileReader {
   private final RangeReader store;
   private final String tableName;
 
-  DeleteFileReader(RangeReader store, String tableName) {
+  public DeleteFileReader(RangeReader store, String tableName) {
     this.store = store;
     this.tableName = tableName;
   }
@@ -80,7 +80,7 @@ final class DeleteFileReader {
   }
 
   /** The blob is a length, a magic number, a portable 64-bit Roaring bitmap and a CRC-32. */
-  RoaringBitmap readVector(DeleteFile file) {
+  public RoaringBitmap readVector(DeleteFile file) {
     if (file.size() < 3 * Integer.BYTES || file.size() > Integer.MAX_VALUE) {
       throw createDamageError(file, "its deletion vector has %d bytes".formatted(file.size()));
     }
@@ -112,7 +112,7 @@ final class DeleteFileReader {
   }
 
   /** Reads {@code columns} of a Parquet file, which must have the fields {@code requiredIds}. */
-  void readPages(
+  public void readPages(
       DeleteFile file,
       List<Field> schema,
       Map<String, Integer> fieldIds,

@@ -1,6 +1,5 @@
 package io.lineal.format.export;
 
-import java.util.stream.IntStream;
 import io.lineal.core.column.Page;
 import io.lineal.core.table.ExportFormat;
 import io.lineal.core.type.Field;
@@ -12,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 
 /** One CSV or JSON Lines file in memory. */

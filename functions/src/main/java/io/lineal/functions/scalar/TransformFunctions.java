@@ -56,6 +56,11 @@ public final class TransformFunctions {
         .refuseTypes(types -> !isTruncatable(types.getLast()))
         .deriveResult(arguments -> arguments.getLast().type())
         .implementPerCall(site -> createTruncateKernel(site.getType(1)));
+    family
+        .define("system.zorder(ANY, ANY...) -> BINARY", TOTAL)
+        .refuseTypes(types -> types.stream().anyMatch(type -> !type.children().isEmpty()))
+        .acceptNulls()
+        .implementPerCall(_ -> ZOrderKeys.createKernel());
     return family;
   }
 

@@ -10,6 +10,7 @@ import io.lineal.core.table.CompactionRequest;
 import io.lineal.core.table.Metastore;
 import io.lineal.core.table.TableAlteration;
 import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.Transform;
 import io.lineal.core.table.WriteOrder;
 import io.lineal.core.type.Field;
 import io.lineal.planner.logical.Expressions;
@@ -27,12 +28,16 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.jspecify.annotations.Nullable;
 
 /** Plans {@code rewrite_data_files} as a write of the rows of the selected files. */
 final class CompactionAnalyzer {
   private record Compaction(Relation rows, TableTarget target, int commitGroup) {}
+
+  private static final Pattern Z_ORDER = Pattern.compile("(?is)\\s*zorder\\s*\\((.*)\\)\\s*");
 
   private final QueryContext context;
   private final List<Compaction> compactions = new ArrayList<>();
@@ -54,6 +59,8 @@ final class CompactionAnalyzer {
         new CompactionRequest(
             arguments.hasArgument("where") ? analyzePredicate(name, arguments) : null,
             parseSortFields(arguments),
+            arguments.hasArgument("sort_order")
+                && Z_ORDER.matcher(arguments.getString("sort_order")).matches(),
             arguments.getMap("options"));
     Metastore.Snapshots.Compaction planned =
         context
@@ -140,11 +147,9 @@ final class CompactionAnalyzer {
     if (!hasOrder) {
       return List.of();
     }
-    if (arguments
-        .getString("sort_order")
-        .toLowerCase(Locale.ROOT)
-        .matches("(?s)\\s*zorder\\s*\\(.*")) {
-      throw SqlErrors.createUnsupported(arguments.getNode("sort_order"), "Z-order");
+    Matcher zOrder = Z_ORDER.matcher(arguments.getString("sort_order"));
+    if (zOrder.matches()) {
+      return parseZOrder(zOrder.group(1), arguments);
     }
     if (arguments.parseText("sort_order", "ALTER TABLE t WRITE ORDERED BY ")
             instanceof TableStatement.Alter alter
@@ -152,5 +157,21 @@ final class CompactionAnalyzer {
       return order.sortFields();
     }
     throw arguments.createTextError("sort_order", "It is no list of sort keys");
+  }
+
+  private static List<WriteOrder.SortField> parseZOrder(
+      String columnList, ProcedureArguments arguments) {
+    if (arguments.parseText("sort_order", "ALTER TABLE t WRITE ORDERED BY ", columnList)
+            instanceof TableStatement.Alter alter
+        && alter.alterations().getFirst() instanceof TableAlteration.SetWriteOrder order
+        && order.sortFields().stream()
+            .allMatch(
+                field ->
+                    field.key().transform().equals(Transform.IDENTITY)
+                        && !field.descending()
+                        && field.nullsFirst())) {
+      return order.sortFields();
+    }
+    throw arguments.createTextError("sort_order", "zorder takes only column names");
   }
 }

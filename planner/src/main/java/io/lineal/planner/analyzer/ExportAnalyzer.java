@@ -1,15 +1,14 @@
 package io.lineal.planner.analyzer;
 
-import io.lineal.core.table.FileFormat;
-import io.lineal.core.settings.SqlSettings.PartitionOverwriteMode;
-import java.util.stream.IntStream;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.plan.StageOutput;
+import io.lineal.core.settings.SqlSettings.PartitionOverwriteMode;
 import io.lineal.core.table.ExportFormat;
+import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.Metastore;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** Plans INSERT OVERWRITE DIRECTORY as a write of the table that stages the directory's files. */
 final class ExportAnalyzer {
@@ -85,10 +85,12 @@ final class ExportAnalyzer {
                 export.position()));
   }
 
-  private static List<Integer> findPartitionIndexes(Statement.Export statement, List<Field> fields) {
+  private static List<Integer> findPartitionIndexes(
+      Statement.Export statement, List<Field> fields) {
     List<Integer> indexes = new ArrayList<>();
     for (String name : statement.partitionNames()) {
-      List<Integer> matches = Lists.findIndexes(fields, field -> field.name().equalsIgnoreCase(name));
+      List<Integer> matches =
+          Lists.findIndexes(fields, field -> field.name().equalsIgnoreCase(name));
       if (matches.isEmpty() || indexes.contains(matches.getFirst())) {
         throw SqlErrors.createInvalid(
             statement.keyword(),
@@ -153,7 +155,8 @@ final class ExportAnalyzer {
             context.factory().createCall("named_struct", arguments.toArray(Expression[]::new)));
   }
 
-  private List<Expression> formatCsv(List<String> names, List<ColumnReference> columns, ExportOptions options) {
+  private List<Expression> formatCsv(
+      List<String> names, List<ColumnReference> columns, ExportOptions options) {
     Map<TypeKind, String> patterns =
         Map.of(
             TypeKind.DATE, options.takeText("dateFormat", "yyyy-MM-dd"),

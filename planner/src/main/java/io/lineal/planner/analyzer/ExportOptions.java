@@ -67,7 +67,9 @@ final class ExportOptions {
         format,
         codec.equals("none") ? "uncompressed" : codec,
         format == FileFormat.CSV ? takeCsv() : null,
-        takeBoolean("atomic", true), mode, partitionNames);
+        takeBoolean("atomic", true),
+        mode,
+        partitionNames);
   }
 
   /** Returns the value in lower case. The first choice is the default. */

@@ -13,29 +13,26 @@ import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.parser.PathTables;
 import io.lineal.planner.parser.SqlErrors;
-import io.lineal.planner.parser.Statement;
 import io.lineal.planner.session.CacheUsage;
 import io.lineal.planner.session.PythonState;
 import io.lineal.planner.session.SessionState;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tables of a script, and what its names denote. A statement sees what earlier statements wrote. A parameter
- * {@code givenName} is as in the script, and any other table name comes from {@link NameResolver}.
+ * The tables of a script, and what its names denote. A statement sees what earlier statements
+ * wrote. A parameter {@code givenName} is as in the script, and any other table name comes from
+ * {@link NameResolver}.
  */
 final class Namespace {
   private final Catalog catalog;

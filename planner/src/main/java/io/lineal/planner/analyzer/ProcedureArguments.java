@@ -112,7 +112,11 @@ final class ProcedureArguments {
 
   /** Parses the argument's text as the end of a statement that starts with {@code prefix}. */
   Statement parseText(String name, String prefix) {
-    String text = getString(name);
+    return parseText(name, prefix, getString(name));
+  }
+
+  /** {@code text} is a part of the argument's text. */
+  Statement parseText(String name, String prefix, String text) {
     try {
       List<Statement> statements =
           ScriptParser.parseScript(

@@ -113,7 +113,8 @@ public final class ScriptAnalyzer {
       case Statement.Write write -> writes.addWrite(write, commitGroup);
       case Statement.ReplaceRows replacement -> writes.addReplacement(replacement, commitGroup);
       case Statement.Export export -> {
-        SqlErrors.runAt(export.keyword(), () -> exports.addExport(export, writes.getOverwriteMode()));
+        SqlErrors.runAt(
+            export.keyword(), () -> exports.addExport(export, writes.getOverwriteMode()));
         writes.addQuery(commitGroup);
       }
       case Statement.ChangeRows change -> writes.addChange(change, commitGroup);

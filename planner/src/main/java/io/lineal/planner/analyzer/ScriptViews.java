@@ -1,36 +1,18 @@
 package io.lineal.planner.analyzer;
 
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.error.LinealException;
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.table.Catalog;
-import io.lineal.core.table.TableVersion;
 import io.lineal.core.table.ViewDefinition;
-import io.lineal.core.type.Field;
-import io.lineal.planner.logical.ColumnRegistry;
-import io.lineal.planner.logical.Lists;
-import io.lineal.planner.logical.LogicalNode.Scan;
-import io.lineal.planner.parser.PathTables;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Statement;
-import io.lineal.planner.session.CacheUsage;
-import io.lineal.planner.session.PythonState;
 import io.lineal.planner.session.SessionState;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
 /** The views that a script defines or reads, and the tables and views on which each depends. */
@@ -123,7 +105,9 @@ final class ScriptViews {
             "A view of the catalog cannot read the temporary view '%s'"
                 .formatted(dependency.key()));
       }
-      if (dependency.getLowerCaseKey().equals(Namespace.getKey(names.resolveName(statement.name())))) {
+      if (dependency
+          .getLowerCaseKey()
+          .equals(Namespace.getKey(names.resolveName(statement.name())))) {
         throw SqlErrors.createInvalid(
             statement.name(), "View '%s' refers to itself".formatted(statement.name()));
       }
@@ -141,7 +125,9 @@ final class ScriptViews {
             view ->
                 view.dependencies().stream()
                     .anyMatch(
-                        item -> !item.isView() && Dependency.isOfTable(item.key(), Namespace.getKey(name))));
+                        item ->
+                            !item.isView()
+                                && Dependency.isOfTable(item.key(), Namespace.getKey(name))));
   }
 
   /** Returns whether the name denotes a temporary view where it is used. */
@@ -191,7 +177,8 @@ final class ScriptViews {
 
   Relation readPersistentView(SqlIdentifier name, ViewDefinition definition, QueryContext context) {
     return readView(
-        persistentViews.computeIfAbsent(Namespace.getKey(name), _ -> new View(name, definition, true)),
+        persistentViews.computeIfAbsent(
+            Namespace.getKey(name), _ -> new View(name, definition, true)),
         context);
   }
 

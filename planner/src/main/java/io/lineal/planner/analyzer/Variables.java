@@ -59,7 +59,10 @@ final class Variables {
       return null;
     }
     QueryContext context = analyzer.context();
-    context.namespace().getViews().addDependencies(Set.of(new Dependency(getKey(names.get(index)), true)));
+    context
+        .namespace()
+        .getViews()
+        .addDependencies(Set.of(new Dependency(getKey(names.get(index)), true)));
     Expression value =
         variable.row() == null
             ? variable.value()

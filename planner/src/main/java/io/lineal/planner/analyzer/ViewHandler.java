@@ -24,7 +24,8 @@ record ViewHandler(QueryContext context, NameResolver names) {
 
   private void createView(ViewStatement.Create statement) {
     SqlIdentifier name = names.resolveName(statement.name());
-    ViewDefinition query = context.namespace().getViews().analyzePersistentView(statement.view(), context);
+    ViewDefinition query =
+        context.namespace().getViews().analyzePersistentView(statement.view(), context);
     if (statement.ifNotExists() && names.findView(name) != null) {
       return;
     }

@@ -10,6 +10,7 @@ import io.lineal.core.table.TableLayout;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.WriteOrder;
+import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Expressions;
@@ -107,7 +108,19 @@ record OutputPlanner(StageContext context) {
             layout.order().sortFields(),
             field ->
                 new Ordering(assignKey.apply(field.key()), field.descending(), field.nullsFirst()));
-    return new KeyedRows(Plans.addColumns(plan, assignments), values, orderings);
+    LogicalNode keyed = Plans.addColumns(plan, assignments);
+    if (!layout.order().isZOrder()) {
+      return new KeyedRows(keyed, values, orderings);
+    }
+    List<Assignment> keyAssignments = new ArrayList<>();
+    Expression key =
+        Expressions.createCall(
+            "system.zorder",
+            DataType.BINARY,
+            orderings.stream().map(Ordering::column).toArray(Expression[]::new));
+    Ordering ordering =
+        new Ordering(context.registry().assignColumn(key, keyAssignments), false, true);
+    return new KeyedRows(Plans.addColumns(keyed, keyAssignments), values, List.of(ordering));
   }
 
   /** Pins the task count, because a batch's file has the rows of at least one task. */

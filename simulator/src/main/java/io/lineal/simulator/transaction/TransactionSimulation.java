@@ -1,7 +1,5 @@
 package io.lineal.simulator.transaction;
 
-import io.lineal.transaction.TransactionDirectory;
-import org.jspecify.annotations.Nullable;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
@@ -18,6 +16,7 @@ import io.lineal.transaction.Marker;
 import io.lineal.transaction.StepResult;
 import io.lineal.transaction.Transaction;
 import io.lineal.transaction.TransactionContext;
+import io.lineal.transaction.TransactionDirectory;
 import io.lineal.transaction.TransactionOwner;
 import io.lineal.transaction.TransactionRecord;
 import java.util.ArrayList;
@@ -30,6 +29,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the production transaction code for concurrent rotations and appends, interleaved at every
@@ -70,10 +70,10 @@ public final class TransactionSimulation {
   private TransactionContext createContext(ModelCatalog.@Nullable Creator creator) {
     // Liveness is a guess, and each request takes seconds, so that all timeouts expire.
     return new TransactionContext(
-            link,
-            new ModelCatalog(tables, link, creator, removed),
-            _ -> !areOwnersDead && random.nextInt(8) > 0,
-            () -> 2000 * interleaver.getStep());
+        link,
+        new ModelCatalog(tables, link, creator, removed),
+        _ -> !areOwnersDead && random.nextInt(8) > 0,
+        () -> 2000 * interleaver.getStep());
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.lineal.table.commit;
 
-import io.lineal.transaction.CreationAttempts;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
@@ -21,6 +20,7 @@ import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.table.iceberg.RestCreation;
 import io.lineal.transaction.CommitBlockedException;
+import io.lineal.transaction.CreationAttempts;
 import io.lineal.transaction.LoadedTable;
 import io.lineal.transaction.Marker;
 import io.lineal.transaction.StagedUpdate;

@@ -1,10 +1,5 @@
 package io.lineal.table.commit;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import java.util.List;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableTarget;
@@ -15,11 +10,16 @@ import io.lineal.storage.Uris;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.manifest.OutputManifests;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a job's files before they are published: someone may have deleted their directory. */

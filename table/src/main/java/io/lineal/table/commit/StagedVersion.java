@@ -1,14 +1,14 @@
 package io.lineal.table.commit;
 
-import io.lineal.table.iceberg.DirectoryCatalog;
-import io.lineal.table.iceberg.RestCatalog;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.OutputManifest;
+import io.lineal.core.table.TableCommit;
 import io.lineal.storage.BackgroundRequest;
 import io.lineal.storage.Uris;
-import io.lineal.core.table.OutputManifest;
-import io.lineal.core.error.LinealException;
-import io.lineal.core.table.TableCommit;
 import io.lineal.table.CommitRequest;
+import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.table.iceberg.RestCreation;
 import io.lineal.transaction.CommitRejectedException;
 import io.lineal.transaction.Marker;

@@ -112,7 +112,9 @@ final class StagingStore implements Store {
   public ObjectPage listPage(String directoryUri, @Nullable String token) {
     BackgroundRequest<ObjectPage> page =
         token == null ? firstPagesByUri.remove(directoryUri) : null;
-    return page != null ? page.awaitResult() : getCurrentStore(directoryUri).listPage(directoryUri, token);
+    return page != null
+        ? page.awaitResult()
+        : getCurrentStore(directoryUri).listPage(directoryUri, token);
   }
 
   @Override

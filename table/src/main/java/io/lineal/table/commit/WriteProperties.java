@@ -94,7 +94,8 @@ record WriteProperties(
                             tableName, schema, field.transform().toString(), field.sourceId()),
                         field.direction() == SortDirection.DESC,
                         field.nullOrder() == NullOrder.NULLS_FIRST))
-            .toList());
+            .toList(),
+        false);
   }
 
   List<String> listIgnoredProperties() {

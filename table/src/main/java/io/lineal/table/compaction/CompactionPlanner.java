@@ -13,6 +13,7 @@ import io.lineal.core.table.TableAlteration;
 import io.lineal.core.table.TableDeclaration;
 import io.lineal.core.table.TableLayout;
 import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.WriteOrder;
 import io.lineal.table.commit.WritePlanner;
 import io.lineal.table.ddl.TableAlterer;
 import io.lineal.table.iceberg.CompactedFiles;
@@ -136,10 +137,14 @@ public final class CompactionPlanner {
     }
     WritePlanner planner = new WritePlanner(name, table);
     TableTarget.WriteMode mode = TableTarget.WriteMode.COMPACT;
-    return planner.planLayout(
-        mode,
-        planner.planSchema(mode, List.of()),
-        new TableDeclaration(List.of(), Map.of(), null, Map.of()));
+    TableLayout layout =
+        planner.planLayout(
+            mode,
+            planner.planSchema(mode, List.of()),
+            new TableDeclaration(List.of(), Map.of(), null, Map.of()));
+    WriteOrder order = layout.order();
+    return layout.withOrder(
+        new WriteOrder(order.clustersPartitions(), order.sortFields(), request.isZOrder()));
   }
 
   /** Returns the files of one partition in the order of their commits, if a rewrite is worth it. */

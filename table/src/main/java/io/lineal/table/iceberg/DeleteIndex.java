@@ -81,7 +81,7 @@ public final class DeleteIndex {
   private void addFile(org.apache.iceberg.DeleteFile file) {
     boolean isEquality = file.content() == FileContent.EQUALITY_DELETES;
     String dataLocation = ContentFileUtil.referencedDataFileLocation(file);
-    DeleteFile converted = convertFile(file);
+    DeleteFile converted = convertFile(tableName, relocation, file);
     if (!isEquality && dataLocation != null) {
       filesByDataLocation.computeIfAbsent(dataLocation, _ -> new ArrayList<>()).add(converted);
       return;
@@ -110,7 +110,8 @@ public final class DeleteIndex {
     groups.add(new DeleteGroup(equalityIds, new ArrayList<>(List.of(converted))));
   }
 
-  private DeleteFile convertFile(org.apache.iceberg.DeleteFile file) {
+  static DeleteFile convertFile(
+      String tableName, Relocation relocation, org.apache.iceberg.DeleteFile file) {
     boolean isVector = ContentFileUtil.isDV(file);
     if ((!isVector && file.format() != FileFormat.PARQUET) || file.keyMetadata() != null) {
       throw IcebergErrors.createUnsupportedException(

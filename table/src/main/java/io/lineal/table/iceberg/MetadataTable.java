@@ -7,6 +7,7 @@ import io.lineal.core.table.TableScan;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.format.InlineFile;
+import io.lineal.format.deletes.DeleteFileReader;
 import io.lineal.storage.Store;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -14,7 +15,6 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.ManifestFile;
@@ -33,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One of Iceberg's metadata tables. Its library computes the rows, which the plan then carries. */
 public final class MetadataTable implements Catalog.Table {
-  private static final Set<MetadataTableType> SUPPORTED_TYPES =
-      EnumSet.complementOf(EnumSet.of(MetadataTableType.POSITION_DELETES));
-
   /** Iceberg opens the table's metadata file only for its name, and a catalog need not share it. */
   private record ManifestIO(StoreFileIO io, TableMetadata metadata) implements FileIO {
     @Override
@@ -72,20 +69,15 @@ public final class MetadataTable implements Catalog.Table {
   private final InlineFile file;
 
   public MetadataTable(Store store, String name, TableMetadata metadata, MetadataTableType type) {
-    if (!SUPPORTED_TYPES.contains(type)) {
-      throw IcebergErrors.createUnsupportedException(
-          name, "is a metadata table that is not supported; those are " + SUPPORTED_TYPES);
-    }
-    Table table =
-        MetadataTableUtils.createMetadataTableInstance(
-            new BaseTable(
-                new StaticTableOperations(
-                    metadata,
-                    new ManifestIO(
-                        new StoreFileIO(store, Relocation.create(metadata), false), metadata)),
-                name,
-                _ -> {}),
-            type);
+    Table base =
+        new BaseTable(
+            new StaticTableOperations(
+                metadata,
+                new ManifestIO(
+                    new StoreFileIO(store, Relocation.create(metadata), false), metadata)),
+            name,
+            _ -> {});
+    Table table = MetadataTableUtils.createMetadataTableInstance(base, type);
     if (!EnumSet.of(MetadataTableType.SNAPSHOTS, MetadataTableType.HISTORY, MetadataTableType.REFS)
         .contains(type)) {
       // Iceberg does not check the manifest list against the snapshot's totals.
@@ -96,20 +88,32 @@ public final class MetadataTable implements Catalog.Table {
     schema =
         IcebergErrors.translateErrors(
             location, () -> IcebergSchemas.convertSchema(name, table.schema()));
-    file = IcebergErrors.translateErrors(location, () -> writeRows(table));
+    Map<String, Integer> fieldIds = IcebergSchemas.getFieldIds(table.schema());
+    try (InlineFile.Writer writer = new InlineFile.Writer(name, schema, fieldIds)) {
+      if (type == MetadataTableType.POSITION_DELETES) {
+        new PositionDeleteRows(
+                new DeleteFileReader(store, name),
+                new Manifests(store, metadata),
+                base,
+                schema,
+                fieldIds)
+            .forEachRow(writer::addRow);
+      } else {
+        var _ = IcebergErrors.translateErrors(location, () -> writeRows(table, writer));
+      }
+      file = writer.finishFile();
+    }
   }
 
-  private InlineFile writeRows(Table table) throws IOException {
+  private InlineFile.Writer writeRows(Table table, InlineFile.Writer writer) throws IOException {
     DataType rowType = DataType.createStruct(schema);
-    try (InlineFile.Writer writer =
-            new InlineFile.Writer(name, schema, IcebergSchemas.getFieldIds(table.schema()));
-        CloseableIterable<FileScanTask> tasks = table.newScan().planFiles()) {
+    try (CloseableIterable<FileScanTask> tasks = table.newScan().planFiles()) {
       for (FileScanTask task : tasks) {
         try (CloseableIterable<StructLike> rows = task.asDataTask().rows()) {
           rows.forEach(row -> writer.addRow(convertStruct(rowType, row)));
         }
       }
-      return writer.finishFile();
+      return writer;
     }
   }
 
@@ -121,7 +125,7 @@ public final class MetadataTable implements Catalog.Table {
     return values;
   }
 
-  private static @Nullable Object convertValue(DataType type, @Nullable Object value) {
+  static @Nullable Object convertValue(DataType type, @Nullable Object value) {
     return switch (value) {
       case StructLike struct -> convertStruct(type, struct);
       case List<?> list ->

@@ -1,6 +1,5 @@
 package io.lineal.table.iceberg;
 
-import io.lineal.transaction.CreationAttempts;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lineal.core.Serialization;
@@ -12,6 +11,7 @@ import io.lineal.table.TableDefinition;
 import io.lineal.table.iceberg.RestClient.Response;
 import io.lineal.transaction.CommitBlockedException;
 import io.lineal.transaction.CommitRejectedException;
+import io.lineal.transaction.CreationAttempts;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;

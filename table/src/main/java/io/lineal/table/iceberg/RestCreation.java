@@ -1,10 +1,10 @@
 package io.lineal.table.iceberg;
 
-import io.lineal.transaction.CreationAttempts;
 import io.lineal.core.error.LinealException;
 import io.lineal.table.iceberg.RestClient.Response;
 import io.lineal.transaction.CommitBlockedException;
 import io.lineal.transaction.CommitRejectedException;
+import io.lineal.transaction.CreationAttempts;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;

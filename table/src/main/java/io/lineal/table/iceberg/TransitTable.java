@@ -1,17 +1,16 @@
 package io.lineal.table.iceberg;
 
-import io.lineal.transaction.CreationAttempts;
 import io.lineal.core.Serialization;
 import io.lineal.storage.Uris;
 import io.lineal.table.TableDefinition;
 import io.lineal.table.iceberg.RestClient.Response;
 import io.lineal.transaction.CommitBlockedException;
 import io.lineal.transaction.CommitRejectedException;
+import io.lineal.transaction.CreationAttempts;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.regex.Pattern;
 
 /** A name in the namespace of {@code target} that one attempt to create {@code target} uses. */
 record TransitTable(RestCatalog target, String name) {

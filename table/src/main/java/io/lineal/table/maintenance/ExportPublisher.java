@@ -1,12 +1,10 @@
 package io.lineal.table.maintenance;
 
-import java.util.function.Predicate;
 import com.google.common.util.concurrent.Striped;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.ExportFormat;
 import io.lineal.core.table.TableTarget;
-import io.lineal.format.export.ExportFiles;
 import io.lineal.format.scan.ParallelTasks;
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
@@ -15,21 +13,16 @@ import io.lineal.storage.Uris;
 import io.lineal.storage.file.DirectoryExchange;
 import io.lineal.table.files.ExportDirectory;
 import io.lineal.table.iceberg.DirectoryCatalog;
-import io.lineal.table.iceberg.IcebergSchemas;
-import io.lineal.table.iceberg.Manifests;
 import java.nio.ByteBuffer;
 import java.time.Instant;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.locks.Lock;
-import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.TableMetadata;
 
 /**
@@ -111,7 +104,10 @@ public final class ExportPublisher {
     try {
       store.deleteObjects(
           new ExportedFiles(store, table)
-              .listFiles().stream().map(ExportedFiles.File::stagedUri).filter(Objects::nonNull).toList());
+              .listFiles().stream()
+                  .map(ExportedFiles.File::stagedUri)
+                  .filter(Objects::nonNull)
+                  .toList());
     } catch (ObjectChangedException _) {
       // The publisher of a later export has expired the snapshot.
     }
@@ -191,7 +187,8 @@ public final class ExportPublisher {
     List<String> otherUris =
         store.listObjects(destination.uri()).stream()
             .map(Store.ObjectInfo::uri)
-            .filter(uri -> !uri.equals(successUri) && isReplaced.test(uri.substring(prefix.length())))
+            .filter(
+                uri -> !uri.equals(successUri) && isReplaced.test(uri.substring(prefix.length())))
             .toList();
     List<Supplier<PendingWrite>> fileWrites =
         files.stream()
@@ -199,7 +196,8 @@ public final class ExportPublisher {
                 file ->
                     () ->
                         file.stagedUri() == null
-                            ? store.prepareWrite(prefix + file.relativePath(), export.encodeEmptyFile())
+                            ? store.prepareWrite(
+                                prefix + file.relativePath(), export.encodeEmptyFile())
                             : store.prepareCopy(file.stagedUri(), prefix + file.relativePath()))
             .toList();
     try (FencedWrites writes = openWrites(table)) {

@@ -53,9 +53,12 @@ final class ExportedFiles {
     List<File> staged =
         manifests.mapDataFiles(
             manifests.listLiveManifests(table.currentSnapshot(), ManifestContent.DATA),
-            file -> new File(Uris.normalizeUri(file.location()), formatDirectory(file.partition())));
+            file ->
+                new File(Uris.normalizeUri(file.location()), formatDirectory(file.partition())));
     List<File> files =
-        staged.isEmpty() && format.partitionNames().isEmpty() ? List.of(new File(null, "")) : staged;
+        staged.isEmpty() && format.partitionNames().isEmpty()
+            ? List.of(new File(null, ""))
+            : staged;
     return IntStream.range(0, files.size())
         .mapToObj(
             index ->

@@ -3,7 +3,6 @@ package io.lineal.table.maintenance;
 import io.lineal.format.scan.ParallelTasks;
 import io.lineal.storage.Store;
 import io.lineal.storage.Store.PendingWrite;
-import io.lineal.storage.Uris;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -54,7 +53,9 @@ final class FencedWrites implements AutoCloseable {
     writes.add(store.prepareWrite(successUri, new byte[0]));
     String content =
         writes.stream()
-            .map(write -> write.uri().substring(directoryUri.length() + 1) + "\t" + write.id() + "\n")
+            .map(
+                write ->
+                    write.uri().substring(directoryUri.length() + 1) + "\t" + write.id() + "\n")
             .collect(Collectors.joining());
     store.putObject(recordUri, List.of(ByteBuffer.wrap(content.getBytes(StandardCharsets.UTF_8))));
   }

@@ -1,7 +1,5 @@
 package io.lineal.testing.tables;
 
-import org.apache.iceberg.types.Type;
-import org.apache.iceberg.types.Types;
 import static io.lineal.testing.tables.TablePair.checkEqual;
 
 import io.lineal.core.error.ErrorCode;
@@ -13,6 +11,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
 
 /** Exports random rows with both engines, and compares the lines, or the rows that Spark reads. */
 final class ExportSequence implements Sequence {

@@ -110,7 +110,14 @@ final class ReadSequence implements Sequence {
     }
     compareVersions();
     for (String table :
-        List.of("snapshots", "history", "refs", "files", "data_files", "delete_files")) {
+        List.of(
+            "snapshots",
+            "history",
+            "refs",
+            "files",
+            "data_files",
+            "delete_files",
+            "position_deletes")) {
       compareQuery("SELECT to_json(struct(*)) FROM $T." + table, "metadata tables read");
     }
   }

@@ -112,9 +112,11 @@ class ExportTest extends CatalogFixture {
 
   /** Each export changes the staging table's partitioning. */
   @ParameterizedTest
-  @ValueSource(strings = {"parquet", "json OPTIONS (compression 'gzip')", "csv OPTIONS (header true)"})
+  @ValueSource(
+      strings = {"parquet", "json OPTIONS (compression 'gzip')", "csv OPTIONS (header true)"})
   void partitionColumnsNameTheDirectories(String format) throws IOException {
-    String query = "SELECT * FROM VALUES ('a b/c%', 1, 7), ('', 2, 7), (NULL, 3, 8), (NULL, 4, 8) t(k, v, Day)";
+    String query =
+        "SELECT * FROM VALUES ('a b/c%', 1, 7), ('', 2, 7), (NULL, 3, 8), (NULL, 4, 8) t(k, v, Day)";
     runExport(format + " PARTITIONED BY (v)", query);
     runExport(format, query);
 
@@ -164,7 +166,9 @@ class ExportTest extends CatalogFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void appendFollowsOnlyAPublishedExport(boolean exists) throws IOException {
-    String append = "INSERT OVERWRITE DIRECTORY '%s' USING csv OPTIONS (if_exists 'append', atomic false) SELECT 3 a".formatted(destination);
+    String append =
+        "INSERT OVERWRITE DIRECTORY '%s' USING csv OPTIONS (if_exists 'append', atomic false) SELECT 3 a"
+            .formatted(destination);
     if (exists) {
       runExport("csv", "SELECT 1 a");
     }

@@ -11,6 +11,8 @@ import java.util.List;
 import org.apache.iceberg.DataFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Table t starts with three commits, each of which has added a file to both of its partitions. */
 class MaintenanceTest extends CatalogFixture {
@@ -101,6 +103,42 @@ class MaintenanceTest extends CatalogFixture {
     assertThat(loadMetadata("t").sortOrder().isUnsorted()).isTrue();
   }
 
+  /** Each pair of expressions has four ascending values, whose keys differ in the same two bits. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "int(x) | y",
+        "x - 4 | date_add(DATE '1970-01-01', int(y))",
+        "timestamp_seconds(x) | y",
+        "chr(64 + x) | cast(chr(96 + y) AS BINARY)",
+        "double(x + 4) | cast(y + 4 AS DECIMAL(9, 2))"
+      })
+  void zOrderInterleavesItsColumns(String first, String second) {
+    runJob(
+        "CREATE TABLE z AS SELECT x, y, %s a, named_struct('c', %s) b FROM (SELECT id %% 4 x, id DIV 4 y FROM range(16))"
+            .formatted(first, second));
+
+    runJob(
+        "CALL system.rewrite_data_files('z', 'sort', 'ZORDER(A, b.c)', map('rewrite-all', 'true'))");
+
+    assertThat(String.join(" ", readRows("SELECT concat(x, y) FROM z")))
+        .isEqualTo("00 01 10 11 02 03 12 13 20 21 30 31 22 23 32 33");
+    assertThat(loadMetadata("z").sortOrder().isUnsorted()).isTrue();
+  }
+
+  @Test
+  void zOrderKeepsNullsAndPartitions() {
+    runJob(
+        "ALTER TABLE t ADD COLUMN b BOOLEAN; INSERT INTO t VALUES (NULL, timestamp_seconds(0), true)");
+
+    runJob(COMPACTION.formatted(", sort_order => 'zorder(b, a)'"));
+
+    assertThat(readRows("SELECT file_count, record_count FROM t.partitions ORDER BY partition"))
+        .containsExactly("1|16", "1|15");
+  }
+
   @Test
   void maintenanceScriptCommitsBesideAnAppend() {
     runAroundAction(
@@ -176,7 +214,9 @@ class MaintenanceTest extends CatalogFixture {
     CALL system.rewrite_data_files(table => 't', where => 'b = 1') ==> SQL_INVALID ==> where cannot be 'b = 1'
     CALL system.rewrite_data_files(table => 't', where => 'a < rand()') ==> SQL_INVALID ==> deterministic
     CALL system.rewrite_data_files('t', 'sort') ==> SQL_INVALID ==> no sort order
-    CALL system.rewrite_data_files('t', 'sort', 'zorder(a, ts)') ==> SQL_UNSUPPORTED ==> Z-order
+    CALL system.rewrite_data_files('t', 'sort', 'zorder(a DESC, ts)') ==> SQL_INVALID ==> only column names
+    CALL system.rewrite_data_files('t', 'sort', 'zorder(a), zorder(ts)') ==> SQL_INVALID ==> sort_order
+    CALL system.rewrite_data_files('t', 'sort', 'zorder(a, b)', map('rewrite-all', 'true')) ==> SQL_INVALID ==> b
     DELETE FROM t WHERE a = 1; $C ==> SQL_UNSUPPORTED ==> two jobs
     $C; COMMIT; DELETE FROM t WHERE a = 1 ==> SQL_UNSUPPORTED ==> two jobs
     $C; INSERT INTO t TABLE t ==> SQL_UNSUPPORTED ==> add COMMIT

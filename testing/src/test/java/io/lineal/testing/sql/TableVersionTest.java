@@ -80,7 +80,6 @@ class TableVersionTest {
           SELECT * FROM t VERSION AS OF 'v2' ==> no branch or tag 'v2'; it has [V1, audit, main, v1]
           SELECT * FROM t TIMESTAMP AS OF '2001-01-01' ==> no snapshot at or before 2001-01-01
           SELECT * FROM t.files VERSION AS OF 'v1' ==> cannot be read with AS OF
-          SELECT * FROM t.position_deletes ==> a metadata table that is not supported
           INSERT INTO t.tag_v1 SELECT 3, 'c' ==> cannot be written
           DELETE FROM t.tag_v1 ==> cannot be written
           INSERT INTO t SELECT 3, 'c'; SELECT * FROM t.branch_main ==> after an earlier statement
