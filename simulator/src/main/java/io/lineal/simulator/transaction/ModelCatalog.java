@@ -150,9 +150,10 @@ public final class ModelCatalog implements TableCatalog {
                 }
                 return isApplied;
               };
-          return base == null && creator != null
-              ? creator.tryCreate(record, publication)
-              : link.sendCommit(publication);
+          if (base == null && creator != null) {
+            return creator.tryCreate(record, publication);
+          }
+          return link.sendCommit(publication);
         }
       };
     }
