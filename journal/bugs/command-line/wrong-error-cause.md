@@ -12,4 +12,4 @@ No cost. The general case is open: a defect that throws an untyped exception in 
 because malformed bytes raise the same exceptions.
 Classifying by the class that threw was considered and not built: Lineal's own decoders rely on bounds checks to find malformed bytes, so damaged files would become `INTERNAL`.
 Both messages quote the exception. One untyped exception of a store had [a cause of its own](../storage/s3-response-without-cause.md).
-`RemoteStoreTest.reportsADefectOfTheStoreAsInternal` and `reportsADefectOfADecoderAsInternal` show the open cases, known bug K38, and are expected to fail.
+`RemoteStoreTest.reportsADefectOfTheStoreAsInternal` and `reportsADefectOfADecoderAsInternal` show the open cases, and are expected to fail.

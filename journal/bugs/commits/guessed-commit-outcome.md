@@ -4,7 +4,7 @@ Scripts: `commits-2-rest-404-after-lost-reply-destroys-table`, `commits-3-rest-r
 `commits-4-rest-any-2xx-reply-counts-as-committed`, `commits-12-applied-delete-judged-lost-destroys-table`,
 `commits-K12-repeated-post-denied`, `commits-K9-denied-commit-never-ends`, `specs-2-rest-applied-commit-judged-lost`,
 `specs-4-rest-view-name-hangs-commit`, `specs-7-rest-published-commit-reported-unchanged`,
-`tables-4-rest-commit-applied-twice-after-expiry`, `tools-7-delayed-rest-replace-applies-after-rollback`; known bug K26.
+`tables-4-rest-commit-applied-twice-after-expiry`, `tools-7-delayed-rest-replace-applies-after-rollback`.
 Found by models that tested commits, tables, the Iceberg specifications and the operator's tools.
 
 **Symptom.** Tables were destroyed, rows appended twice, a lost append confirmed, and some jobs never ended.

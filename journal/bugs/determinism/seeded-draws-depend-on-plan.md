@@ -2,7 +2,7 @@
 
 Scripts: `recovery-1-seeded-delete-loses-rows`, `recovery-2-filter-pushed-below-seeded-draw`, `recovery-3-seeded-split-over-union-or-sort`,
 `recovery-4-seeded-draw-beside-window`, `sql-1-later-filter-changes-seeded-split`, `sql-3-seeded-split-overlaps-after-insert-or-order-by`.
-Found by the models that tested recovery and SQL. The same cause explains known bug K35 and the leads on the shared filter and on `LIMIT`.
+Found by the models that tested recovery and SQL. The same cause explains a known bug and the leads on the shared filter and on `LIMIT`.
 
 ## Symptom and cause
 

@@ -1,6 +1,6 @@
 # Partition values of `USING parquet` differed from Spark's
 
-Script: `sql-K31-parquet-partition-values`, part of known bug K31. Found by a model that compared queries with Spark.
+Script: `sql-K31-parquet-partition-values`, part of a known bug. Found by a model that compared queries with Spark.
 
 - **Symptom.** `count(p)` counted an empty partition value, which is NULL in Spark. Two timestamps of the repeated hour stayed distinct, which Spark merges.
 - **Cause.** Spark names a directory after the value's text. Lineal creates an Iceberg table, which keeps the value.

@@ -2,7 +2,7 @@
 
 Found by the fault harness (`--commit-faults UNMOUNT_STATE`), whose history checker excused it.
 
-- **Symptom.** Jobs failed with `ACCESS_DENIED` after an unmount of under 3 s, against C20. An unmount of the warehouse did the same.
+- **Symptom.** Jobs failed with `ACCESS_DENIED` after an unmount of under 3 s, although a job should wait for its store. An unmount of the warehouse did the same.
 - **Cause.** `MountCheck` took every missing probe for a misconfiguration, and a quorum of such reports ends a job.
 - **Fix.** A worker reports `STORE_UNAVAILABLE` if it has seen the probe of the state or checkpoint directory before, or if a mount that it had is missing. The checker no longer excuses `UNMOUNT_STATE`.
 - **Measured.** With two workers and a bind mount of the state or the warehouse removed for 5 s, a write failed in release ac5a70b3 and succeeds now.

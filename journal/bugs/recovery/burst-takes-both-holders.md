@@ -1,6 +1,6 @@
 # A burst of losses rolls back the random stage
 
-Known bug K17, from the timed model; it has no script. With 3 of 60 workers lost at once, twice per job, 4 of 100 runs rolled back and took 1.31 to 1.45 times as long.
+A known bug, from the timed model; it has no script. With 3 of 60 workers lost at once, twice per job, 4 of 100 runs rolled back and took 1.31 to 1.45 times as long.
 
 In all four, two of the lost workers were in one copyset. A segment that went to peers had one copy until the cluster had seen an outage of several workers,
 so the first such outage was unprotected. Now it always gets two, and the rule that priced the second copy is deleted.
@@ -18,7 +18,7 @@ The second copy costs network traffic and disk space where the store is slow; th
 ## Holding each batch for both copies (not applied)
 
 This removes the rollbacks, and the slowest of the 400 runs then takes 1.10 times as long instead of 1.32. But each form that does so fails
-`FirstJobTest.aGrayFailureCostsLittleAndNoRollback`, whose bound is 1.15, and moves further from the earlier bound of 1.03 without faults (K44).
+`FirstJobTest.aGrayFailureCostsLittleAndNoRollback`, whose bound is 1.15, and moves further from the earlier bound of 1.03 without faults.
 The exposed batches are those that a hedge of a late upload accepts, so the wait is on the stage's critical path.
 
 | Form | Runs of 400 that roll back | Without faults | With a slow disk |

@@ -1,6 +1,6 @@
 # Each new leader restarted the progress timeout
 
-Known bug K19, which has no script. Found by a model that audited the guarantees.
+A known bug, which has no script. Found by a model that audited the guarantees.
 
 **How it showed.** A job that could not progress never ended if failovers were more frequent than its timeout.
 

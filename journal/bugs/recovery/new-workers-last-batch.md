@@ -1,6 +1,6 @@
 # A replacement worker's last batch was no longer duplicated early
 
-Part of known bug K49, which a model found in the history of the tests. It has no script.
+Part of a known bug, which a model found in the history of the tests. It has no script.
 
 - **Symptom.** At a stage's end, idle slots waited the reaction time for a new worker that had reported no step.
 - **Cause.** Commit `bbb5b929` replaced the rule for new workers with the CPU time per step, which needs a step.

@@ -1,6 +1,6 @@
 # One worker is a quorum while the others are absent
 
-Known bugs K2 and K18, from a model's fault audit and from reading; neither has a script.
+Known bugs, from a model's fault audit and from reading; neither has a script.
 
 A worker with bad credentials failed a job with `ACCESS_DENIED`, and one with corrupt reads dropped an intact checkpoint, whenever the
 other workers were dead, draining or excluded. The quorum was a majority of the voters of that moment, which can be 1.

@@ -1,6 +1,6 @@
 # A short job exceeds 2.5 times after a silent loss
 
-Known bugs K15 and K16. A model that ran stress tests saw a job of 3.3 s take 4.98 times as long. `benchmarks/worker_loss.py` measures it.
+Known bugs. A model that ran stress tests saw a job of 3.3 s take 4.98 times as long. `benchmarks/worker_loss.py` measures it.
 
 - **Measured.** [24 faulted runs](../../../docs/performance.md#worker-loss-on-one-machine) on 20 workers stayed within 2.21 times their round's run without a fault.
   On both clusters, the first silent loss caused a rollback, and no later loss did.

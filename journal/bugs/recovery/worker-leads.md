@@ -11,6 +11,6 @@ Found by models that read the design or ran stress tests. None has a script.
 | Softly referenced caches count as live data | True by reading. `Heap` now clears them before it refuses | `HeapExhaustionTest`, `soft_cache` |
 | An I/O error in the middle of a segment | Already fixed, in [unreadable output](unreadable-output-never-given-up.md). Shown with a mock server, not with a real disk | `ShuffleFailureTest.countsASourceThatAlwaysFailsWithinItsResponseAsSilent` |
 | ELOOP and EMFILE are `DISK_FULL` | The code is the documented one, and the message now gives the right remedy; see [full disk](full-disk-stops-cluster.md) | `DiskSpaceTest` |
-| K37: exits with `dense_rank` and `EXCEPT ALL` | No exit in 6 runs of 5 queries, on 1.2 to 12 million rows in one partition, with heaps of 128 and 256 MiB. One `EXCEPT ALL` with `explode` fails with `OUT_OF_MEMORY` on 128 MiB, when the sort's buffer doubles, and succeeds on 256 MiB | None |
+| Exits with `dense_rank` and `EXCEPT ALL` | No exit in 6 runs of 5 queries, on 1.2 to 12 million rows in one partition, with heaps of 128 and 256 MiB. One `EXCEPT ALL` with `explode` fails with `OUT_OF_MEMORY` on 128 MiB, when the sort's buffer doubles, and succeeds on 256 MiB | None |
 | `split()` of rows of 30 to 60 KB gives `OUT_OF_MEMORY` | Not reproduced by two queries over 8,000 such rows on 512 MiB, after the fix for soft references. They were not run before it | None |
 | A small worker that joins late dies on a big plan | Reproduced and [fixed](late-worker-dies-of-plans.md) | `ResourceLimitTest` |

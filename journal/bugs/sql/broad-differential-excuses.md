@@ -1,6 +1,6 @@
 # The comparisons with Spark and DuckDB excused or avoided too much
 
-Known bugs K46, K47 and K50, found by a model that read the tests.
+Known bugs, found by a model that read the tests.
 
 | Before | Now |
 | --- | --- |

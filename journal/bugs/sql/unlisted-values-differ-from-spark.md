@@ -1,6 +1,6 @@
 # Values that differ from Spark, or that Spark refuses to compute
 
-Known bugs K31 and K34, which models found in earlier comparisons with Spark, and four leads. They had no script. Each case was rerun beside Spark 4.3.0.
+Known bugs, which models found in earlier comparisons with Spark, and four leads. They had no script. Each case was rerun beside Spark 4.3.0.
 
 | Case | Outcome |
 | --- | --- |
@@ -20,9 +20,9 @@ Partition values `USING parquet` are [refused](../formats/parquet-partition-valu
 
 A difference stays only if the docs state it and Lineal's value follows the SQL standard or equals Spark's:
 
-- Known bug K32. `IN` as a value, `DELETE` on a NULL partition and `MERGE` with repeated matches follow the standard's three-valued logic and row counts, and an omitted key of grouping sets is NULL there. docs/reference/sql.md states all four.
-- Known bug K36 has [its own entry](assertion-skipped-by-later-filter.md).
-- Known bug K33's `sql-K33-named-group-in-replacement`, now the regular test `SparkQueryTest.rawReplacementStringNamesAGroup`. Spark replaces `${last}` by a variable, or by nothing, before it parses the script, even in a raw string. In standard SQL a literal is its text,
+- `IN` as a value, `DELETE` on a NULL partition and `MERGE` with repeated matches follow the standard's three-valued logic and row counts, and an omitted key of grouping sets is NULL there. docs/reference/sql.md states all four.
+- A skipped assertion has [its own entry](assertion-skipped-by-later-filter.md).
+- `sql-K33-named-group-in-replacement`, now the regular test `SparkQueryTest.rawReplacementStringNamesAGroup`. Spark replaces `${last}` by a variable, or by nothing, before it parses the script, even in a raw string. In standard SQL a literal is its text,
   and given that text, as `'$' || '{last}'`, Spark's `regexp_replace` returns our value. The docs state it, and released versions recommend raw strings for this.
 
 `CAST(s AS CHAR(n))` is neither padded nor truncated in Spark either, also nested and in a comparison, which refutes that lead. A table column cannot be `CHAR(n)`.

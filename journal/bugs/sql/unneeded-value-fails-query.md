@@ -1,6 +1,6 @@
 # Queries failed on values that their result does not need
 
-Known bug K39, which models found in comparisons with Spark. Each case was rerun beside Spark 4.3.0.
+A known bug, which models found in comparisons with Spark. Each case was rerun beside Spark 4.3.0.
 
 | Case | Spark | Fix |
 | --- | --- | --- |

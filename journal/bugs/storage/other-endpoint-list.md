@@ -1,6 +1,6 @@
 # A process with another list of S3 servers damages tables
 
-Script `commits-K13-other-endpoint-list` (known bug K13), from a model that tested commits.
+Script `commits-K13-other-endpoint-list`, from a model that tested commits.
 
 The position of a server in `LINEAL_S3_ENDPOINTS` decides which keys it holds, and nothing recorded it. A run with a shorter or reordered
 list confirmed a commit that made the table unreadable.
