@@ -67,7 +67,7 @@ A fault that starts after the scan is therefore better judged by the column "Aft
 Running readers now read checkpoints too, which the old model had omitted: 520,000 requests in one of `ScaleTest`'s runs. Its request bounds count new readers only, as they did in effect before.
 Its bound of 1,800 s on that run's time is gone, and **the run now takes 2,190 s**, on a store of 500 requests per second; the comparison with direct reads stays.
 
-[The simulator's page](../docs/internals/simulator.md#error-against-real-runs) has the error per row. The model is optimistic about losses, because a new worker is fast at once and the stores are one even resource.
+[The last section](#error-of-the-timed-model) has the error per row. The model is optimistic about losses, because a new worker is fast at once and the stores are one even resource.
 
 30 TB on 400 workers at d436565e, median / worst of three seeds, over the faster failure-free run:
 
@@ -125,3 +125,24 @@ After a rollback, the salted stage's end is that of its last attempt.
 | i9 | 82138a03 | `seeded` | 69.8 | 7.1 | 27.1 | 27.3 | 0 | 0.7% | verified |
 | j1 | af8fd978 | `link-25` | 78.1 | 7.7 | 33.5 | 27.0 | 0 | 0.7% | verified |
 | j2 | af8fd978 | `none` | 69.9 | 5.5 | 25.4 | 28.6 | 0 | 0.3% | verified |
+
+## Error of the timed model
+
+The simulator's `calibration` compares an earlier form of the model, without cold workers, with these runs. Its hardware is fitted to the stage times without faults.
+The slowdowns are predictions, the median of five seeds. A measured figure is the median of one to three runs.
+
+| Condition | Measured | Simulated | Error |
+| --- | --- | --- | --- |
+| Seconds without faults or checkpoints (fitted; without planning) | 69.9 | 60.8 | -13% |
+| No fault | 1.08 | 1.01 | -7% |
+| Link of 10 Mbit/s | 1.16 | 1.03 | -11% |
+| Link of 25 Mbit/s | 1.21 | 1.03 | -15% |
+| Disk of 2 MiB/s | 1.17 | 1.02 | -13% |
+| Stopped 90% of the time | 1.20 | 1.03 | -15% |
+| Peers cannot reach it | 1.30 | 1.03 | -21% |
+| Cannot reach its peers | 1.06 | 1.03 | -3% |
+| Silent losses | 1.65 | 1.24 | -25% |
+| All; no simulated leader kill | 2.24 | 1.40 | -37% |
+
+The measured times of single faults include a scan whose time varied by up to 17 s for reasons outside the fault. The model **understates the cost of repeated losses**: its replacement workers are
+fast at once, and its stores are evenly loaded. No real run had 16-core workers or terabytes, so the 30 TB figures rank policies but do not prove a bound.
