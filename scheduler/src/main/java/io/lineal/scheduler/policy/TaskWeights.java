@@ -61,6 +61,7 @@ public final class TaskWeights {
     }
     double shuffleBytes = (double) Arrays.stream(weights).sum();
     long[] scanWeights = ScanWeights.estimateWeights(plan, weights.length);
+    RescanWeights.correctWeights(job, plan, scanWeights);
     Arrays.setAll(weights, taskIndex -> weights[taskIndex] + scanWeights[taskIndex]);
     return new TaskWeights(weights, shuffleBytes / Math.max(1, Arrays.stream(weights).sum()));
   }

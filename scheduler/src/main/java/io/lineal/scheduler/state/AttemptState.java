@@ -232,6 +232,11 @@ public final class AttemptState {
     return taskRowCounts;
   }
 
+  /** Returns the output rows of each task, or 0 if it was never accepted. */
+  public long[] copyRowCounts() {
+    return rowCounts.clone();
+  }
+
   public long getRowCount() {
     return rowCount;
   }
