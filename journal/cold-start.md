@@ -112,6 +112,33 @@ One worker of 4 cores, 6.5 million clicks, two runs each on a loaded machine:
 | `-XX:-AOTInvokeDynamicLinking` | 0.71, 0.89 | 1.27, 1.66 | Each lambda is generated again in each process |
 | **Compressed pointers, with objects aligned to 32 bytes** | 0.42, 0.51 | 0.99, 1.17 | Doubles the limit. Heaps of 128 GiB or more cannot use the cache; with the default alignment that would be 32 GiB |
 
+## Compile patterns
+
+The cold job on 100,000 clicks had become dearer since `3bf22e60`: 11.4 to 12.7 CPU s against 10.0 to 10.6, in four alternating runs on 4 loaded cores. The guesses were the larger cache and the wider object alignment.
+A profile of all threads showed `CompilationPolicy::select_task` with 16% of the samples, more than the compilations of C1 itself.
+
+The cache queues each method that was compiled in training at its first call, about 7,000 in all. A compiler thread visits its whole queue for each task that it takes, and asks for each method whether it is old.
+That matches the method's class name against every `CompileThresholdScaling` pattern. The matching took 0.6 CPU s with the ciphers' pattern, and 1.0 s after two more were added for the S3 client.
+
+The launcher now passes the patterns only to servers, and to commands that name S3 in an argument or a script, or that have a configuration file. A job that reaches S3 only through a table's metadata or a catalog compiles the client later, which costs a few CPU s.
+
+| Two alternating runs, loaded machine | Wall s | CPU s |
+| --- | --- | --- |
+| With the patterns | 5.4, 5.9 | 12.1, 11.7 |
+| **Without** | 3.7, 4.1 | 9.7, 8.8 |
+
+A fresh job on 4 million clicks took 38.4 CPU s against 40.1, in simultaneous runs. The queue is shorter on an idle machine, so the gain there is probably smaller. Servers still pay for the patterns at their start.
+
+These did not help. Job CPU s are from simultaneous fresh runs on 4 million clicks:
+
+| Option | Effect | Job CPU s, against the default |
+| --- | --- | --- |
+| Tier 4 thresholds 7 to 20 times lower in training, to store more profiles | No more methods went straight to C2: 464 against 540 | 48.7, 48.2 |
+| Interpreter notifications at 2^10 calls | C1 compiled a fifth fewer methods, and the interpreter ran a third longer | 48.0, 48.2 |
+| Tier 3 thresholds 2.5 to 5 times higher in training | 5,700 methods in C1 against 7,300. The small job gained about 5%, within its noise | 45.5, 44.1 |
+| Thresholds 32 times higher in training for libraries, the planner and the scheduler | 6,700 methods; the small job did not gain measurably | 43.9, 44.1 |
+| Native reflection | The first batch ended 0.1 s sooner, and the small job did not. User functions are called by reflection | Not run |
+
 ## Not improved
 
 - Adding the HTTP client and server to the cache's training run changed the overhead of `run --coordinator` by less than the noise (0.83 and 0.94 s before, 0.78 and 0.99 s after). `lineal --version` alone takes 0.55 s on that machine.

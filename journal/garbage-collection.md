@@ -65,3 +65,17 @@ Two jobs of 8 million clicks on one core and a heap of at most 2,800 MiB, simult
 
 A fixed heap delays the start by about 7 ms per GB. On a heap of 896 MiB for four cores, marking from a fixed 70% cut 20 cycles to 4 and saved 0.8 of 58 CPU s,
 but had 5 evacuation failures instead of 2, and was not adopted.
+
+## The initial heap of a job in the command's process
+
+`lineal run` without workers still started with 1.5% of the memory. Each marking cycle shrank the heap, once from 4.4 to 1.7 GB, and the slots then faulted the same memory in again.
+The main job on 26 million clicks, 16 slots on 11 cores of a loaded machine, one run each. The last column divides all profile samples by those in libzstd, which removes the machine's speed.
+
+| Heap | Young collections | Marking cycles | Page faults of Java threads, sampled s | Job CPU s | Relative CPU |
+| --- | --- | --- | --- | --- | --- |
+| From 2 GiB | 38 | 10 | 10.7 | 135 | 4.65 |
+| Never shrinking | 24 | 4 | 7.9 | 125 | 4.14 |
+| **Never shrinking, from 512 MiB per core** | 12 | 0 | 4.6 | 110 | 3.99 |
+
+The price is about 5% more CPU time in a job of 100,000 clicks on 16 cores: 9.4, 9.9, 10.5 and 11.3 s against 8.9, 9.1, 10.0 and 10.7. A worker's fixed 70% would add 0.6 s to the start on this machine.
+The launcher computes a percentage, because `-Xms` above a user's `-Xmx` is an error. It does not read a container's limit, so there the initial heap is smaller than intended.
