@@ -17,10 +17,10 @@ Shares of the stage's profile samples, without the thread that writes the files,
 | --- | --- | --- | --- |
 | libzstd compression, nearly all for URLs | 25% | 26% | 26% |
 | Compression without a search | 4% | 1% | 4% |
-| Decompression | 29% | 31% | 20% |
-| Three passes over the strings: the reader's copy, prefix hashes, the gather | 16% | 13% | 14% |
+| Decompression | 29% | 28% | 20% |
+| Three passes over the strings: the reader's copy, prefix hashes, the gather | 15% | 13% | 14% |
 | File reads, page copies, checksums | 6% | 6% | 7% |
-| Levels, dictionaries, bounds, selections, exceptions, duplicates | 20% | 23% | 29% |
+| Levels, dictionaries, bounds, selections, exceptions, duplicates | 21% | 26% | 29% |
 
 The codecs and the file reads, two thirds of the stage, are its floor with this input and output. On the idle machine that is about 30 of the job's 92 CPU s.
 Twice Polars' speed needs 16 CPU s less, which is all of the rest of the stage. **No single item of that rest has more than 3%, except the gather with 10%.**
