@@ -4,6 +4,9 @@ import static io.lineal.testing.tables.TablePair.checkEqual;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.storage.StoreMetrics;
+import io.lineal.storage.Uris;
+import io.lineal.storage.file.FileStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -130,6 +133,12 @@ final class ExportSequence implements Sequence {
   }
 
   private List<?> readFiles(String name, String format) {
+    // Spark cannot read a directory without files, which a partitioned export without rows has.
+    if (new FileStore(new StoreMetrics())
+        .listObjects(Uris.convertToUri(directory.resolve(name))).stream()
+            .noneMatch(file -> Uris.getFileName(file.uri()).startsWith("part-"))) {
+      return List.of("no files");
+    }
     boolean isParquet = format.equals("parquet");
     spark.readRows(
         "CREATE OR REPLACE TEMPORARY VIEW files USING %s OPTIONS (path '%s', recursiveFileLookup true)"
