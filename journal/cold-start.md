@@ -127,7 +127,7 @@ The launcher now passes the patterns only to servers, and to commands that name 
 | With the patterns | 5.4, 5.9 | 12.1, 11.7 |
 | **Without** | 3.7, 4.1 | 9.7, 8.8 |
 
-A fresh job on 4 million clicks took 38.4 CPU s against 40.1, in simultaneous runs. The queue is shorter on an idle machine, so the gain there is probably smaller. Servers still pay for the patterns at their start.
+The finished launcher took 7.6 to 8.7 CPU s, against 10.3 to 11.1 before and 8.7 to 10.1 at `3bf22e60`, in four more alternating runs. A fresh job on 4 million clicks took 38.4 CPU s against 40.1, in simultaneous runs. The queue is shorter on an idle machine, so the gain there is probably smaller. Servers still pay for the patterns at their start.
 
 These did not help. Job CPU s are from simultaneous fresh runs on 4 million clicks:
 
