@@ -51,3 +51,42 @@ CPU s of the third job on two workers of two cores and their coordinator. The co
 With local files, 26 million clicks succeed on a heap of 128 MiB in 60,000 partitions, and on 256 MiB in 4 partitions of 6 million rows.
 From S3, 2 to 8 batches of the last stage ran out of a heap of 128 MiB, and succeeded on a retry. An open remote file held 40 MiB without a reservation.
 That amount now shrinks with heaps below 512 MiB, and no batch of the measured job failed.
+
+## A second profile
+
+The same input on two warm workers of two cores, at load averages of 45 to 65; CPU s of one job with [two waves](small-tasks.md#two-waves-for-a-small-stage) off. The lower bounds are those of the first profile.
+
+| Part | CPU s | A lower bound |
+| --- | --- | --- |
+| zstd | 12.3 | The same, for these files |
+| Parquet reader and writer, the last stage's operators | 11.1 | |
+| Shuffle writer, reader and transport | 6.3 | 1.0 |
+| Other operators, digest, fingerprints | 4.9 | 0.9 |
+| TLS with its system calls | 2.8 | 0.7 |
+| AWS SDK, HTTP client, S3 store | 1.6 | |
+| Input cache; checkpoints without their uploads | 1.1; 0.5 | |
+| Compilers, collector, messages, other | 4.8 | |
+| Coordinator | 3.7 | |
+
+Of 49 CPU s, the three rows with a gap to their bound could lose at most 11. No method in them has over 2% of the job.
+In three alternating rounds with verified last outputs, commit `10420a91` took 43.7, 52.9 and 41.8 CPU s, and 0.3.0 took 70.7, 63.3 and 60.7: ratios of 0.62, 0.84 and 0.69. The build before it had 0.66, 0.81 and 0.63. **The noise exceeds their difference.**
+
+| Not built | The most that it could save |
+| --- | --- |
+| Checkpoints of small segments in the heap, verified in that buffer | 0.4 of 66 CPU s in an earlier profile, and nothing for the segments of 30 TB |
+| Hashing packed strings without formatting them | 0.8 of 66 |
+| Delaying log entries that nothing waits for | 1.0 of 66. S3's latency already groups them |
+
+## A heap of 128 MiB
+
+`--worker-memory=256m` leaves that heap. On one core the collector and the entry barriers that it arms took 32 of the worker's 75 CPU s, mostly in the last stage, whose live data is 60 to 95 MiB.
+One first job each, simultaneously, unverified:
+
+| Options | Job CPU s | Collector threads | Marking cycles | Full collections |
+| --- | --- | --- | --- | --- |
+| Default | 105.9 | 25.4 | 190 | 61 |
+| Marking from a fixed 85% | 88.3 | 15.8 | 20 | 98 |
+| Marking from 70%, without class unloading | 123.7 | 23.8 | 132 | 67 |
+
+Neither was adopted. The gain of the second row is one run, and it replaces marking by full collections, which would pause a large heap for seconds. A heap of 3 GiB spent under 1 CPU s in the collector.
+Finding what the last stage holds without a reservation is the likelier remedy.

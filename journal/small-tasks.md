@@ -54,3 +54,6 @@ A trial build switched the rule per job; medians of three alternating rounds, un
 
 One wave leaves nothing to balance, so a batch keeps at least the least of half a slot's share, 4 MiB, and the bytes of 100 ms of measured CPU time.
 The whole job's CPU time varied from 38 to 51 s, which hides this gain. Scans and table writes keep their sizes: bytes predict their time poorly, and the count of output files would change.
+
+**That rule gained less than the trial.** In three further alternating rounds against the earlier build, both verified, the four stages took 44 batches against 82, 1.44 wall s against 1.55, and 2.31 task CPU s against 2.43.
+That is within the noise of those rounds. Half a slot's share was 4.5 MB there, above the limit of 4 MiB.
