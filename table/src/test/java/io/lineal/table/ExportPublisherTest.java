@@ -92,27 +92,68 @@ class ExportPublisherTest {
         11L);
   }
 
-  /** The publisher that overtakes the paused one is killed before it has discarded any attempt. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void pausedPublisherDoesNotUndoALaterAppend(boolean isAtomic) {
+  @Test
+  void pausedPublisherDoesNotDeleteALaterAppend() {
     interruptEachRequest(
-        isAtomic,
+        false,
         target -> {
-          try {
-            new ExportPublisher(killAfterRequest("putObject", "/_published/", () -> {}), target)
-                .publishExport();
-          } catch (Kill _) {
-            // The export is published.
-          }
-          mode = ExportFormat.Mode.APPEND;
-          new ExportPublisher(store, commitExport(20)).publishExport();
-          mode = ExportFormat.Mode.REPLACE;
+          overtakeAndAppend(target);
+          // The next leader of the append deletes its staged files.
+          new ExportPublisher(store, target).publishExport();
         },
         10L,
         11L,
         20L,
         21L);
+  }
+
+  /** The exchange is no request to the store, so the publisher pauses after each earlier one. */
+  @Test
+  void delayedExchangeDoesNotUndoALaterAppend() {
+    store = new FileStore(new StoreMetrics());
+    for (int index = 0; ; index++) {
+      uri = Uris.convertToUri(directory.resolve(index + "/out"));
+      TableTarget target = commitExport(10);
+      AtomicBoolean isAttemptComplete = new AtomicBoolean();
+      AtomicInteger remainingCount = new AtomicInteger(index);
+      InvocationHandler handler =
+          (_, method, arguments) -> {
+            Object result = method.invoke(store, arguments);
+            if (arguments[0].toString().endsWith("/_SUCCESS")) {
+              isAttemptComplete.set(true);
+            }
+            if (isAttemptComplete.get()
+                && store.findObject(uri + "/_SUCCESS") == null
+                && remainingCount.getAndDecrement() == 0) {
+              overtakeAndAppend(target);
+            }
+            return result;
+          };
+
+      new ExportPublisher(createProxy(handler), target).publishExport();
+
+      if (remainingCount.get() >= 0) {
+        assertThat(index).isGreaterThan(3);
+        return;
+      }
+      assertThat(readIds()).as("request %d", index).containsExactlyInAnyOrder(10L, 11L, 20L, 21L);
+    }
+  }
+
+  private void overtakeAndAppend(TableTarget target) {
+    publishWithoutCleanup(target);
+    mode = ExportFormat.Mode.APPEND;
+    publishWithoutCleanup(commitExport(20));
+    mode = ExportFormat.Mode.REPLACE;
+  }
+
+  private void publishWithoutCleanup(TableTarget target) {
+    try {
+      new ExportPublisher(killAfterRequest("putObject", "/_published/", () -> {}), target)
+          .publishExport();
+    } catch (Kill _) {
+      // The export is published, and the attempts of other publishers remain.
+    }
   }
 
   /** The earlier publisher is killed right after its delayed write, so it can repair nothing. */
@@ -221,6 +262,10 @@ class ExportPublisherTest {
           }
           throw new Kill();
         };
+    return createProxy(handler);
+  }
+
+  private static Store createProxy(InvocationHandler handler) {
     return (Store)
         Proxy.newProxyInstance(Store.class.getClassLoader(), new Class<?>[] {Store.class}, handler);
   }
