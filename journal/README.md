@@ -150,6 +150,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [400-workers](400-workers.md) | The main job on 400 and 100 machines |
 | [production-path](production-path.md) | The main job with HTTPS, checkpoints and many partitions |
 | [last-stage-limits](last-stage-limits.md) | The roofline of the lookup and write |
+| [manual](manual.md) | A guide whose commands are tested |
 | [test-runner](test-runner.md) | Running the tests of all modules from one queue |
 | [checks-of-commit-faults](checks-of-commit-faults.md) | Commit faults and progress in the checkers |
 | [promises-stated-more-narrowly](promises-stated-more-narrowly.md) | Five statements about tables that changed in release 0.3.0 |
