@@ -77,6 +77,8 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [spark-connect-server](spark-connect-server.md) | A Spark Connect server that survives its leader |
 | [subpartitions](subpartitions.md) | Spilling a task's input once for all its operators |
 | [task-fusion](task-fusion.md) | Small tasks in one operator tree, each with its fingerprint |
+| [small-tasks](small-tasks.md) | The fixed costs of small tasks and short batches |
+| [lookup-order](lookup-order.md) | Starting the large pages of a second scan first |
 | [spark-connect-cache](spark-connect-cache.md) | A cache that keeps its rows |
 | [python-functions](python-functions.md) | Python in child processes, and why Java functions are not |
 | [pools](pools.md) | Sharing slots between large and small jobs |
@@ -150,8 +152,10 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [400-workers](400-workers.md) | The main job on 400 and 100 machines |
 | [production-path](production-path.md) | The main job with HTTPS, checkpoints and many partitions |
 | [last-stage-limits](last-stage-limits.md) | The roofline of the lookup and write |
+| [last-stage-floor](last-stage-floor.md) | What remains in the last stage on three inputs, and what did not pay |
 | [manual](manual.md) | A guide whose commands are tested |
 | [test-runner](test-runner.md) | Running the tests of all modules from one queue |
 | [checks-of-commit-faults](checks-of-commit-faults.md) | Commit faults and progress in the checkers |
 | [promises-stated-more-narrowly](promises-stated-more-narrowly.md) | Five statements about tables that changed in release 0.3.0 |
 | [independent-check](independent-check.md) | Client histories, random scripts and changed fault tests, checked by a model that wrote none of the code |
+| [final-check](final-check.md) | The promises of release 0.4.0, checked against client histories |
