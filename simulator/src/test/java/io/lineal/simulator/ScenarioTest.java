@@ -32,6 +32,22 @@ class ScenarioTest {
         .isEmpty();
   }
 
+  /** Two failovers restart the count of missed turns; an isolated job yields its worker. */
+  @ParameterizedTest
+  @ValueSource(longs = {2_710_105_289L, 2_710_083_542L})
+  void jobThatHasWaitedLongestGetsTheNextSlot(long seed) {
+    assertThat(ScheduleSummary.runSchedules(seed, 1, 1, RemovedProtection.NONE, true).getFailures())
+        .isEmpty();
+  }
+
+  /** The leader that ends the job has an earlier clock than the one that stopped it. */
+  @ParameterizedTest
+  @ValueSource(longs = {2_710_134_867L, 2_710_137_156L, 2_710_160_556L})
+  void timedOutJobReportsMoreThanItsPoolsTimeout(long seed) {
+    assertThat(ScheduleSummary.runSchedules(seed, 1, 1, RemovedProtection.NONE, true).getFailures())
+        .isEmpty();
+  }
+
   /** Every worker is dead, paused or draining for much of the progress timeout. */
   @ParameterizedTest
   @ValueSource(longs = {63_242_003, 63_318_524, 63_606_017, 63_814_514, 63_996_095})

@@ -12,6 +12,7 @@ import io.lineal.scheduler.workers.WorkerPool;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -82,16 +83,23 @@ public final class CrashIsolation {
         && workers.findLeastLoadedWorker(other -> !reservations.containsKey(other)) == null;
   }
 
-  /** With no other worker left, a job that has waited much longer takes its turn on this one. */
-  private boolean mustYield(JobRun job, Worker worker) {
-    return workers.findLeastLoadedWorker(
-                other -> !other.equals(worker) && !reservations.containsKey(other))
-            == null
-        && jobs.getJobs().stream()
-            .anyMatch(
-                other ->
-                    !reservations.containsValue(other)
-                        && other.getSlotWaitMillis() > job.getSlotWaitMillis() + MAX_TURN_MILLIS);
+  /**
+   * With no other worker left, the jobs that have waited much longer take their turns on this one.
+   * They go first, or {@code job} would also wait for the batches of all others.
+   */
+  private boolean tryYield(JobRun job, Worker worker) {
+    if (workers.findLeastLoadedWorker(
+            other -> !other.equals(worker) && !reservations.containsKey(other))
+        != null) {
+      return false;
+    }
+    List<JobRun> waitingJobs =
+        jobs.getJobs().stream()
+            .filter(other -> !reservations.containsValue(other))
+            .filter(other -> other.getSlotWaitMillis() > job.getSlotWaitMillis() + MAX_TURN_MILLIS)
+            .toList();
+    waitingJobs.forEach(JobRun::markOverdue);
+    return !waitingJobs.isEmpty();
   }
 
   private boolean needsIsolation(StageRun run, int taskIndex) {
@@ -139,7 +147,7 @@ public final class CrashIsolation {
     yieldingWorkers.clear();
     inUse.forEach(
         (worker, job) -> {
-          if (mustYield(job, worker)) {
+          if (tryYield(job, worker)) {
             yieldingWorkers.add(worker);
           }
         });
@@ -175,7 +183,7 @@ public final class CrashIsolation {
     }
     return workers.getWorkers().stream()
         .filter(worker -> worker.isEligible() && !reservations.containsKey(worker))
-        .filter(worker -> !mustYield(job, worker))
+        .filter(worker -> !tryYield(job, worker))
         .filter(run.createWorkerFilter(run.getNextTaskIndex()))
         .min(
             Comparator.<Worker, Boolean>comparing(worker -> hasLongBatch(worker, job))

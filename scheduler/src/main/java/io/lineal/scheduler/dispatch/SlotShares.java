@@ -34,6 +34,10 @@ final class SlotShares {
 
   void addJob(JobRun job) {
     job.setTurnIndex(turnCount++);
+    // The turns that it missed under earlier leaders are not logged.
+    if (job.isResumed()) {
+      job.markOverdue();
+    }
     outdated = true;
   }
 

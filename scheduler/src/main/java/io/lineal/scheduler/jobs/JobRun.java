@@ -377,6 +377,13 @@ public final class JobRun {
     return turnIndex;
   }
 
+  /** Gives it the next slot while it has no batch. Such jobs keep their order among each other. */
+  public void markOverdue() {
+    if (turnIndex >= 0) {
+      turnIndex -= Long.MAX_VALUE / 2;
+    }
+  }
+
   public void setTurnIndex(long index) {
     previousTurnIndex = turnIndex;
     turnIndex = index;

@@ -15,6 +15,7 @@ import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.Field;
 import io.lineal.scheduler.api.JobSubmission;
+import io.lineal.scheduler.api.LogRecord;
 import io.lineal.scheduler.state.AttemptState;
 import io.lineal.scheduler.state.DurableJob;
 import io.lineal.scheduler.state.MalformedTotals;
@@ -94,7 +95,7 @@ public final class JobStatusFactory {
     if (errorCode != null) {
       timeline.add(
           new TimelineEvent(
-              getElapsedSeconds(job, nowMillis),
+              getWallSeconds(job, nowMillis),
               state.name(),
               errorPosition == null ? null : errorPosition.stageId(),
               state == JobState.CANCELLED
@@ -110,7 +111,7 @@ public final class JobStatusFactory {
         submission.plan().sql(),
         submission.submissionKey(),
         submission.submitTimeMillis(),
-        getElapsedSeconds(job, nowMillis),
+        getWallSeconds(job, nowMillis),
         cpuNanos / NANOS_PER_SECOND,
         job.getRollbackCount(),
         stages,
@@ -127,6 +128,16 @@ public final class JobStatusFactory {
   /** Returns the seconds since submit, which a new leader's clock cannot make negative. */
   public static double getElapsedSeconds(DurableJob job, long timeMillis) {
     return Math.max(0, timeMillis - job.getSubmission().submitTimeMillis()) / 1000.0;
+  }
+
+  /** The leader that found the pool's timeout exceeded may have had a later clock than this one. */
+  private static double getWallSeconds(DurableJob job, long nowMillis) {
+    LogRecord.StopRequested stop = job.findStopRequest();
+    Double timeoutSeconds = job.getSubmission().metadata().pool().timeoutSeconds();
+    double seconds = getElapsedSeconds(job, nowMillis);
+    return stop != null && stop.code() == ErrorCode.TIME_LIMIT_EXCEEDED && timeoutSeconds != null
+        ? Math.max(seconds, Math.floor(1000 * timeoutSeconds + 1) / 1000)
+        : seconds;
   }
 
   private StageStatus createStageStatus(
