@@ -33,9 +33,6 @@ public final class Dispatcher {
   /** A review of a stage's owners visits every worker, so larger clusters have fewer. */
   private static final int REVIEWED_WORKERS_PER_MILLI = 20;
 
-  /** What a new process on one core adds to its first batch. See journal/large-job-losses.md. */
-  private static final double CODE_LOADING_MILLIS = 2000;
-
   private final IdAllocator ids;
   private final Timers timers;
   private final WorkerPool workers;
@@ -46,6 +43,7 @@ public final class Dispatcher {
   private final UserCodeTrials trials;
   private final BatchSelector selector;
   private final WorkStealer stealer;
+  private final NewWorkers newWorkers;
   private final Map<JobRun, Ownership> ownerships = new LinkedHashMap<>();
   private final SlotShares shares = new SlotShares();
 
@@ -68,6 +66,7 @@ public final class Dispatcher {
     this.trials = trials;
     selector = new BatchSelector(workers);
     stealer = new WorkStealer(timers, workers, jobs, selector);
+    newWorkers = new NewWorkers(timers, workers, jobs);
   }
 
   public void reviewShares() {
@@ -133,7 +132,12 @@ public final class Dispatcher {
     if (idleWorker == null || !idleWorker.hasFreeSlot()) {
       return false;
     }
+    boolean isDuplicate = executions.size() > 1;
     run.claims.revokeExecution(queued);
+    // The tasks of a duplicate do not become pending, so nothing else would assign them.
+    if (isDuplicate) {
+      assignBatch(run, queued.getBatch().tasks(), idleWorker, false);
+    }
     return true;
   }
 
@@ -262,24 +266,11 @@ public final class Dispatcher {
       // Other jobs hold the faster workers.
       return permitted;
     }
-    // Other jobs may hold every slot of the older workers for long.
-    boolean avoidsNewWorkers =
-        jobs.getCount() == 1 && run.attempt.isSealed() && endsSoonerWithoutNewWorkers(run);
     Predicate<Worker> fast =
-        permitted.and(
-            worker ->
-                !(avoidsNewWorkers && workers.isWarmingUp(worker))
-                    && (!workers.isSlow(worker) || finishesInTime(run, worker)));
+        permitted
+            .and(newWorkers.createWorkerFilter(run))
+            .and(worker -> !workers.isSlow(worker) || finishesInTime(run, worker));
     return workers.findLeastLoadedWorker(fast) == null ? permitted : fast;
-  }
-
-  /**
-   * Replacements are idle when a repair begins, and would each end it late by their first batch.
-   */
-  private boolean endsSoonerWithoutNewWorkers(StageRun repair) {
-    int newSlotCount = workers.countWarmingUpSlots();
-    return repair.estimatePendingMillis() * newSlotCount
-        < CODE_LOADING_MILLIS * (workers.getPlanningSlotCount() - newSlotCount);
   }
 
   private boolean finishesInTime(StageRun run, Worker worker) {

@@ -42,6 +42,9 @@ final class OwnerPlanner {
   /** Relative to the range of the mean task; the last batches of a stage are about a third. */
   private static final double MIN_RANGE_SHARE = 0.2;
 
+  /** A slot reads this much shuffle input in less time than a new process loads its code. */
+  private static final long SHORT_STAGE_BYTES_PER_SLOT = 32L << 20;
+
   private final WorkerPool workers;
   private final JobRun job;
   private final ShuffleSettings.PrefetchMode mode;
@@ -297,7 +300,7 @@ final class OwnerPlanner {
   /** Gives each worker one range, whose bytes are in proportion to the worker's throughput. */
   private List<OwnedRange> dividePartitions(long[] bytes) {
     job.getRuns().forEach(run -> run.speedSamples.updateSpeeds());
-    List<Worker> owners = selectOwners(bytes.length);
+    List<Worker> owners = selectOwners(bytes.length, Arrays.stream(bytes).sum());
     double remainingSpeed = owners.stream().mapToDouble(this::getThroughput).sum();
     long remainingBytes = Arrays.stream(bytes).sum() + bytes.length;
     List<OwnedRange> ranges = new ArrayList<>();
@@ -317,10 +320,19 @@ final class OwnerPlanner {
     return ranges;
   }
 
-  /** With fewer tasks than slots, a stage ends with its slowest owner, such as a new process. */
-  private List<Worker> selectOwners(int taskCount) {
+  /**
+   * With fewer tasks than slots, a stage ends with its slowest owner. A short stage would end with
+   * a new process.
+   */
+  private List<Worker> selectOwners(int taskCount, long byteCount) {
     List<Worker> owners = new ArrayList<>(listCandidates());
-    int spareSlotCount = owners.stream().mapToInt(Worker::getSlotCount).sum() - taskCount;
+    long submitTimeMillis = job.state.getSubmission().submitTimeMillis();
+    List<Worker> olderWorkers =
+        owners.stream().filter(owner -> !workers.isWarmingUpSince(owner, submitTimeMillis)).toList();
+    if (byteCount < SHORT_STAGE_BYTES_PER_SLOT * countSlots(olderWorkers)) {
+      owners = new ArrayList<>(olderWorkers);
+    }
+    int spareSlotCount = countSlots(owners) - taskCount;
     double speedLimit = owners.stream().mapToDouble(workers::getSpeed).average().orElse(0);
     for (Worker worker :
         owners.stream().sorted(Comparator.comparingDouble(workers::getSpeed)).toList()) {
@@ -330,6 +342,10 @@ final class OwnerPlanner {
       }
     }
     return owners;
+  }
+
+  private static int countSlots(List<Worker> owners) {
+    return owners.stream().mapToInt(Worker::getSlotCount).sum();
   }
 
   private List<Worker> listCandidates() {

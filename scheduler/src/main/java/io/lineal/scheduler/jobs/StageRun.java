@@ -65,6 +65,7 @@ public final class StageRun {
   private boolean repairAnnounced;
 
   private boolean peersAnnounced;
+  private long lastAcceptanceMillis;
 
   private final SchedulerConfig config;
   private final WorkerPool workers;
@@ -89,6 +90,7 @@ public final class StageRun {
     this.job = job;
     this.stage = stage;
     this.attempt = stage.getAttempt();
+    this.lastAcceptanceMillis = attempt.getStartTimeMillis();
     this.weights = TaskWeights.estimateWeights(job.state, stage);
     this.sizer =
         new BatchSizer(
@@ -222,6 +224,7 @@ public final class StageRun {
   public void addMeasurement(Execution execution, BatchMetrics metrics) {
     long weight = weights.getWeight(execution.getBatch().tasks());
     sizer.addMeasurement(weight, metrics);
+    lastAcceptanceMillis = job.timers.getNowMillis();
     speedSamples.addBatch(
         execution.getWorker(),
         weight,
@@ -262,6 +265,11 @@ public final class StageRun {
   public double estimatePendingMillis() {
     return (double) Math.max(0, sizer.estimateMillis(claims.pending.getWeight()))
         / workers.getPlanningSlotCount();
+  }
+
+  /** Returns the attempt's start time until this leader has accepted one of its batches. */
+  public long getLastAcceptanceMillis() {
+    return lastAcceptanceMillis;
   }
 
   public boolean isNeeded() {

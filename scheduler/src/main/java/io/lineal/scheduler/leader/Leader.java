@@ -230,7 +230,7 @@ public final class Leader {
     replicaReconciler.reviewRepairs();
     timers.runDueActions();
     lifecycle.checkStateSize();
-    membership.checkTimeouts();
+    boolean hasNewSuspects = membership.checkTimeouts();
     drains.finishDrains();
     replicaReconciler.restoreSegments();
     reconcileState();
@@ -258,6 +258,8 @@ public final class Leader {
           lifecycle.checkProgress(job, waitingJobs.contains(job));
         }
       }
+    } else if (hasNewSuspects) {
+      jobs.getJobs().forEach(speculator::reviewBatches);
     }
   }
 

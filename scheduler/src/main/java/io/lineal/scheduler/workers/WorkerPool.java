@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -57,6 +58,11 @@ public final class WorkerPool {
   private final NavigableMap<Rank, Worker> eligibleWorkers = new TreeMap<>();
   private final Set<Worker> immediateWorkers = new LinkedHashSet<>();
   private final Set<Worker> changedWorkers = new LinkedHashSet<>();
+
+  /** Oldest first. {@link #countWarmingUpSlots} removes those whose warm-up has ended. */
+  private final SequencedSet<Worker> warmingUpWorkers = new LinkedHashSet<>();
+
+  private int warmingUpSlotCount;
   private long nextSequence;
   private long memoryBytes;
   private int slotCount;
@@ -96,6 +102,9 @@ public final class WorkerPool {
     connectedWorkers.remove(worker.getConnectionId());
     placement.removeWorker(worker);
     slotCount -= worker.getSlotCount();
+    if (warmingUpWorkers.remove(worker)) {
+      warmingUpSlotCount -= worker.getSlotCount();
+    }
     memoryBytes -= worker.memoryBytes;
     setCondition(worker, Worker.Condition.DISCONNECTED, true);
   }
@@ -330,6 +339,8 @@ public final class WorkerPool {
     }
     if (clock.getAsLong() - firstRegistrationMillis > CLUSTER_START_MILLIS) {
       worker.warmUpEndMillis = clock.getAsLong() + WARM_UP_MILLIS;
+      warmingUpWorkers.add(worker);
+      warmingUpSlotCount += worker.getSlotCount();
     }
   }
 
@@ -338,11 +349,16 @@ public final class WorkerPool {
     return clock.getAsLong() < worker.warmUpEndMillis;
   }
 
+  /** Returns whether it is warming up, and has joined at or after {@code timeMillis}. */
+  public boolean isWarmingUpSince(Worker worker, long timeMillis) {
+    return isWarmingUp(worker) && worker.warmUpEndMillis - WARM_UP_MILLIS >= timeMillis;
+  }
+
   public int countWarmingUpSlots() {
-    return connectedWorkers.values().stream()
-        .filter(this::isWarmingUp)
-        .mapToInt(Worker::getSlotCount)
-        .sum();
+    while (!warmingUpWorkers.isEmpty() && !isWarmingUp(warmingUpWorkers.getFirst())) {
+      warmingUpSlotCount -= warmingUpWorkers.removeFirst().getSlotCount();
+    }
+    return warmingUpSlotCount;
   }
 
   /** An idle slow worker is not measured, so its slowdown decays until it is tried again. */

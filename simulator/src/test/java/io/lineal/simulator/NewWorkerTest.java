@@ -1,0 +1,115 @@
+package io.lineal.simulator;
+
+import static io.lineal.core.plan.Determinism.DETERMINISTIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.PartitionSizes;
+import io.lineal.core.task.TaskResults;
+import io.lineal.scheduler.api.Command;
+import io.lineal.simulator.ManualCluster.Assignment;
+import io.lineal.simulator.plan.PlanBuilder;
+import java.util.Arrays;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The batches of a process that joins three older workers. */
+class NewWorkerTest {
+  private static final int TASK_COUNT = 600;
+
+  private final ManualCluster cluster = new ManualCluster(3);
+
+  @BeforeEach
+  void endClusterStart() {
+    cluster.advanceTime(60_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "10000, true"})
+  void joinsOnlyALongStage(long batchMillis, boolean expectedBatch) {
+    submitJob("job");
+    cluster.setBatchNanos(batchMillis * 1_000_000);
+    cluster.reportSuccess(cluster.assignments.getFirst());
+
+    long workerId = cluster.addWorker();
+
+    assertThat(hasBatch(workerId)).isEqualTo(expectedBatch);
+  }
+
+  @Test
+  void joinsAStageThatFinishesNoBatchForTwoSeconds() {
+    submitJob("job");
+    long workerId = cluster.addWorker();
+
+    cluster.advanceTime(1750);
+    assertThat(hasBatch(workerId)).isFalse();
+    cluster.advanceTime(250);
+    assertThat(hasBatch(workerId)).isTrue();
+  }
+
+  @Test
+  void joinsAShortStageOfALaterJob() {
+    long workerId = cluster.addWorker();
+    cluster.advanceTime(250);
+
+    submitJob("job");
+
+    assertThat(hasBatch(workerId)).isTrue();
+  }
+
+  @Test
+  void joinsAShortStageBesideAnotherJob() {
+    submitJob("job");
+    submitJob("other");
+
+    assertThat(hasBatch(cluster.addWorker())).isTrue();
+  }
+
+  @Test
+  void runsAShortStageOnceTheOlderWorkersAreGone() {
+    submitJob("job");
+    long workerId = cluster.addWorker();
+    assertThat(hasBatch(workerId)).isFalse();
+
+    for (long olderId = 1; olderId <= 3; olderId++) {
+      cluster.disconnectWorker(olderId);
+    }
+
+    assertThat(hasBatch(workerId)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100000, 3", "1000000, 4"})
+  void ownsARangeOnlyOfALargeShuffle(long taskBytes, int expectedOwnerCount) {
+    submitJob("job");
+    cluster.addWorker();
+
+    while (cluster.getStage(1).completedTaskCount() < TASK_COUNT) {
+      Assignment assignment = cluster.assignments.getFirst();
+      int taskCount = assignment.getBatch().tasks().getTaskCount();
+      long[] partitionBytes = new long[TASK_COUNT];
+      Arrays.fill(partitionBytes, taskBytes * taskCount / TASK_COUNT);
+      cluster.reportSuccess(
+          assignment,
+          new TaskResults(new long[taskCount], new long[taskCount]),
+          PartitionSizes.summarize(partitionBytes));
+    }
+
+    assertThat(cluster.getCommands(Command.SendMessage.class))
+        .filteredOn(send -> send.message() instanceof CoordinatorMessage.PrefetchPartitions)
+        .hasSize(expectedOwnerCount);
+  }
+
+  private boolean hasBatch(long workerId) {
+    return cluster.findAssignment(assignment -> assignment.workerId() == workerId).isPresent();
+  }
+
+  private void submitJob(String jobId) {
+    PlanBuilder plan = new PlanBuilder(TASK_COUNT).setSetting("checkpoint", "never");
+    plan.addStage(DETERMINISTIC).setEstimatedBytes(TASK_COUNT * (1L << 20));
+    plan.addStage(DETERMINISTIC, 1).writeTable("output_" + jobId, 0);
+    cluster.submitJob(jobId, plan);
+  }
+}
