@@ -221,7 +221,7 @@ public final class Coordinator implements AutoCloseable {
           leader == null
               ? new ClusterGauges(0, List.of(), List.of())
               : new ClusterGauges(
-                  leader.getEpoch(), leader.listRunningJobs(), leader.listWorkers());
+                  leader.getEpoch(), leader.getJobs().listRunningJobs(), leader.listWorkers());
       return context.metrics().formatMetrics(gauges, storeMetrics);
     }
   }

@@ -5,7 +5,6 @@ import io.lineal.client.JobStatus;
 import io.lineal.coordinator.common.Futures;
 import io.lineal.coordinator.history.JobHistory;
 import io.lineal.coordinator.history.JobRecord;
-import io.lineal.coordinator.history.Redaction;
 import io.lineal.core.table.TableTarget;
 import io.lineal.scheduler.Scheduler;
 import io.lineal.scheduler.api.Command;
@@ -30,7 +29,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +49,7 @@ public final class Leader implements AutoCloseable {
   private final CleanupExecutor cleanupExecutor;
   private final JobHistory history;
   private final EventLoop events;
+  private final JobQueries jobs;
   private final LogWriter logWriter;
   private final JobRedactor redactor;
   private final RejectedEntries rejectedEntries;
@@ -68,7 +67,6 @@ public final class Leader implements AutoCloseable {
   private final JobAdmission admission = new JobAdmission(this::readLogUsage);
   private final AtomicLong lastRequestId = new AtomicLong();
   private final Map<Long, CompletableFuture<Command.Reply>> replies = new ConcurrentHashMap<>();
-  private final Map<String, CompletableFuture<Boolean>> jobEnds = new HashMap<>();
   private final ExecutorService loopExecutor;
 
   private final ExecutorService historyExecutor;
@@ -86,6 +84,7 @@ public final class Leader implements AutoCloseable {
     this.rejectedEntries = context.rejectedEntries();
     this.history = new JobHistory(context.store(), context.layout());
     this.events = new EventLoop(scheduler, context.metrics(), activity);
+    this.jobs = new JobQueries(term, events, history);
     this.cleanupTasks = new CleanupTasks(context);
     this.cleanupExecutor = new CleanupExecutor(term, events, cleanupTasks);
     FullStoreRecovery recovery =
@@ -98,7 +97,7 @@ public final class Leader implements AutoCloseable {
         new SplitManifestStore(
             context.store(),
             context.layout(),
-            () -> runQuery((state, _) -> streamRunningJobIds(state).collect(Collectors.toSet())),
+            () -> runQuery((state, _) -> JobQueries.streamRunningJobIds(state).collect(Collectors.toSet())),
             this::checkLeadership);
     ExecutorService prefetchExecutor = term.createExecutor("manifest-prefetch", 16);
     ManifestPrefetcher manifestPrefetcher =
@@ -143,6 +142,10 @@ public final class Leader implements AutoCloseable {
 
   public JobHistory getHistory() {
     return history;
+  }
+
+  public JobQueries getJobs() {
+    return jobs;
   }
 
   public int getSlotCount() {
@@ -241,56 +244,11 @@ public final class Leader implements AutoCloseable {
     redactor.redactJob(job, term.createFuture());
   }
 
-  /** Returns whether the job ended within {@code timeout}, or is unknown. */
-  public boolean awaitJobEnd(String jobId, Duration timeout) {
-    CompletableFuture<Boolean> end =
-        runQuery(
-            (state, _) ->
-                state.findAttachment(jobId) == null || state.findEndedJob(jobId) != null
-                    ? CompletableFuture.completedFuture(true)
-                    : jobEnds.computeIfAbsent(jobId, _ -> term.createFuture()));
-    return Futures.awaitCompletion(end, timeout);
-  }
-
-  /** Returns null if neither this leader nor history has the job. */
-  public @Nullable JobRecord findJob(String jobId) {
-    Optional<JobRecord> live = runQuery((state, nowMillis) -> readJob(state, jobId, nowMillis));
-    if (live.isPresent() && live.get().isOutcomeUndecodable()) {
-      return Objects.requireNonNullElse(history.findPersistedJob(jobId), live.get());
-    }
-    // The scheduler needs no store, so an outage cannot hide a recent outcome.
-    return live.isPresent() ? Redaction.redactIfRequested(live.get()) : history.findJob(jobId);
-  }
-
-  public @Nullable JobRecord findJobByKey(String submissionKey) {
-    Optional<String> jobId =
-        runQuery((state, _) -> Optional.ofNullable(state.findJobIdByKey(submissionKey)));
-    return jobId.isPresent() ? findJob(jobId.get()) : history.findJobByPersistedKey(submissionKey);
-  }
-
-  /** Returns the ended jobs with this key that the log has not archived. */
-  public List<JobRecord> listEndedJobs(String submissionKey) {
-    return runQuery((state, _) -> state.listEndedJobIds(submissionKey)).stream()
-        .flatMap(jobId -> Stream.ofNullable(findJob(jobId)))
-        .toList();
-  }
-
   /** Returns whether this leader, or another cluster or run, may still be working on a job. */
   public boolean isOwnerAlive(JobIdentity job) {
     return job.stateUri().equals(context.layout().rootUri())
-        ? runQuery((state, _) -> streamRunningJobIds(state).anyMatch(job.jobId()::equals))
+        ? runQuery((state, _) -> JobQueries.streamRunningJobIds(state).anyMatch(job.jobId()::equals))
         : OwnerLiveness.isAlive(context.store(), job.stateUri());
-  }
-
-  public List<JobStatus> listRunningJobs() {
-    return runQuery(
-            (state, nowMillis) ->
-                streamRunningJobIds(state)
-                    .map(jobId -> Objects.requireNonNull(state.findJobStatus(jobId, nowMillis)))
-                    .toList())
-        .stream()
-        .map(Redaction::redactIfRequested)
-        .toList();
   }
 
   public List<ClusterStatus.LostWorker> listLostWorkers() {
@@ -316,17 +274,17 @@ public final class Leader implements AutoCloseable {
    */
   public boolean discardAllJobs(
       Duration timeout, boolean areEarlierLeadersDead, Consumer<JobRecord> outcomeListener) {
-    List<String> jobIds = listRunningJobs().stream().map(JobStatus::jobId).toList();
+    List<String> jobIds = jobs.listRunningJobs().stream().map(JobStatus::jobId).toList();
     jobIds.forEach(this::cancelJob);
-    if (!jobIds.stream().allMatch(jobId -> awaitJobEnd(jobId, timeout))) {
+    if (!jobIds.stream().allMatch(jobId -> jobs.awaitJobEnd(jobId, timeout))) {
       return false;
     }
-    List<EndedJob> jobs = runQuery((state, _) -> state.getEndedJobs());
+    List<EndedJob> endedJobs = runQuery((state, _) -> state.getEndedJobs());
     List<JobRecord> outcomes =
-        jobs.stream().map(job -> findJob(job.status().jobId())).filter(Objects::nonNull).toList();
+        endedJobs.stream().map(job -> jobs.findJob(job.status().jobId())).filter(Objects::nonNull).toList();
     // The preparation of a cancelled commit may still be writing, and no later pass would follow.
     close();
-    jobs.forEach(job -> cleanupTasks.deleteJobFiles(job, true, areEarlierLeadersDead));
+    endedJobs.forEach(job -> cleanupTasks.deleteJobFiles(job, true, areEarlierLeadersDead));
     splitManifests.deleteAllManifests();
     outcomes.stream()
         .filter(job -> job.status().metadata().redacted())
@@ -386,18 +344,14 @@ public final class Leader implements AutoCloseable {
     String jobId = job.status().jobId();
     transactionTasks.removeJob(jobId);
     Optional.ofNullable(cpuMeters.remove(jobId)).ifPresent(CpuMeter::close);
-    history.addJob(Redaction.redactIfRequested(createRecord(job)));
     splitManifests.handleJobEnd(jobId);
-    CompletableFuture<Boolean> end = jobEnds.remove(jobId);
-    if (end != null) {
-      end.complete(true);
-    }
+    jobs.addEndedJob(job);
   }
 
   private Event writeHistory(EndedJob job) {
     String jobId = job.status().jobId();
     try {
-      redactor.persistJob(createRecord(job));
+      redactor.persistJob(JobQueries.createRecord(job));
       return new Event.HistoryWriteFinished(jobId, true);
     } catch (RuntimeException e) {
       JobLogger.logFailure(jobId, "history write", e);
@@ -411,27 +365,6 @@ public final class Leader implements AutoCloseable {
     } finally {
       cpuMeters.values().forEach(CpuMeter::close);
     }
-  }
-
-  private static JobRecord createRecord(EndedJob job) {
-    return new JobRecord(job.status(), job.attachment(), job.resultFiles(), job.transactionUris());
-  }
-
-  private static Stream<String> streamRunningJobIds(Scheduler state) {
-    return state.getJobIds().stream().filter(jobId -> state.findEndedJob(jobId) == null);
-  }
-
-  private Optional<JobRecord> readJob(Scheduler state, String jobId, long nowMillis) {
-    JobStatus status = state.findJobStatus(jobId, nowMillis);
-    if (status == null) {
-      return Optional.empty();
-    }
-    EndedJob ended = state.findEndedJob(jobId);
-    return Optional.of(
-        ended != null
-            ? createRecord(ended)
-            : new JobRecord(
-                status, Objects.requireNonNull(state.findAttachment(jobId)), List.of()));
   }
 
   private JobAdmission.LogUsage readLogUsage() {
@@ -452,8 +385,6 @@ public final class Leader implements AutoCloseable {
   }
 
   private <T> T runQuery(EventLoop.Query<T> query) {
-    CompletableFuture<T> result = term.createFuture();
-    events.postQuery(query, result);
-    return Futures.awaitResult(result);
+    return jobs.runQuery(query);
   }
 }

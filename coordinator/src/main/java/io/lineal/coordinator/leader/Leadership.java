@@ -16,7 +16,7 @@ public interface Leadership extends AutoCloseable {
 
   /** Returns the job that an earlier submit with this key started, or null. */
   default @Nullable JobRecord findJobByKey(Leader leader, String submissionKey) {
-    return leader.findJobByKey(submissionKey);
+    return leader.getJobs().findJobByKey(submissionKey);
   }
 
   /** Excludes other jobs with this key, where the leader's log does not already do so. */

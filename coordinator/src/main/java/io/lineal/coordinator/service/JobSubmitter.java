@@ -129,7 +129,7 @@ final class JobSubmitter {
       Leader leader, String key, @Nullable Long submitId) {
     return submitId == null || SubmissionKeys.findUserKey(key) == null
         ? null
-        : leader.listEndedJobs(key).stream()
+        : leader.getJobs().listEndedJobs(key).stream()
             .filter(job -> submitId.equals(JobAttachment.decodeText(job.attachment()).submitId()))
             .findAny()
             .orElse(null);
@@ -239,7 +239,7 @@ final class JobSubmitter {
               }
             });
     try {
-      return Objects.requireNonNull(leader.findJob(jobId));
+      return Objects.requireNonNull(leader.getJobs().findJob(jobId));
     } catch (LinealException e) {
       // A client takes any other error as a refusal of the submit.
       throw e.getCode() == ErrorCode.NOT_LEADER

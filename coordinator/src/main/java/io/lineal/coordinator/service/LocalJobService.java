@@ -127,7 +127,7 @@ public final class LocalJobService implements SessionJobService {
 
   @Override
   public List<JobStatus> listRunningJobs() {
-    return leadership.getLeader().listRunningJobs();
+    return leadership.getLeader().getJobs().listRunningJobs();
   }
 
   @Override
@@ -178,7 +178,7 @@ public final class LocalJobService implements SessionJobService {
     return callLeader(
         () -> {
           if (timeout.isPositive()) {
-            leadership.getLeader().awaitJobEnd(jobId, timeout);
+            leadership.getLeader().getJobs().awaitJobEnd(jobId, timeout);
           }
           return getJob(jobId).status();
         });
@@ -213,7 +213,7 @@ public final class LocalJobService implements SessionJobService {
   public JobPage searchJobs(JobFilter filter, int limit, @Nullable String beforeJobId) {
     Leader leader = leadership.getLeader();
     NavigableMap<String, JobSummary> jobs = new TreeMap<>();
-    for (JobStatus status : leader.listRunningJobs()) {
+    for (JobStatus status : leader.getJobs().listRunningJobs()) {
       IndexedJob job = IndexedJob.indexStatus(status);
       if ((beforeJobId == null || status.jobId().compareTo(beforeJobId) < 0)
           && job.matchesFilter(filter, () -> status)) {
@@ -267,7 +267,7 @@ public final class LocalJobService implements SessionJobService {
 
   private JobRecord getJob(String jobId) {
     Leader leader = leadership.getLeader();
-    JobRecord job = leader.findJob(jobId);
+    JobRecord job = leader.getJobs().findJob(jobId);
     if (job == null) {
       // A leader that was paused does not know the jobs of its successor.
       leader.checkLeadership();

@@ -80,7 +80,7 @@ public final class StandaloneLeadership implements Leadership {
   public @Nullable JobRecord findJobByKey(Leader leader, String submissionKey) {
     JobRecord earlierRun = keyedRuns.findJob(submissionKey);
     if (earlierRun == null) {
-      return leader.findJobByKey(submissionKey);
+      return leader.getJobs().findJobByKey(submissionKey);
     }
     // The client then asks this leader for the job by its id.
     leader.getHistory().addJob(earlierRun);
