@@ -43,7 +43,7 @@ class NewWorkerTest {
     submitJob("job");
     long workerId = cluster.addWorker();
 
-    cluster.advanceTime(1750);
+    cluster.advanceTime(1500);
     assertThat(hasBatch(workerId)).isFalse();
     cluster.advanceTime(250);
     assertThat(hasBatch(workerId)).isTrue();
@@ -111,5 +111,6 @@ class NewWorkerTest {
     plan.addStage(DETERMINISTIC).setEstimatedBytes(TASK_COUNT * (1L << 20));
     plan.addStage(DETERMINISTIC, 1).writeTable("output_" + jobId, 0);
     cluster.submitJob(jobId, plan);
+    cluster.advanceTime(250);
   }
 }

@@ -349,9 +349,9 @@ public final class WorkerPool {
     return clock.getAsLong() < worker.warmUpEndMillis;
   }
 
-  /** Returns whether it is warming up, and has joined at or after {@code timeMillis}. */
+  /** Returns whether it is warming up, and has joined after {@code timeMillis}. */
   public boolean isWarmingUpSince(Worker worker, long timeMillis) {
-    return isWarmingUp(worker) && worker.warmUpEndMillis - WARM_UP_MILLIS >= timeMillis;
+    return isWarmingUp(worker) && worker.warmUpEndMillis - WARM_UP_MILLIS > timeMillis;
   }
 
   public int countWarmingUpSlots() {
