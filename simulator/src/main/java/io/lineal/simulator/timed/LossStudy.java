@@ -3,14 +3,13 @@ package io.lineal.simulator.timed;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.scheduler.api.SchedulerConfig;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Predicts a job of about a minute on the 400 one-core VMs of journal/mass-loss.md, under the
+ * Predicts the main job on 100 one-core VMs, and on the 400 of journal/mass-loss.md, under the
  * faults of those runs. The hardware is fitted to their stage times without faults.
  */
 public final class LossStudy {
@@ -22,6 +21,13 @@ public final class LossStudy {
   static final Workload MEASURED_WORKLOAD = new Workload(JobShape.CACHED_LOOKUPS, 6.4, 8000, 0.95);
 
   static final Workload WORKLOAD = new Workload(JobShape.EXCEPTION_ROWS, 8.5, 24_000, 1);
+
+  /** With {@link #SMALL_WORKLOAD}, fitted to the third series of journal/400-workers.md. */
+  private static final Hardware SMALL_HARDWARE =
+      new Hardware(100, 1, 45e6, 2.1e9, 20_000, new Hardware.Disk(200e6, 400_000))
+          .withOverheads(new Hardware.Overheads(5e-3, 9));
+
+  private static final Workload SMALL_WORKLOAD = new Workload(JobShape.EXCEPTION_ROWS, 1.6, 7200, 1);
 
   private static final long REPLACEMENT_MILLIS = 2000;
   private static final long NOTICE_MILLIS = 2000;
@@ -64,19 +70,20 @@ public final class LossStudy {
 
   /** Prints the slowdown by each fault, at {@code phaseCount} evenly spaced times. */
   public static void printStudy(int phaseCount) {
-    for (Workload workload : List.of(MEASURED_WORKLOAD, WORKLOAD)) {
-      printWorkload(workload, phaseCount);
-    }
+    printWorkload(SMALL_WORKLOAD, SMALL_HARDWARE, phaseCount);
+    printWorkload(WORKLOAD, HARDWARE, phaseCount);
+    printWorkload(MEASURED_WORKLOAD, HARDWARE, phaseCount);
   }
 
-  static void printWorkload(Workload workload, int phaseCount) {
-    double baseSeconds = runJob(createCluster(workload, 0), Map.of()).wallSeconds();
+  private static void printWorkload(Workload workload, Hardware hardware, int phaseCount) {
+    double baseSeconds = runJob(createCluster(workload, hardware, 0), Map.of()).wallSeconds();
     System.out.printf(
         Locale.ROOT,
-        "%s: %.1f s without faults, %.1f s without checkpoints too; * marks a rollback%n",
+        "%s on %d workers: %.1f s without faults, %.1f s without checkpoints too; * marks a rollback%n",
         workload.shape(),
+        hardware.workerCount(),
         baseSeconds,
-        runJob(createCluster(workload, 0), Map.of("checkpoint", "never")).wallSeconds());
+        runJob(createCluster(workload, hardware, 0), Map.of("checkpoint", "never")).wallSeconds());
     for (Fault fault : Fault.values()) {
       System.out.printf(
           "  %-16s %s%n",
@@ -86,14 +93,14 @@ public final class LossStudy {
               .mapToObj(
                   index ->
                       fault.addTo(
-                          createCluster(workload, index), baseSeconds, (index + 0.5) / phaseCount))
+                          createCluster(workload, hardware, index), baseSeconds, (index + 0.5) / phaseCount))
               .map(cluster -> formatSlowdown(runJob(cluster, Map.of()), baseSeconds))
               .collect(Collectors.joining(" ")));
     }
   }
 
-  static TimedCluster createCluster(Workload workload, long seed) {
-    return new TimedCluster(workload, HARDWARE, SchedulerConfig.DEFAULT, seed);
+  private static TimedCluster createCluster(Workload workload, Hardware hardware, long seed) {
+    return new TimedCluster(workload, hardware, SchedulerConfig.DEFAULT, seed);
   }
 
   static JobStatus runJob(TimedCluster cluster, Map<String, String> settings) {
