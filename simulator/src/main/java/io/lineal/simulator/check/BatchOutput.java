@@ -2,12 +2,15 @@ package io.lineal.simulator.check;
 
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.SkewSplit;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.task.HashSum;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 
 /**
@@ -15,6 +18,9 @@ import java.util.SplittableRandom;
  * bookkeeping has no part in it.
  */
 public final class BatchOutput {
+  /** A prime, so that a product changes with each of its factors. */
+  static final long MODULUS = Integer.MAX_VALUE;
+
   private final CoordinatorMessage.RunBatch assignment;
   private final List<BatchOutput> inputs;
   private final long[] values;
@@ -23,7 +29,8 @@ public final class BatchOutput {
 
   /**
    * Computes a value per task that depends on every value read, but not on how the producers' tasks
-   * were batched.
+   * were batched. It is linear in each input stage, so the parts of a split partition add up to the
+   * value of the whole partition, as their rows do.
    *
    * @param draw the execution's random choices, or 0 for a deterministic stage
    */
@@ -35,15 +42,25 @@ public final class BatchOutput {
             || inputs.stream().anyMatch(BatchOutput::isRefuted);
     this.assignment = assignment;
     this.inputs = List.copyOf(inputs);
-    long inputSum = draw;
-    for (BatchOutput input : inputs) {
-      inputSum += input.valueSum;
-    }
-    long seed = mixBits(mixBits(inputSum) + getStageId());
+    Map<Integer, Long> sumsByStage = new HashMap<>();
+    inputs.forEach(input -> sumsByStage.merge(input.getStageId(), input.valueSum, Long::sum));
+    long product =
+        sumsByStage.values().stream().reduce(1L, (left, sum) -> left * (sum % MODULUS) % MODULUS);
+    long seed = mixBits(mixBits(draw) + getStageId());
     TaskRange tasks = getBatch().tasks();
     this.values = new long[tasks.getTaskCount()];
-    Arrays.setAll(values, offset -> mixBits(seed + tasks.start() + offset));
+    Arrays.setAll(
+        values,
+        offset -> {
+          long factor = Math.floorMod(mixBits(seed + getPartition(tasks.start() + offset)), MODULUS);
+          return factor * product % MODULUS;
+        });
     this.valueSum = Arrays.stream(values).sum();
+  }
+
+  int getPartition(int taskIndex) {
+    SkewSplit split = assignment.skewSplit();
+    return split == null ? taskIndex : split.partition();
   }
 
   private static long mixBits(long value) {

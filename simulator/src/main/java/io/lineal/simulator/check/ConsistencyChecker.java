@@ -26,8 +26,11 @@ public final class ConsistencyChecker {
   private final JobPlan plan;
   private final Set<BatchOutput> visited = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  /** One output for each task that contributed, by stage id and task index. */
+  /** One output for each task that contributed to the current output, by stage id and task index. */
   private final Map<Integer, NavigableMap<Integer, BatchOutput>> contributions = new HashMap<>();
+
+  /** By stage id, the value of each partition in the outputs added so far. */
+  private final Map<Integer, Map<Integer, Long>> partitionValues = new HashMap<>();
 
   private final Map<Integer, Long> stageAttemptIds = new HashMap<>();
 
@@ -38,8 +41,26 @@ public final class ConsistencyChecker {
   /** Adds the files of one output, which must agree with all outputs added before. */
   public void checkOutput(int stageId, List<BatchOutput> files) {
     checkCoverage(stageId, files);
+    visited.clear();
+    contributions.clear();
     files.forEach(this::visitOutput);
     contributions.forEach((id, tasks) -> checkSkewSplits(id, tasks.values()));
+    contributions.forEach(this::checkPartitions);
+  }
+
+  /** After a restored log, a job may split the same rows of a partition at other producer tasks. */
+  private void checkPartitions(int stageId, Map<Integer, BatchOutput> tasks) {
+    Map<Integer, Long> values = new HashMap<>();
+    tasks.forEach(
+        (taskIndex, output) ->
+            values.merge(
+                output.getPartition(taskIndex),
+                output.getValue(taskIndex),
+                (left, right) -> (left + right) % BatchOutput.MODULUS));
+    Violation.checkThat(
+        partitionValues.computeIfAbsent(stageId, _ -> values).equals(values),
+        "P1: two published outputs derive from different rows of stage %d",
+        stageId);
   }
 
   private void visitOutput(BatchOutput output) {
