@@ -97,7 +97,10 @@ public final class Leader implements AutoCloseable {
         new SplitManifestStore(
             context.store(),
             context.layout(),
-            () -> runQuery((state, _) -> JobQueries.streamRunningJobIds(state).collect(Collectors.toSet())),
+            () ->
+                runQuery(
+                    (state, _) ->
+                        JobQueries.streamRunningJobIds(state).collect(Collectors.toSet())),
             this::checkLeadership);
     ExecutorService prefetchExecutor = term.createExecutor("manifest-prefetch", 16);
     ManifestPrefetcher manifestPrefetcher =
@@ -247,7 +250,8 @@ public final class Leader implements AutoCloseable {
   /** Returns whether this leader, or another cluster or run, may still be working on a job. */
   public boolean isOwnerAlive(JobIdentity job) {
     return job.stateUri().equals(context.layout().rootUri())
-        ? runQuery((state, _) -> JobQueries.streamRunningJobIds(state).anyMatch(job.jobId()::equals))
+        ? runQuery(
+            (state, _) -> JobQueries.streamRunningJobIds(state).anyMatch(job.jobId()::equals))
         : OwnerLiveness.isAlive(context.store(), job.stateUri());
   }
 
@@ -281,7 +285,10 @@ public final class Leader implements AutoCloseable {
     }
     List<EndedJob> endedJobs = runQuery((state, _) -> state.getEndedJobs());
     List<JobRecord> outcomes =
-        endedJobs.stream().map(job -> jobs.findJob(job.status().jobId())).filter(Objects::nonNull).toList();
+        endedJobs.stream()
+            .map(job -> jobs.findJob(job.status().jobId()))
+            .filter(Objects::nonNull)
+            .toList();
     // The preparation of a cancelled commit may still be writing, and no later pass would follow.
     close();
     endedJobs.forEach(job -> cleanupTasks.deleteJobFiles(job, true, areEarlierLeadersDead));

@@ -328,7 +328,9 @@ final class OwnerPlanner {
     List<Worker> owners = new ArrayList<>(listCandidates());
     long submitTimeMillis = job.state.getSubmission().submitTimeMillis();
     List<Worker> olderWorkers =
-        owners.stream().filter(owner -> !workers.isWarmingUpSince(owner, submitTimeMillis)).toList();
+        owners.stream()
+            .filter(owner -> !workers.isWarmingUpSince(owner, submitTimeMillis))
+            .toList();
     if (byteCount < SHORT_STAGE_BYTES_PER_SLOT * countSlots(olderWorkers)) {
       owners = new ArrayList<>(olderWorkers);
     }

@@ -52,7 +52,8 @@ public final class BatchOutput {
     Arrays.setAll(
         values,
         offset -> {
-          long factor = Math.floorMod(mixBits(seed + getPartition(tasks.start() + offset)), MODULUS);
+          long factor =
+              Math.floorMod(mixBits(seed + getPartition(tasks.start() + offset)), MODULUS);
           return factor * product % MODULUS;
         });
     this.valueSum = Arrays.stream(values).sum();

@@ -26,7 +26,9 @@ public final class ConsistencyChecker {
   private final JobPlan plan;
   private final Set<BatchOutput> visited = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  /** One output for each task that contributed to the current output, by stage id and task index. */
+  /**
+   * One output for each task that contributed to the current output, by stage id and task index.
+   */
   private final Map<Integer, NavigableMap<Integer, BatchOutput>> contributions = new HashMap<>();
 
   /** By stage id, the value of each partition in the outputs added so far. */

@@ -27,7 +27,8 @@ public final class LossStudy {
       new Hardware(100, 1, 45e6, 2.1e9, 20_000, new Hardware.Disk(200e6, 400_000))
           .withOverheads(new Hardware.Overheads(5e-3, 9));
 
-  private static final Workload SMALL_WORKLOAD = new Workload(JobShape.EXCEPTION_ROWS, 1.6, 7200, 1);
+  private static final Workload SMALL_WORKLOAD =
+      new Workload(JobShape.EXCEPTION_ROWS, 1.6, 7200, 1);
 
   private static final long REPLACEMENT_MILLIS = 2000;
   private static final long NOTICE_MILLIS = 2000;
@@ -93,7 +94,9 @@ public final class LossStudy {
               .mapToObj(
                   index ->
                       fault.addTo(
-                          createCluster(workload, hardware, index), baseSeconds, (index + 0.5) / phaseCount))
+                          createCluster(workload, hardware, index),
+                          baseSeconds,
+                          (index + 0.5) / phaseCount))
               .map(cluster -> formatSlowdown(runJob(cluster, Map.of()), baseSeconds))
               .collect(Collectors.joining(" ")));
     }
