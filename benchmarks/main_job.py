@@ -26,13 +26,15 @@ PRODUCTION_SETTINGS = {"checkpoint": "always", "shuffle.partitions": "60000", "j
 
 
 def get_launcher(engine: str) -> Path:
-    name = engine.partition("+")[0]
+    name = engine.partition("+")[0].partition("@")[0]
     return common.LINEAL if name == "lineal" else Path(name).resolve()
 
 
 def run_lineal(engine: str, args: argparse.Namespace, data_directory: Path, directory: Path, store: ObjectStore | None) -> dict:
     """Write the output below get_warehouse(directory, store)."""
     lineal = get_launcher(engine)
+    mode = engine.partition("+")[0].partition("@")[2]
+    is_warm = mode == "cluster" or args.running_cluster
     worker_cores = min(4, args.cores)
     worker_count = args.cores // worker_cores
     memory_option = f"--worker-memory={args.memory_per_core * worker_cores}m"
@@ -48,11 +50,13 @@ def run_lineal(engine: str, args: argparse.Namespace, data_directory: Path, dire
         return common.run_job(job_file, [*options, f"--warehouse={warehouse}", *placement_options], args.cores, lineal)
 
     warehouse = get_warehouse(directory, store)
-    if args.running_cluster or store:
+    if mode == "local":
+        report = run_job(warehouse)
+    elif is_warm or store:
         cluster_options = (memory_option, *([f"--state=s3://state/{directory.name}"] if store else []))
         with common.LocalCluster(directory / "cluster", worker_count, worker_cores, args.cores, cluster_options,
-                                 args.running_cluster, lineal) as cluster:
-            for index in range(WARM_UP_JOB_COUNT if args.running_cluster else 0):
+                                 is_warm, lineal) as cluster:
+            for index in range(WARM_UP_JOB_COUNT if is_warm else 0):
                 run_job(f"{warehouse}/warm-up-{index}", f"--coordinator={cluster.url}")
                 delete_data_files(directory, store)
             report = run_job(warehouse, f"--coordinator={cluster.url}")
@@ -143,7 +147,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--memory-per-core", type=int, default=2048, help="MiB")
     parser.add_argument("--engines", type=lambda text: text.split(","),
                         help=f"comma-separated: lineal, {', '.join(PEERS)} or the path of another bin/lineal; "
-                             "each suffix +KEY=VALUE gives a Lineal a setting; "
+                             "the suffix @cluster times a Lineal as --running-cluster does, @local runs it in one new process, "
+                             "and each further suffix +KEY=VALUE gives it a setting; "
                              f"ratios are relative to the last; default: {','.join(DEFAULT_ENGINES)}, or lineal with --production")
     parser.add_argument("--production", action="store_true",
                         help="keep input, checkpoints and output on MinIO over HTTPS, and set "
@@ -169,6 +174,8 @@ def parse_arguments() -> argparse.Namespace:
     for engine in args.engines:
         if args.production and engine in PEERS:
             parser.error(f"--engines contains {engine!r}, but --production runs only builds of Lineal")
+        if engine.partition("+")[0].partition("@")[2] not in ("", "cluster", "local"):
+            parser.error(f"--engines contains {engine!r}, whose suffix is neither @cluster nor @local")
         if engine not in PEERS and not get_launcher(engine).is_file():
             parser.error(f"--engines contains {engine!r}, which is neither an engine name nor a file")
     return args

@@ -1,8 +1,10 @@
 """Time a suite of queries on a Lineal cluster, Spark and DuckDB, and compare each result with DuckDB's.
 
 Each run starts new processes and runs every query once, in name order, into a table.
+With --running-cluster, an untimed pass over the queries precedes the timed one on Lineal and DuckDB.
 """
 import argparse
+import functools
 import os
 import re
 import statistics
@@ -14,6 +16,7 @@ from pathlib import Path
 
 import attribution
 import common
+import main_job
 
 CLICK_LOG_SCHEMA = ("click_id BIGINT, visitor_id BIGINT, campaign_id INT, channel STRING, country STRING, landing_url STRING, "
                     "user_agent STRING, cost_micros BIGINT, click_ts TIMESTAMP, is_valid BOOLEAN")
@@ -115,19 +118,20 @@ def check_result(db, name: str, output_directory: Path) -> None:
         sys.exit(f"{output_directory} differs from DuckDB's result in {difference_count} rows")
 
 
-def run_lineal(args: argparse.Namespace, data_directory: Path, query_files: list[Path], directory: Path) -> dict[str, float]:
+def run_lineal(lineal: Path, args: argparse.Namespace, data_directory: Path, query_files: list[Path], directory: Path) -> dict[str, float]:
     options = [f"--warehouse={directory}", *args.run_options]
     for table in list_tables(data_directory):
         schema_file = table.with_suffix(".schema")
         options.append(f"--table={table.name}={table}" + (f"?schema={schema_file.read_text()}" if schema_file.exists() else ""))
     worker_cores = min(4, args.cores)
-    with common.LocalCluster(directory / "cluster", args.cores // worker_cores, worker_cores, args.cores) as cluster:
+    with common.LocalCluster(directory / "cluster", args.cores // worker_cores, worker_cores, args.cores,
+                             warm_up=args.running_cluster, lineal=lineal) as cluster:
         seconds = {}
         with common.KillSchedule(cluster, args.kill_interval, kill_count=1) as schedule:
-            for query_file in query_files:
+            for query_file in query_files * (1 + args.running_cluster):
                 job_file = directory / query_file.name
                 job_file.write_text(f"INSERT OVERWRITE {query_file.stem}\n{query_file.read_text()}")
-                seconds[query_file.stem] = common.run_job(job_file, [f"--coordinator={cluster.url}", *options], args.cores)["wall_seconds"]
+                seconds[query_file.stem] = common.run_job(job_file, [f"--coordinator={cluster.url}", *options], args.cores, lineal)["wall_seconds"]
         if args.kill_interval is not None:
             print(f"killed {schedule.killed_count} workers")
         return seconds
@@ -146,8 +150,8 @@ def run_duckdb(args: argparse.Namespace, data_directory: Path, query_files: list
     db = connect_to_tables(data_directory)
     db.execute(f"SET threads = {args.cores}")
     seconds = {}
-    for query_file in query_files:
-        (directory / query_file.stem).mkdir()
+    for query_file in query_files * (1 + args.running_cluster):
+        (directory / query_file.stem).mkdir(exist_ok=True)
         start_time = time.monotonic()
         db.execute(f"COPY ({query_file.read_text()}) TO '{directory / query_file.stem}/part-0.parquet'")
         seconds[query_file.stem] = time.monotonic() - start_time
@@ -161,13 +165,15 @@ def print_summary(runs: dict[str, list[dict[str, float]]], names: list[str]) -> 
         first_seconds, *other_seconds = (values[index] for values in medians.values())
         print(name, times, *(f"ratio {seconds / first_seconds:.2f}" for seconds in other_seconds))
     print("geometric mean of median seconds:", {engine: round(statistics.geometric_mean(values), 3) for engine, values in medians.items()})
+    print("geometric mean by run:", {engine: [round(statistics.geometric_mean(run.values()), 3) for run in runs[engine]] for engine in runs})
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False, parents=[common.create_common_parser()])
     parser.add_argument("suite", choices=["tpch", "pipelines", "star", "realistic"])
     parser.add_argument("--scale-factor", type=float, default=10)
-    parser.add_argument("--engines", default="lineal,spark", help="any of lineal, spark and duckdb")
+    parser.add_argument("--engines", default="lineal,spark", help="any of lineal, spark, duckdb and the path of another bin/lineal")
+    parser.add_argument("--running-cluster", action="store_true")
     parser.add_argument("--queries", default="", help="a regular expression that selects queries by name")
     parser.add_argument("--kill-interval", type=float, help="seconds between kills of a Lineal worker")
     args, run_options = parser.parse_known_args()
@@ -182,7 +188,8 @@ def main() -> None:
     for _ in range(args.runs):
         for engine, engine_runs in runs.items():
             with tempfile.TemporaryDirectory(dir=args.directory) as directory:
-                engine_runs.append({"lineal": run_lineal, "spark": run_spark, "duckdb": run_duckdb}[engine](args, data_directory, query_files, Path(directory)))
+                run = {"spark": run_spark, "duckdb": run_duckdb}.get(engine) or functools.partial(run_lineal, main_job.get_launcher(engine))
+                engine_runs.append(run(args, data_directory, query_files, Path(directory)))
                 for query_file in query_files:
                     check_result(db, query_file.stem, Path(directory) / query_file.stem)
     print_summary(runs, [path.stem for path in query_files])

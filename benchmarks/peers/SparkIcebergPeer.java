@@ -4,7 +4,7 @@ import java.nio.charset.StandardCharsets;
 import org.apache.spark.sql.SparkSession;
 
 /**
- * Runs each line of standard input on Spark with Iceberg, and prints its first row.
+ * Runs each line of standard input on Spark with Iceberg, and prints its first row, or an empty line.
  * Arguments: WAREHOUSE_DIR CORE_COUNT.
  */
 public class SparkIcebergPeer {
@@ -23,7 +23,10 @@ public class SparkIcebergPeer {
                 .getOrCreate()) {
             new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))
                     .lines()
-                    .forEach(sql -> System.out.println(spark.sql(sql).collectAsList().get(0).mkString(" ")));
+                    .forEach(sql -> System.out.println(spark.sql(sql).collectAsList().stream()
+                            .findFirst()
+                            .map(row -> row.mkString(" "))
+                            .orElse("")));
         }
     }
 }

@@ -22,6 +22,7 @@ CLEANUP_TIMEOUT_SECONDS = 600
 parser = harness.create_parser(__doc__)
 parser.add_argument("scenarios", nargs="*", default=[f"{mode}:{percent}:each" for mode in SIGNALS for percent in (30, 60)])
 parser.add_argument("--clicks", type=int, default=16_000_000)
+parser.add_argument("--seed", type=int, default=77)
 parser.add_argument("--workers", type=int, default=10)
 parser.add_argument("--store", choices=["file", "s3"], default="file", help="s3 is MinIO behind s3_proxy.py")
 parser.add_argument("--store-bytes-per-second", type=float, default=0, help="the total bandwidth with --store s3")
@@ -29,7 +30,7 @@ parser.add_argument("--notice-seconds", type=float, default=2)
 parser.add_argument("--max-ratio", type=float, default=2.0)
 parser.add_argument("--launcher", default=harness.LINEAL, help="the bin/lineal of another checkout")
 options = parser.parse_args()
-data_directory = harness.generate_input(options.directory, options.clicks)
+data_directory = harness.generate_input(options.directory, options.clicks, seed=options.seed)
 
 
 def has_reached_stage(cluster, job_id, stage_id):
