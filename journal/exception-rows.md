@@ -61,7 +61,7 @@ The host was noisy; in the second round of the new commit its CPUs waited 346 s,
 it now parses and shuffles both identifiers. The hand-written plan never converts them back to text. The plan is the default for its random stage, which is 0.16 of the former one,
 and because it reads the input twice instead of three times.
 
-A quieter series at `a516f02b` ([figures](../docs/performance.md#comparison-with-release-030)) shows a loss against 0.3.0: 133 CPU s against 110 on a running cluster.
+A quieter series at `a516f02b` ([figures](performance-0.3.0.md#comparison-with-release-030)) shows a loss against 0.3.0: 133 CPU s against 110 on a running cluster.
 It includes the portable encodings and the wider row clustering, and was not divided among the three changes.
 
 ## A wrong result

@@ -2,7 +2,7 @@
 
 Known bugs. A model that ran stress tests saw a job of 3.3 s take 4.98 times as long. `benchmarks/worker_loss.py` measures it.
 
-- **Measured.** [24 faulted runs](../../../docs/performance.md#worker-loss-on-one-machine) on 20 workers stayed within 2.21 times their round's run without a fault.
+- **Measured.** [24 faulted runs](../../performance-0.3.0.md#worker-loss-on-one-machine) on 20 workers stayed within 2.21 times their round's run without a fault.
   On both clusters, the first silent loss caused a rollback, and no later loss did.
 - **Cause.** A rollback waits for the lease of 10 s. `checkpoint=auto` minimizes the expected time, so it does not copy a short job's random stage until losses have raised its estimate of their rate.
   That agrees with the runs; their timelines were not kept.
