@@ -52,6 +52,20 @@ class PoolTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"0, 4", "50, 2"})
+  void largeJobsOfTheDefaultPoolGetEqualShares(int jobCount, double minSlotCount) {
+    submitLargeJob("early", Pool.DEFAULT);
+    smallJobCount = jobCount;
+    runFor(5000);
+    submitLargeJob("late", Pool.DEFAULT);
+    runFor(3000);
+    slotMillisByOwner.clear();
+    runFor(30_000);
+    assertThat(getShare("late")).isCloseTo(getShare("early"), within(0.05));
+    assertThat(getMeanSlotCount("late", 30_000)).isGreaterThan(0.95 * minSlotCount);
+  }
+
+  @ParameterizedTest
   @CsvSource({"0.8, 1", "0.8, 64", "0.95, 1"})
   void poolGetsItsMinimumShare(double minShare, long taskMebibytes) {
     submitLargeJob("large", new Pool("nightly", 1, minShare, null));
