@@ -40,7 +40,7 @@ It expected a failed `DROP TABLE` to change nothing, although the error listed i
 | `bin/fault-test --standalone`, in a directory and with a REST catalog | 70 jobs, 57 faults, no violation |
 | `bin/fault-test --rest-catalog --seed 91277` with three commit faults, after the fix below | 56 jobs, 93 faults, no violation |
 | `bin/fault-test --store minio --maintenance` | 21 jobs, 51 faults, no violation |
-| New simulator seeds, half of them with pools | 1 of 12,000 failed. In seed 2077105608 a pool's timeout was reported with a shorter wall time, because two leaders' clocks differed |
+| New simulator seeds, half of them with pools | 1 of 12,000 failed. In seed 2077105608 a pool's timeout was reported with a shorter wall time, because two leaders' clocks differed. That is [fixed](burst-cost.md) |
 | Random scripts with up to 3,000 partitions, after the grouped decoding of small partitions; some on heaps of 200 MiB | 561 scripts equal DuckDB; 7 more were refused for the generator's duplicate column name |
 | Partition directories of 19 unusual values, such as `..`, `a/b` and a line break, in three formats | Read back unchanged. A value over 255 bytes fails only at publication on a file store, and blocks later appends until the staging table is deleted |
 
@@ -92,6 +92,7 @@ The verdicts come from the diffs, except where a run is named.
 | `FaultTest` of `test_cache.py` | Runs showed that its last kill caused no recomputation, because the stage had a checkpoint. That write now has none, and each kill must lose needed output |
 | `StandaloneTest`, `KilledTransactionContract` | The same crash points and assertions, and one more. The timeout applies to each point instead of their sum |
 | `ExportPublisherTest` | Stricter: it now pauses directly before the exchange |
+| The simulator's `ConsistencyChecker` | Two outputs are compared by partition instead of by task, since a restored log may split one elsewhere. Within one output it is unchanged, and different rows still differ |
 | `ScaleTest`, `JobLogTest`, `WebUiFailoverTest`, `BackupTest` | As strict, or stricter |
 | `RestCreationTest` | Stricter for Lineal's own drops, since `OUTCOME_UNKNOWN` no longer excuses a restored table. Another engine's drop can be undone, as before; the job now reports success, and it is a known issue |
 
