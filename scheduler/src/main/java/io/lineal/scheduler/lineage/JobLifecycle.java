@@ -8,6 +8,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.settings.RecoverySettings;
+import io.lineal.core.table.CatalogUpdate;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableCommit;
 import io.lineal.scheduler.api.Command;
@@ -35,10 +36,10 @@ import io.lineal.scheduler.status.JobStatusFactory;
 import io.lineal.scheduler.workers.WorkerPool;
 import java.math.BigDecimal;
 import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Admits, resumes, cancels, fails and ends jobs. */
@@ -275,16 +276,8 @@ public final class JobLifecycle {
 
   /** Ends a job at once. Cleanup keeps the files of an unfinished transaction. */
   void failJob(JobRun job, ErrorCode code, String message) {
-    String published =
-        getCommits(job).stream()
-            .map(commit -> commit.tableName() + " (snapshot " + commit.snapshotId() + ")")
-            .collect(Collectors.joining(", "));
     FailureSites.LocatedError error =
-        job.failureSites.locateError(
-            code,
-            published.isEmpty()
-                ? message
-                : message + " Tables already published: " + published + ".");
+        job.failureSites.locateError(code, message + describeCommits(job));
     job.markLateWritesPossible();
     endJob(
         job,
@@ -293,6 +286,26 @@ public final class JobLifecycle {
         error.message(),
         error.position(),
         List.of());
+  }
+
+  /** The commit of an export only stages its files, which the catalog update then publishes. */
+  private static String describeCommits(JobRun job) {
+    CatalogUpdate update = job.state.getSubmission().plan().catalogUpdate();
+    List<String> tables = new ArrayList<>();
+    List<String> exports = new ArrayList<>();
+    for (TableCommit commit : getCommits(job)) {
+      if (update != null && update.exportUris().contains(commit.tableName())) {
+        exports.add(commit.tableName());
+      } else {
+        tables.add(commit.tableName() + " (snapshot " + commit.snapshotId() + ")");
+      }
+    }
+    return formatList("Tables already published", tables)
+        + formatList("Exports that may be unpublished or incomplete", exports);
+  }
+
+  private static String formatList(String label, List<String> items) {
+    return items.isEmpty() ? "" : " " + label + ": " + String.join(", ", items) + ".";
   }
 
   /** A procedure's stage has no rows; {@code procedureFiles} have its result. */

@@ -43,7 +43,7 @@ public record ExportDirectory(Store store, String uri) {
       throw createRefusal("it is a file, a root or reserved");
     }
     for (String childUri : store.listDirectory(uri).directoryUris()) {
-      if (!Uris.getFileName(childUri).matches("[^=]+=.*|_temporary")) {
+      if (!Uris.getFileName(childUri).matches("(?s)[^=]+=.*|_temporary")) {
         throw createRefusal(
             "it has the subdirectory %s, which is no partition"
                 .formatted(Uris.getFileName(childUri)));

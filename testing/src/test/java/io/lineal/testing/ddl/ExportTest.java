@@ -181,6 +181,31 @@ class ExportTest extends CatalogFixture {
     assertThat(readLines()).containsExactly("2");
   }
 
+  /** Spark does not escape U+2028, which ends a line in a regular expression. */
+  @Test
+  void partitionValueWithALineSeparatorAllowsTheNextExport() {
+    String append = "parquet OPTIONS (if_exists 'append', atomic false) PARTITIONED BY (p)";
+
+    runExport(append, "SELECT 1 v, 'a\u2028b' p");
+    runExport(append, "SELECT 2 v, 'c' p");
+
+    assertThat(readFiles("")).containsExactly("1|a\u2028b", "2|c");
+  }
+
+  /** The name of the partition directory exceeds the file system's limit. */
+  @Test
+  void failedPublicationIsNotReportedAsPublished() {
+    String append = "parquet OPTIONS (if_exists 'append', atomic false) PARTITIONED BY (p)";
+    runExport(append, "SELECT 1 v, 'a' p");
+
+    assertThatThrownBy(
+            () -> runExport(append, "SELECT 2 v, repeat('x', 300) p; CREATE TABLE t AS SELECT 1 a"))
+        .hasMessageMatching(
+            ".* Tables already published: [\\w.]*t \\(snapshot \\d+\\)\\. Exports that may be unpublished or incomplete: file:\\S+/out\\.");
+
+    assertThat(readFiles("")).containsExactly("1|a");
+  }
+
   @Test
   void failedJobLeavesTheDirectoryUnchanged() throws IOException {
     runExport("csv", "SELECT 1 a");
