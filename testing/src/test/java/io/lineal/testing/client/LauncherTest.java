@@ -46,6 +46,14 @@ class LauncherTest {
   }
 
   @Test
+  void startsWithJobControlInShellOptions() {
+    LinealCommand.Result result =
+        runInShell(Map.of(), "exec env SHELLOPTS=monitor \"$0\" --version");
+
+    assertThat(result.getCheckedOutput()).startsWith("Lineal");
+  }
+
+  @Test
   void runsAJdkWhosePathContainsAnEqualsSign() throws IOException {
     Path javaHome =
         Files.createSymbolicLink(
