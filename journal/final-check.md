@@ -31,16 +31,17 @@ Two coordinators and three workers served HTTP, command-line and PySpark clients
 | 6, each fault held until its jobs ended | Directory, files | 409 | 8 | No violation |
 | 7, with appends | Directory, files | 317 | 17 | No violation |
 | 8, with appends | Directory, MinIO | 156 | 22 | No violation |
+| 9, after the last scheduler changes | REST, files | 306 | 19 | No violation |
 
-Four further reports were the checker's own errors. It took an export and its table for two transactions, and ordered an export by its job's end instead of its commit.
-It expected a failed `DROP TABLE` to change nothing, although the error listed its commit. It also took a PySpark client that waited 76 s for a stalled job: the job had ended after 25 s, and the delay fits PySpark's retry intervals.
+Five further reports were the checker's own errors. It took an export and its table for two transactions, and ordered an export by its job's end instead of its commit.
+It expected a failed `DROP TABLE` to change nothing, although the error listed its commit, and charged a pool's timeout of a client's next query to the job before it. It also took a PySpark client that waited 76 s for a stalled job: the job had ended after 25 s, and the delay fits PySpark's retry intervals.
 
 | Other check | Result |
 | --- | --- |
 | `bin/fault-test --standalone`, in a directory and with a REST catalog | 70 jobs, 57 faults, no violation |
 | `bin/fault-test --rest-catalog --seed 91277` with three commit faults, after the fix below | 56 jobs, 93 faults, no violation |
 | `bin/fault-test --store minio --maintenance` | 21 jobs, 51 faults, no violation |
-| New simulator seeds, half of them with pools | 1 of 12,000 failed. In seed 2077105608 a pool's timeout was reported with a shorter wall time, because two leaders' clocks differed. That is [fixed](burst-cost.md) |
+| New simulator seeds, half of them with pools | 1 of 12,000 failed. In seed 2077105608 a pool's timeout was reported with a shorter wall time, because two leaders' clocks differed. After [the fix](burst-cost.md), the 6,000 with pools pass |
 | Random scripts with up to 3,000 partitions, after the grouped decoding of small partitions; some on heaps of 200 MiB | 561 scripts equal DuckDB; 7 more were refused for the generator's duplicate column name |
 | Partition directories of 19 unusual values, such as `..`, `a/b` and a line break, in three formats | Read back unchanged. A value over 255 bytes fails only at publication on a file store, and blocks later appends until the staging table is deleted |
 
