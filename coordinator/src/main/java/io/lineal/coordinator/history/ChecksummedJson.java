@@ -13,7 +13,11 @@ import java.util.Arrays;
  * CRC32C of the value's bytes, and the value. Version 1 is the bare value.
  */
 final class ChecksummedJson {
-  private static final int FORMAT_VERSION = 2;
+  /** The CRC32C does not cover the version, and 3 differs from 2 in only one bit. */
+  private static final int FORMAT_VERSION = 4;
+
+  /** Written up to release 0.3.0. Its jobs have no metadata, volumes or transactions. */
+  private static final int PREVIOUS_FORMAT_VERSION = 2;
 
   private ChecksummedJson() {}
 
@@ -27,6 +31,9 @@ final class ChecksummedJson {
       return StoredJson.decodeObject(uri, content, type);
     }
     byte[] json = JsonEnvelope.unwrapValue(FORMAT_VERSION, content);
+    if (json == null) {
+      json = JsonEnvelope.unwrapValue(PREVIOUS_FORMAT_VERSION, content);
+    }
     if (json != null) {
       return StoredJson.decodeObject(uri, json, type);
     }
