@@ -3,9 +3,7 @@ package io.lineal.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import io.lineal.core.table.DataFile;
 import io.lineal.core.table.ExportFormat;
-import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.ObjectChangedException;
@@ -25,7 +23,6 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -314,24 +311,8 @@ class ExportPublisherTest {
   }
 
   private TableTarget commitExport(long firstId, int fileCount) {
-    TestWarehouse warehouse = new TestWarehouse(store, "s3://bucket/warehouse");
-    TableTarget target =
-        warehouse
-            .createCatalog()
-            .findMetastore()
-            .getExports()
-            .planExport(
-                uri,
-                TestWarehouse.SCHEMA,
-                new ExportFormat(FileFormat.CSV, "uncompressed", null, false, mode, List.of()));
-    String jobId = "job" + firstId;
-    warehouse.commitFiles(
-        target,
-        jobId,
-        LongStream.range(firstId, firstId + fileCount)
-            .mapToObj(id -> warehouse.stageFile(target, jobId, id))
-            .toArray(DataFile[]::new));
-    return target;
+    return new TestWarehouse(store, "s3://bucket/warehouse")
+        .commitExport(uri, mode, "job" + firstId, firstId, fileCount);
   }
 
   private List<Long> readIds() {

@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.table.DataFile;
 import io.lineal.core.table.ExportFormat;
-import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.TableTarget;
 import io.lineal.fixtures.MinioServer;
 import io.lineal.storage.MemoryStore;
@@ -29,7 +27,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -189,30 +186,8 @@ class RandomExportTest {
     }
 
     private TableTarget commitExport(long export) {
-      TestWarehouse warehouse = new TestWarehouse(store, uri + "-warehouse");
-      TableTarget target =
-          warehouse
-              .createCatalog()
-              .findMetastore()
-              .getExports()
-              .planExport(
-                  uri,
-                  TestWarehouse.SCHEMA,
-                  new ExportFormat(
-                      FileFormat.CSV,
-                      "uncompressed",
-                      null,
-                      false,
-                      ExportFormat.Mode.REPLACE,
-                      List.of()));
-      String jobId = "job" + export;
-      warehouse.commitFiles(
-          target,
-          jobId,
-          LongStream.range(10 * export, 10 * export + 3)
-              .mapToObj(id -> warehouse.stageFile(target, jobId, id))
-              .toArray(DataFile[]::new));
-      return target;
+      return new TestWarehouse(store, uri + "-warehouse")
+          .commitExport(uri, ExportFormat.Mode.REPLACE, "job" + export, 10 * export, 3);
     }
 
     private List<Long> readIds() {

@@ -9,6 +9,8 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.DataFileName;
+import io.lineal.core.table.ExportFormat;
+import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.OutputFiles;
 import io.lineal.core.table.OutputManifest;
@@ -48,6 +50,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotUpdate;
@@ -299,5 +302,25 @@ class TestWarehouse {
         .hasMessageContaining(messagePart)
         .isInstanceOfSatisfying(
             LinealException.class, e -> assertThat(e.getCode()).isEqualTo(code));
+  }
+
+  /** Commits one CSV file per id, from {@code firstId} on, to the staging table of an export. */
+  TableTarget commitExport(
+      String destinationUri, ExportFormat.Mode mode, String jobId, long firstId, int fileCount) {
+    TableTarget target =
+        createCatalog()
+            .findMetastore()
+            .getExports()
+            .planExport(
+                destinationUri,
+                SCHEMA,
+                new ExportFormat(FileFormat.CSV, "uncompressed", null, false, mode, List.of()));
+    commitFiles(
+        target,
+        jobId,
+        LongStream.range(firstId, firstId + fileCount)
+            .mapToObj(id -> stageFile(target, jobId, id))
+            .toArray(DataFile[]::new));
+    return target;
   }
 }

@@ -10,10 +10,6 @@ import io.lineal.core.error.LinealException;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.testing.tables.LinealWarehouse;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.UUID;
@@ -90,17 +86,8 @@ class CatalogUpdateFaultTest extends CatalogFixture {
       runJob(removal);
       runJob(laterScript);
 
-      try (HttpClient gateway = HttpClient.newHttpClient()) {
-        HttpRequest request =
-            HttpRequest.newBuilder(URI.create(server.getUrl()).resolve(delayed.get().path()))
-                .header("Content-Type", "application/json")
-                .method(
-                    delayed.get().method(),
-                    HttpRequest.BodyPublishers.ofByteArray(server.getRejectedBody()))
-                .build();
-        assertThat(gateway.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
-            .isEqualTo(delayedIndex == 1 ? 409 : 404);
-      }
+      assertThat(server.forwardRejectedRequest(delayed.get()))
+          .isEqualTo(delayedIndex == 1 ? 409 : 404);
       assertThat(readRows("TABLE t")).containsExactly("2");
       runJob("DROP NAMESPACE $N CASCADE");
     }

@@ -9,10 +9,6 @@ import io.lineal.client.JobRequest;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Uris;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
@@ -254,15 +250,6 @@ class DelayedCatalogRequestTest extends CatalogFixture {
   }
 
   private void forwardDelayedChange() throws Exception {
-    try (HttpClient gateway = HttpClient.newHttpClient()) {
-      HttpRequest request =
-          HttpRequest.newBuilder(URI.create(server.getUrl()).resolve(delayed.get().path()))
-              .header("Content-Type", "application/json")
-              .method(
-                  delayed.get().method(),
-                  HttpRequest.BodyPublishers.ofByteArray(server.getRejectedBody()))
-              .build();
-      gateway.send(request, HttpResponse.BodyHandlers.discarding());
-    }
+    server.forwardRejectedRequest(delayed.get());
   }
 }
