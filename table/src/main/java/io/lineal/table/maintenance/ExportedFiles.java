@@ -118,7 +118,8 @@ final class ExportedFiles {
 
   private static String escapeText(String text) {
     StringBuilder escaped = new StringBuilder();
-    for (char character : text.toCharArray()) {
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
       if (ESCAPED.matches(character)) {
         escaped.append("%%%02X".formatted((int) character));
       } else {
