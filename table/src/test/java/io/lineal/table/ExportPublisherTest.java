@@ -213,7 +213,7 @@ class ExportPublisherTest {
             var _ = commitExport(20);
             laterThread.start();
             while (laterThread.getState() == Thread.State.RUNNABLE) {
-              Thread.yield();
+              Thread.onSpinWait();
             }
             assertThat(laterRequestCount).hasValue(0);
           }
