@@ -40,3 +40,9 @@ The entries first inherited their snapshot id too, as the specification allows. 
 delete or overwrite the file. Rewriting the manifests with each attempt's id would inflate and deflate all of them between loading the table and committing.
 So the id is a hash of the job and the stage, which every batch knows. All attempts to publish then share it, and the name of the consistency record,
 which was the id, is now random: a paused attempt would otherwise overwrite the record of the one that won.
+
+## The check of the staged files
+
+A commit checks its files before and after its decision. In a profile of 120,000 files on a loaded machine, the two checks took 11.4 of the leader's 14.6 CPU s:
+2.3 s for the files' attributes, 5.1 s for the wrappers around each request, which read the mount's identity file before and after it, 2.0 s for normalizing URIs, and 2.0 s for decoding.
+The identity file is now read once per 1,000 files, and each directory is normalized once. Both checks stay: the first lets a job fail without a decision, and the second catches a deletion during the decision.
