@@ -47,7 +47,8 @@ class CommitFaultHarnessTest {
         .extracting(HistoryEvent.CommitFault::kind)
         .contains(CommitFaultKind.values());
     assertThat(histories.getLast().getEvents(HistoryEvent.Outcome.class))
-        .anyMatch(outcome -> outcome.errorCode() == ErrorCode.OUTCOME_UNKNOWN);
+        .extracting(HistoryEvent.Outcome::errorCode)
+        .containsAnyOf(ErrorCode.OUTCOME_UNKNOWN, ErrorCode.TRANSACTION_BLOCKED);
   }
 
   private History runHarness(String name, String... options) throws IOException {

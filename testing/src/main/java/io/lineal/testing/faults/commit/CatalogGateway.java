@@ -60,6 +60,10 @@ final class CatalogGateway {
     rejectedJobId = jobId;
   }
 
+  void acceptAllJobs() {
+    rejectedJobId = "";
+  }
+
   private byte @Nullable [] interceptRequest(
       String header, byte[] body, FaultyProxy.Forwarder forwarder) {
     String json = new String(body, StandardCharsets.UTF_8);

@@ -236,6 +236,8 @@ public final class CommitFaultInjector implements AutoCloseable {
       waitForEnd(request.jobId());
       Thread.sleep(CLEANUP_MILLIS);
       history.recordEvent(new GatewayReply(request.jobId(), 504, false, request.applyRequest()));
+      // The next job on its tables completes a blocked transaction.
+      catalog.acceptAllJobs();
     }
     return request.table();
   }

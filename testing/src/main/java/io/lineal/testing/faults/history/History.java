@@ -61,16 +61,26 @@ public final class History {
             .orElse(null);
   }
 
-  /** Returns the table whose commit a job that ended with OUTCOME_UNKNOWN may have made. */
-  @Nullable String findUndecidedTable(long marker) {
+  /**
+   * Returns the tables whose commit a failed job may have made, or may still make: the next one
+   * after OUTCOME_UNKNOWN, and all remaining ones of a blocked transaction.
+   */
+  List<String> listUndecidedTables(long marker) {
     Outcome outcome = outcomes.get(marker);
     Submission job = submissions.get(marker);
-    return outcome == null
-            || job == null
-            || outcome.errorCode() != ErrorCode.OUTCOME_UNKNOWN
-            || outcome.publishedTables().size() >= job.outputs().size()
-        ? null
-        : job.outputs().get(outcome.publishedTables().size()).table();
+    if (outcome == null || job == null) {
+      return List.of();
+    }
+    List<String> tables = job.outputs().stream().map(ExpectedOutput::table).toList();
+    return switch (outcome.errorCode()) {
+      case OUTCOME_UNKNOWN ->
+          tables.stream().skip(outcome.publishedTables().size()).limit(1).toList();
+      case TRANSACTION_BLOCKED ->
+          tables.stream()
+              .filter(table -> tables.size() > 1 && !outcome.publishedTables().contains(table))
+              .toList();
+      case null, default -> List.of();
+    };
   }
 
   /** Returns the ids with which a job was acknowledged. */
@@ -95,7 +105,7 @@ public final class History {
    * before its report may have committed, but never after a job that was submitted later.
    */
   long getCommitDeadlineMillis(long marker, String table) {
-    if (table.equals(findUndecidedTable(marker))) {
+    if (listUndecidedTables(marker).contains(table)) {
       return Objects.requireNonNull(outcomes.get(marker)).timeMillis();
     }
     RunExit exit = runExits.get(marker);

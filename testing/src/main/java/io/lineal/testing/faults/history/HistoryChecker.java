@@ -37,7 +37,7 @@ public final class HistoryChecker {
             .filter(
                 marker ->
                     history.findOutcome(marker) == null
-                        || history.findUndecidedTable(marker) != null)
+                        || !history.listUndecidedTables(marker).isEmpty())
             .toList();
   }
 

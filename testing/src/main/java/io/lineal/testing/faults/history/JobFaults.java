@@ -72,6 +72,8 @@ final class JobFaults {
     return switch (outcome.errorCode()) {
       case ACCESS_DENIED -> countFaults(faults, FaultKind.BAD_CREDENTIALS) >= minQuorum;
       case OUTCOME_UNKNOWN -> isCommitUndecidable();
+      // Only this fault rejects a commit, and also its revocation.
+      case TRANSACTION_BLOCKED -> hasFaultOfUndecidedTable(CommitFaultKind.DELAY_COMMIT);
       case TABLE_NOT_FOUND -> hasRefusal(true) || hasLongUnmount();
       case TABLE_UNSUPPORTED -> hasRefusal(false);
       case CONSUMER_ALREADY_COMMITTED -> explainsRollback() && !outcome.publishedTables().isEmpty();
@@ -136,15 +138,15 @@ final class JobFaults {
 
   /** An HTTP status, an expiry or a compaction alone leaves the evidence that decides a commit. */
   private boolean isCommitUndecidable() {
-    String table = history.findUndecidedTable(job.marker());
-    return table != null
-        && (hasLongUnmount()
-            || commitFaults.stream()
-                .anyMatch(
-                    fault ->
-                        fault.table().equals(table)
-                            && (fault.kind() == CommitFaultKind.COMPACT_AND_EXPIRE
-                                || fault.kind() == CommitFaultKind.DELAY_COMMIT)));
+    return (!history.listUndecidedTables(job.marker()).isEmpty() && hasLongUnmount())
+        || hasFaultOfUndecidedTable(CommitFaultKind.COMPACT_AND_EXPIRE)
+        || hasFaultOfUndecidedTable(CommitFaultKind.DELAY_COMMIT);
+  }
+
+  private boolean hasFaultOfUndecidedTable(CommitFaultKind kind) {
+    List<String> tables = history.listUndecidedTables(job.marker());
+    return commitFaults.stream()
+        .anyMatch(fault -> fault.kind() == kind && tables.contains(fault.table()));
   }
 
   private boolean hasLongUnmount() {

@@ -314,6 +314,21 @@ class HistoryCheckerTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "DELAY_COMMIT, log, true",
+    "DELAY_COMMIT, t, false",
+    "COMPACT_AND_EXPIRE, log, false",
+    "REPLACE_COMMIT_REPLIES, '', false"
+  })
+  void acceptsABlockedTransactionOnlyIfARemainingCommitWasDelayed(
+      CommitFaultKind kind, String table, boolean isExplained) {
+    addJob(3, JobState.FAILED, ErrorCode.TRANSACTION_BLOCKED, "t");
+    addRead("t", createRows(3));
+    events.add(new CommitFault(305, 306, kind, table));
+    assertViolation(isExplained ? null : "P4: job 3 is FAILED without a valid cause");
+  }
+
+  @ParameterizedTest
   @CsvSource({"UNMOUNT_STATE", "UNMOUNT_WAREHOUSE"})
   void unmountExplainsNoDenial(CommitFaultKind kind) {
     addJob(3, JobState.FAILED, ErrorCode.ACCESS_DENIED, "t");
