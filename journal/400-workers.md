@@ -105,7 +105,48 @@ Eight workers rehearse the Spark scripts first. The same cluster then alternates
 **A first attempt was wasted (150 core-hours), because its coordinators had one core in place of four.** The leader's process got a third of that core beside the tunnels of 500 machines, and took 32 s to start the first scan.
 It showed one bug: the first listing of a new bucket on 98 servers started 98 markings of all servers, about 48,000 requests, which starved the log writer until the standby took over. A process now marks a bucket once.
 
+The second attempt had coordinators of four cores. All jobs had 60,000 tasks per stage. Each start of an engine ran 175 million clicks first, as a warm-up.
+
+| In order | Workers | Warm-up s | Wall s | First scan; deduplication; last stage |
+| --- | --- | --- | --- | --- |
+| `110da6db`, 700 million clicks, `shuffle.relay_threshold=512k` | 400 | 28.4 | 49.6 | 9.1; 5.9; 21.6 |
+| The same with the default | 400 | | 48.9 | 9.8; 5.4; 24.0 |
+| 0.3.0 | 400 | 58.2 | 90.5 | 32.5; 17.3; 17.0 |
+| `68a9136c` | 400 | 36.4 | 50.2 | 9.5; 8.4; 21.8 |
+| The same, 1.5 billion clicks of seed 5113 (`1419522110,55862790,502369082863,190525281482013268,1`) | 399 | | 87.5 | 14.7; 13.5; 40.9 |
+| The same; 5% fall silent in each sixth, 120 workers in all | 399 | | 116.0 | 18.3; 25.1; 47.6 |
+| The same; 30% fall silent at second 25. The previous job's expiry overlapped the first 19 s | 399 | | 111.6 | 18.1; 34.3; 36.6 |
+| 0.3.0, 700 million clicks | 397 to 399 | 59.9 | 80.7 | 21.0; 16.3; 16.3 |
+| `68a9136c` | 397 | 34.1 | 46.5 | 10.4; 7.2; 18.6 |
+| Plain GETs, PUTs and an exchange of 103 MB: median worker; slowest | 397 | | 8.7, 8.7, 2.9; 13.4, 12.2, 3.3 | |
+
+- **Relays for the wide shuffle gain nothing** (one pair of runs), so the threshold stays at 64 KiB. My guess from the first series, 10 s, was the slow source and the filter.
+- **Repeated losses cost 1.33 times,** against 1.52 on 100 workers and over 2 in the first series. Part of that is the longer job: a burst's fixed cost is a smaller share of 87 s. The run without faults was not clean either; it reported 236 slow sources.
+- **The last stage is slower than 0.3.0's,** by 2 to 7 s. The likely cause is that it reads the wide columns that the first scan now skips, while the stores are its limit. The floor counts one pass over the input.
+- Outside the two stages that use the stores, the job spends about 2 s before the scan, 13 to 16 s in five stages whose tasks need 1.9 s per worker, and 1 s after the last stage.
+- **Spark has no figure.** Three more machines vanished during its warm-up, which had not ended after 270 s, and the budget did not cover the main job. The run with `shuffle.prefetch=disk` was stopped too early by mistake.
+
 ## Not answered
 
-- Whether the wide shuffle should use relays on 400 workers. Its consumer took 5.1 and 5.4 s with them, and 7.3 to 11.3 s without; but two of those runs waited for one slow source, which is now charged its whole delay.
-- `shuffle.prefetch=disk`, Spark, and 0.3.0 on the same 400 machines. No change after `d2dd0f15` has run on more than 100 workers.
+- Spark, a leader kill and a prefetch to disk on 400 workers. The scheduler's [last changes](burst-cost.md) came after this series.
+- Whether the last stage could write columns while the stores idle in the middle stages. That is up to 15 s.
+
+## Figures of earlier builds
+
+The following runs had no start-up cache.
+
+| Without stores, `checkpoint=never`; three alternating runs ([journal](owner-prefetch.md)) | Commit | Wall s | 0.2.0 s | Result | Target |
+| --- | --- | --- | --- | --- | --- |
+| Main job, 10 one-core workers with 5 million simple clicks each; three groups of VMs | `ee6f71d2` | 23.8 (21.8 to 28.5) | 22.0 (19.5 to 28.5) | 8% slower | |
+| The same on 100 workers | `ee6f71d2` | 25.1 (24.4 to 25.7) | 32.7 (32.5 to 34.0) | Throughput per worker is 88% of the fastest group's; 67% with 0.2.0 | 85%: met |
+| 42.5 GB in 60,000 partitions on 8 workers of 8 cores; 3.7 times the page cache, on disks of 3,000 IOPS and 125 MiB/s | `df3f6c46` | 84.3 (83.8 to 88.8) | 98.9 (98.0 to 103.5) | 1.04 times the disks' sequential time | 1.3 at 4 times the page cache |
+
+When the workers were doubled in mid-job, each new one had a batch within 3.5 s (four trials; target 5 s).
+
+| Main job on realistic data with stores, default settings ([journal](end-to-end.md)) | Commit | Wall s | Compared with | Target |
+| --- | --- | --- | --- | --- |
+| 40 one-core workers, 16 stores, 70 million clicks | `f60674f6`, `34f286cf` | 41.1 (37.9 to 44.4) | 2.4 times as fast as Spark 4.3 (98.8 and 98.9 s); 1.8 times the roofline of plain transfers | 4 times Spark: **missed** |
+| The same, with 5% of the workers lost silently six times | The same | 56.3 (46.9 to 59.3) | 3.4 times as fast as Spark (189.2 and 193.6 s) | |
+| 20 workers of 8 cores, 56 stores, 280 million clicks | `af8fd978` | 35.5 (35.4 to 35.5) | 1.25 times the roofline, or 1.67 if the exchange counts as free. 0.2.0 took 58.6 and 60.0 s, not alternating | 1.5 times the roofline: met |
+
+Release 0.2.0, with stores, reached 27% of the throughput per worker on 782 (57.6 s for 2 billion simple clicks; one run at `6426c22`).
