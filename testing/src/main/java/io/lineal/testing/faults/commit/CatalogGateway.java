@@ -4,6 +4,7 @@ import io.lineal.fixtures.FaultyProxy;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,6 +40,7 @@ final class CatalogGateway {
 
   private final BlockingQueue<CommitRequest> requests = new SynchronousQueue<>();
   private final Map<String, String> jobIdsByTransitName = new ConcurrentHashMap<>();
+  private final Set<String> releasedJobIds = ConcurrentHashMap.newKeySet();
   private volatile Predicate<CommitRequest> filter = _ -> false;
   private volatile String rejectedJobId = "";
   private volatile int rejectionStatus;
@@ -60,8 +62,9 @@ final class CatalogGateway {
     rejectedJobId = jobId;
   }
 
-  void acceptAllJobs() {
-    rejectedJobId = "";
+  /** Passes all further requests for the job's transactions, which other jobs may send. */
+  void releaseJob(String jobId) {
+    releasedJobIds.add(jobId);
   }
 
   private byte @Nullable [] interceptRequest(
@@ -73,7 +76,7 @@ final class CatalogGateway {
     String transitName = transit.find() ? transit.group() : "";
     boolean hasMarker = marker.find();
     String jobId = hasMarker ? marker.group(1) : jobIdsByTransitName.get(transitName);
-    if (jobId == null || header.startsWith("GET ")) {
+    if (jobId == null || releasedJobIds.contains(jobId) || header.startsWith("GET ")) {
       return null;
     }
     if (jobId.equals(rejectedJobId)) {

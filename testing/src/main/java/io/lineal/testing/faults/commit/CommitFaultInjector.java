@@ -237,7 +237,7 @@ public final class CommitFaultInjector implements AutoCloseable {
       Thread.sleep(CLEANUP_MILLIS);
       history.recordEvent(new GatewayReply(request.jobId(), 504, false, request.applyRequest()));
       // The next job on its tables completes a blocked transaction.
-      catalog.acceptAllJobs();
+      catalog.releaseJob(request.jobId());
     }
     return request.table();
   }
