@@ -1,6 +1,5 @@
 package io.lineal.testing.faults.history;
 
-import io.lineal.core.error.ErrorCode;
 import io.lineal.testing.faults.history.HistoryEvent.*;
 import io.lineal.testing.faults.history.HistoryEvent.Acknowledgement;
 import io.lineal.testing.faults.history.HistoryEvent.Fault;
