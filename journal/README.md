@@ -40,6 +40,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [exports](exports.md) | Publishing a directory of plain files |
 | [mass-loss](mass-loss.md) | A loss that delays only its own work |
 | [large-job-losses](large-job-losses.md) | Repairs, new workers and the timed model at 400 workers |
+| [burst-cost](burst-cost.md) | What a burst of losses costs |
 | [idle-cluster](idle-cluster.md) | Few store requests without a slower takeover |
 | [named-tokens](named-tokens.md) | Roles and redaction |
 | [backup](backup.md) | Backup and restore as commands |
@@ -139,6 +140,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [end-to-end](end-to-end.md) | Spark and the roofline on the same VMs |
 | [recovery-on-vms](recovery-on-vms.md) | Lost and slow workers on 60 VMs, and the timed model's error |
 | [performance-0.2.0](performance-0.2.0.md) | The figures of release 0.2.0 |
+| [performance-0.3.0](performance-0.3.0.md) | The figures before release 0.4.0 |
 | [spark-compatibility](spark-compatibility.md) | Whole queries compared with Spark |
 | [spark-differential](spark-differential.md) | Every function compared with a running Spark |
 | [implicit-casts](implicit-casts.md) | Which casts a call may add |
