@@ -350,6 +350,11 @@ public final class HistoryChecker {
       addViolation("P3: the history has no last scan for stray files");
     }
     List<Acknowledgement> jobs = history.getEvents(Acknowledgement.class);
+    List<String> blockedJobIds =
+        jobs.stream()
+            .filter(job -> remainsBlocked(job.marker()))
+            .map(Acknowledgement::jobId)
+            .toList();
     for (FileScan scan : scans) {
       List<String> expiredJobIds =
           jobs.stream()
@@ -360,8 +365,20 @@ public final class HistoryChecker {
               .toList();
       scan.files().stream()
           .filter(file -> scan.last() || expiredJobIds.stream().anyMatch(file::contains))
+          .filter(file -> blockedJobIds.stream().noneMatch(file::contains))
           .forEach(file -> addViolation("P3: stray file %s", file));
     }
+  }
+
+  /** A blocked transaction keeps its files until the next job on its tables completes it. */
+  private boolean remainsBlocked(long marker) {
+    Outcome outcome = history.findOutcome(marker);
+    return outcome != null
+        && outcome.errorCode() == ErrorCode.TRANSACTION_BLOCKED
+        && history.getSubmissions().stream()
+            .filter(later -> later.timeMillis() >= outcome.timeMillis())
+            .flatMap(later -> later.outputs().stream())
+            .noneMatch(output -> history.listUndecidedTables(marker).contains(output.table()));
   }
 
   private boolean hasEndedBefore(long marker, long timeMillis) {

@@ -169,6 +169,17 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void acceptsTheFilesOfABlockedTransactionOnlyUntilTheNextJob() {
+    addJob(3, JobState.FAILED, ErrorCode.TRANSACTION_BLOCKED, "t");
+    addRead("t", createRows(3));
+    events.add(new CommitFault(305, 306, CommitFaultKind.DELAY_COMMIT, "log"));
+    events.add(new FileScan(950, true, List.of("log/job-3/0")));
+    assertViolation(null);
+    addJob(4, JobState.CANCELLED, null);
+    assertViolation("P3: stray file log/job-3/0");
+  }
+
+  @Test
   void rejectsHistoryWithoutLastScan() {
     events.removeLast();
     assertViolation("P3: the history has no last scan");
