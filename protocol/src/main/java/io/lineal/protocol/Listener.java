@@ -32,6 +32,7 @@ public final class Listener implements Closeable {
   private final InetSocketAddress address;
   private final TransportSecurity security;
   private final Handler handler;
+  private final Thread acceptThread;
   private final ThreadFactory threadFactory;
   private final Set<SocketChannel> channels = ConcurrentHashMap.newKeySet();
   private final RefusalLog refusals = new RefusalLog();
@@ -47,6 +48,11 @@ public final class Listener implements Closeable {
     this.address = (InetSocketAddress) server.getLocalAddress();
     this.security = security;
     this.handler = handler;
+    this.acceptThread =
+        Thread.ofPlatform()
+            .name("listener-" + address.getPort())
+            .daemon()
+            .unstarted(this::acceptConnections);
   }
 
   /** Serves connections on virtual threads. */
@@ -65,10 +71,7 @@ public final class Listener implements Closeable {
     security.checkBindAddress(resolved);
     try {
       Listener listener = new Listener(bindServer(resolved), security, threadFactory, handler);
-      Thread.ofPlatform()
-          .name("listener-" + listener.address.getPort())
-          .daemon()
-          .start(listener::acceptConnections);
+      listener.acceptThread.start();
       return listener;
     } catch (IOException e) {
       throw new LinealException(
@@ -90,8 +93,12 @@ public final class Listener implements Closeable {
       for (SocketChannel channel : channels) {
         channel.close();
       }
+      // The kernel frees the port only when the blocked accept has returned.
+      acceptThread.join();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     }
   }
 

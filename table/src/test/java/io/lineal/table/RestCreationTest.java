@@ -174,7 +174,7 @@ class RestCreationTest {
 
   @Test
   @KnownIssue(
-      category = KnownIssue.Category.FAILURE,
+      category = KnownIssue.Category.WRONG_RESULT,
       trigger =
           "A REST catalog [allows no rename](ddl.md#commits), a request that creates a table is delayed beyond its retry, and another engine drops the table meanwhile",
       effect = "The table exists again, with the rows of the job that created it")
