@@ -189,7 +189,7 @@ final class OperatorFactory {
       case PlanNode.Window node -> createWindow(node);
       case PlanNode.TopN node when node.limit() == 0 -> _ -> PageSource.EMPTY;
       case PlanNode.TopN node -> new TopNOperator(resources, createInput(node), node);
-      case PlanNode.DrawKey node -> new DrawKeyOperator(resources, createInput(node), node);
+      case PlanNode.DrawKey node -> new DrawKeyOperator(createInput(node));
       case PlanNode.Sort node -> createSort(node);
       case PlanNode.Limit node -> new LimitOperator(createInput(node), node);
       case PlanNode.Union node -> createUnion(node);

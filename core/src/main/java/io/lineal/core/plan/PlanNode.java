@@ -200,17 +200,9 @@ public sealed interface PlanNode {
 
   /**
    * Emits the input columns, followed by a BIGINT by which the planner samples rows. It is a hash
-   * of the row's {@code hashedColumns} and of the number of earlier rows in the task that have the
-   * same values.
-   *
-   * @param hashedColumns none if the input has the same order in every run; all input columns in
-   *     the seeded draws of a plan that an earlier release has logged
-   * @param includesTask whether the task index is hashed too, because equal rows can be in
-   *     different tasks
+   * of the task's index and the row's position, so the input needs the same order in every run.
    */
-  record DrawKey(
-      PlanNode input, List<Integer> hashedColumns, boolean includesTask, List<DataType> outputTypes)
-      implements PlanNode {}
+  record DrawKey(PlanNode input, List<DataType> outputTypes) implements PlanNode {}
 
   record Sort(PlanNode input, List<SortKey> keys, List<DataType> outputTypes) implements PlanNode {}
 

@@ -133,10 +133,7 @@ final class OperatorFormatter {
                   node.limit(),
                   formatColumns(node.partitionColumns()),
                   formatSortKeys(node.orderKeys()));
-      case PlanNode.DrawKey node ->
-          "DrawKey "
-              + (node.hashedColumns().isEmpty() ? "position" : formatColumns(node.hashedColumns()))
-              + (node.includesTask() ? " per task" : "");
+      case PlanNode.DrawKey _ -> "DrawKey position per task";
       case PlanNode.Sort node -> "Sort " + formatSortKeys(node.keys());
       case PlanNode.Limit node ->
           "Limit " + node.limit() + (node.offset() == 0 ? "" : " offset " + node.offset());

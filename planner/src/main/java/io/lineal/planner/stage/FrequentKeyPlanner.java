@@ -53,8 +53,6 @@ record FrequentKeyPlanner(StageContext context) {
     PlanNode drawKey =
         new PlanNode.DrawKey(
             new PlanNode.Scan(sampledScan, Fragment.getTypes(columns)),
-            List.of(),
-            true,
             Fragment.getTypes(drawnColumns));
     double fraction = Math.min(1, SAMPLE_ROWS_PER_PARTITION * countPartitions(size) / rowCount);
     Expression bound = Expressions.createBigint((long) ((2 * fraction - 1) * 0x1p63));
