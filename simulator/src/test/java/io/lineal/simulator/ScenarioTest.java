@@ -40,6 +40,15 @@ class ScenarioTest {
         .isEmpty();
   }
 
+  /** A duplicate that starts between two reviews would hide the job's wait for a slot. */
+  @Test
+  void waitAfterASilentDeathDoesNotCountTowardTheProgressTimeout() {
+    assertThat(
+            ScheduleSummary.runSchedules(2_730_193_751L, 1, 1, RemovedProtection.NONE, true)
+                .getFailures())
+        .isEmpty();
+  }
+
   /** The leader that ends the job has an earlier clock than the one that stopped it. */
   @ParameterizedTest
   @ValueSource(longs = {2_710_134_867L, 2_710_137_156L, 2_710_160_556L})

@@ -230,7 +230,7 @@ public final class Leader {
     replicaReconciler.reviewRepairs();
     timers.runDueActions();
     lifecycle.checkStateSize();
-    boolean hasNewSuspects = membership.checkTimeouts();
+    membership.checkTimeouts();
     drains.finishDrains();
     replicaReconciler.restoreSegments();
     reconcileState();
@@ -258,8 +258,6 @@ public final class Leader {
           lifecycle.checkProgress(job, waitingJobs.contains(job));
         }
       }
-    } else if (hasNewSuspects) {
-      jobs.getJobs().forEach(speculator::reviewBatches);
     }
   }
 
