@@ -27,16 +27,30 @@ Cells are simulated means of 16 or 24 times of the first burst, with a standard 
 | New processes own no range of a small shuffle | 1.295 | 1.285 | Yes; otherwise the first option has their ranges stolen. Alone it gained nothing |
 | New owners keep their own tasks | 1.285 | 1.304 | No |
 | A lost owner's range does not pass to a new process | 1.279 | 1.277 | No |
-| A revoked duplicate moves to the idle slot, and a suspicion starts a review at once | 1.285 | 1.268 | Yes. Alone, neither gained anything |
+| A revoked duplicate moves to the idle slot, and a suspicion starts a review at once | 1.285 | 1.268 | The first. The second broke the progress timeout, as below. Alone, neither gained anything |
 | A suspected worker's short batch is divided, not duplicated | 1.285; 1.268 | 1.270; 1.274 | No: a false suspicion would cancel it |
 | An owner's batch is priced with its fetch, and so divided sooner | 1.285 | 1.294 | No |
 | Restores avoid new processes | 1.285 | 1.279 | No. The model has no slow first request to the store |
 
 The rule for new processes covers only those that joined during the job, so that a cluster with short jobs uses a new worker from its next job on.
 
+## Result
+
+Simulated means and worst runs of 29 other times of the faults. No run rolled back. **None of this has run on VMs.**
+
+| 100 workers | 5% in each sixth | 30% at once |
+| --- | --- | --- |
+| Before | 1.38; 1.67 | 1.16; 1.29 |
+| After | 1.28; 1.49 | 1.12; 1.27 |
+
+On 400 workers, six runs gave 1.39 before and 1.37 with a prototype, which is within their noise. The recomputation behind a segment that is lost before its copy is unchanged.
+
+`preemption 30 400 3` at `19f2b45f` gives the [earlier table](large-job-losses.md#30-tb) within 0.05. The worst seeds of its four rows are 1.12, 1.15, 1.19 and 1.11.
+With the planner's 256,000 tasks, 300 TB on 2,000 workers of the first row took 511 s without faults or checkpoints, and 646 s with spread losses: 1.26, for one seed.
+
 ## What new schedules found
 
-Five of 160,000 [random schedules](../docs/internals/simulator.md#random-schedules) with pools failed before these changes, and one of the next 20,000.
+Five of 160,000 [random schedules](../docs/internals/simulator.md#random-schedules) with pools failed before these changes, one of 36,000 with them, and two of 236,000 after those six were fixed.
 
 | Seeds | Cause | Change |
 | --- | --- | --- |
@@ -44,3 +58,4 @@ Five of 160,000 [random schedules](../docs/internals/simulator.md#random-schedul
 | 2710083542 | An isolated job left the only worker to a job that had waited longer, but 30 batches of three other jobs came first | That job goes first |
 | 2710134867, 2710137156, 2710160556 | One leader stopped a job for its pool's timeout. Its successor had an earlier clock, and reported a shorter time than the timeout | Such a job's time is at least its timeout |
 | 2720003542 | **The model was wrong.** After a restored log, a job split a deterministic stage at other producer tasks. Two commits had the same rows, but the model gave the parts unrelated values | Values are linear in each input, so the parts add up to their partition's value |
+| 2730193751, 2730203564 | The review at a suspicion started a duplicate between two reviews of slot waits. The job's wait then counted, and `NO_PROGRESS` came up to a second early | That review is removed |
