@@ -1,4 +1,4 @@
-"""Draw docs/images/speed.svg from the first table of docs/performance.md. Usage: python3 benchmarks/draw_chart.py"""
+"""Draw docs/images/speed.svg from the table "Wall s" of docs/performance.md. Usage: python3 benchmarks/draw_chart.py"""
 import re
 from pathlib import Path
 
@@ -9,7 +9,7 @@ WIDTH, LABEL_WIDTH, MAX_BAR_WIDTH, TITLE_HEIGHT, ROW_HEIGHT = 720, 250, 410, 44,
 
 def read_medians() -> dict[str, float]:
     """Return each engine's median seconds in the table's first column of figures."""
-    table = re.search(r"(?m)(^\|.*\n)+", (DOCS / "performance.md").read_text())[0]
+    table = re.search(r"(?m)^\| Wall s .*\n(\|.*\n)+", (DOCS / "performance.md").read_text())[0]
     return {engine: float(seconds) for engine, seconds in re.findall(r"(?m)^\| ([^|]+) \| ([0-9.]+) \(", table)}
 
 
