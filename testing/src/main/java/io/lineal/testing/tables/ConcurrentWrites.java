@@ -32,6 +32,9 @@ record ConcurrentWrites(
         random.nextBoolean()
             ? statements.createSparkRowChange(table)
             : statements.createSparkStatement(table);
+    // The first POST is Lineal's permission check at submit, which follows its choice of a
+    // snapshot. A row change can therefore fail on a row that sparkSql deletes or updates.
+    boolean hasCopy = writeKind == 0 && tryCopyExpectedTable();
     // The task runs at most once, so Spark's own request passes the gate.
     FutureTask<Boolean> sparkCommit = new FutureTask<>(() -> writer.runInSpark(sparkSql), true);
     server.setGate(
@@ -43,7 +46,10 @@ record ConcurrentWrites(
           return 0;
         });
     try {
-      writer.runWrite(random.nextBoolean() ? "static" : "dynamic", sql);
+      writer.runWrite(
+          random.nextBoolean() ? "static" : "dynamic",
+          sql,
+          () -> hasCopy && sparkCommit.isDone() && failsOnCopy(sql));
       tables.addCount(
           sparkCommit.isDone()
               ? "concurrent writes that commit"
@@ -66,6 +72,26 @@ record ConcurrentWrites(
     if (sparkCommit.state() == Future.State.FAILED) {
       throw new AssertionError(sparkCommit.exceptionNow());
     }
+  }
+
+  /** Returns false if Spark cannot read the expected table. */
+  private boolean tryCopyExpectedTable() {
+    tables.spark().readRows("DROP TABLE IF EXISTS " + getCopyName());
+    String sql =
+        "CREATE TABLE %s USING iceberg AS SELECT * FROM %s"
+            .formatted(getCopyName(), tables.expectedName());
+    return tables.spark().runStatement(sql).error() == null;
+  }
+
+  private boolean failsOnCopy(String sql) {
+    String copySql = RandomChanges.adaptToSpark(sql).replace("$T", getCopyName());
+    String error = tables.spark().runStatement(copySql).error();
+    log.add("Spark's error on the rows before its concurrent write: " + error);
+    return error != null;
+  }
+
+  private String getCopyName() {
+    return tables.expectedName() + "_before";
   }
 
   /**

@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -45,6 +46,14 @@ final class TablePairWriter {
   }
 
   void runWrite(String mode, String sql) {
+    runWrite(mode, sql, () -> false);
+  }
+
+  /**
+   * If Lineal fails and {@code failsBeforeConcurrentWrite} returns true, the expected table does
+   * not receive {@code sql}, and the rows of both tables must still be equal.
+   */
+  void runWrite(String mode, String sql, BooleanSupplier failsBeforeConcurrentWrite) {
     String setting = SET_MODE + mode;
     log.add("Lineal, %s: %s".formatted(mode, sql));
     String error = null;
@@ -56,6 +65,11 @@ final class TablePairWriter {
       }
       error = String.valueOf(e.getMessage());
       if (countRefusal(e)) {
+        return;
+      }
+      if (failsBeforeConcurrentWrite.getAsBoolean()) {
+        tables.addCount("row changes that fail in both before a concurrent write");
+        tables.compareRows("", "");
         return;
       }
     }
