@@ -50,7 +50,7 @@ With the planner's 256,000 tasks, 300 TB on 2,000 workers of the first row took 
 
 ## What new schedules found
 
-Five of 160,000 [random schedules](../docs/internals/simulator.md#random-schedules) with pools failed before these changes, one of 36,000 with them, and two of 236,000 after those six were fixed.
+Five of 166,000 [random schedules](../docs/internals/simulator.md#random-schedules) with pools failed before these changes, one of 36,000 with them, and two of 236,000 after those six were fixed.
 
 | Seeds | Cause | Change |
 | --- | --- | --- |
@@ -59,3 +59,5 @@ Five of 160,000 [random schedules](../docs/internals/simulator.md#random-schedul
 | 2710134867, 2710137156, 2710160556 | One leader stopped a job for its pool's timeout. Its successor had an earlier clock, and reported a shorter time than the timeout | Such a job's time is at least its timeout |
 | 2720003542 | **The model was wrong.** After a restored log, a job split a deterministic stage at other producer tasks. Two commits had the same rows, but the model gave the parts unrelated values | Values are linear in each input, so the parts add up to their partition's value |
 | 2730193751, 2730203564 | The review at a suspicion started a duplicate between two reviews of slot waits. The job's wait then counted, and `NO_PROGRESS` came up to a second early | That review is removed |
+
+With all of these changes (`a83eef7b`), the 72,000 schedules from seed 2,740,000,000 on passed. The target of 1,000,000 on one build has not been run.
