@@ -1,4 +1,4 @@
-"""Draw docs/images/speed.svg from the table "Wall s" of docs/performance.md. Usage: python3 benchmarks/draw_chart.py"""
+"""Draw docs/images/speed.svg from the main job's table in docs/performance.md. Usage: python3 benchmarks/draw_chart.py"""
 import re
 from pathlib import Path
 
@@ -8,9 +8,9 @@ WIDTH, LABEL_WIDTH, MAX_BAR_WIDTH, TITLE_HEIGHT, ROW_HEIGHT = 720, 250, 410, 44,
 
 
 def read_medians() -> dict[str, float]:
-    """Return each engine's median seconds in the table's first column of figures."""
-    table = re.search(r"(?m)^\| Wall s .*\n(\|.*\n)+", (DOCS / "performance.md").read_text())[0]
-    return {engine: float(seconds) for engine, seconds in re.findall(r"(?m)^\| ([^|]+) \| ([0-9.]+) \(", table)}
+    """Return each engine's median seconds in the table's first column of figures, except the baseline commit's."""
+    table = re.search(r"(?m)^\| Engine .*\n(\|.*\n)+", (DOCS / "performance.md").read_text())[0]
+    return {engine: float(seconds) for engine, seconds in re.findall(r"(?m)^\| ([^|]+) \| ([0-9.]+) \(", table) if "BASELINE" not in engine}
 
 
 def main() -> None:

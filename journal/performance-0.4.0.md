@@ -13,7 +13,16 @@
 
 ## Runs
 
-Wall s / CPU s, by round. The main job at `19f2b45f`:
+Wall s / CPU s, by round. A third series ran the main job alone at `a83eef7b`, and its CPUs waited 3 s for the host within 274 s:
+
+| Engine | String ids |
+| --- | --- |
+| Lineal, running cluster | 6.61/95, 7.26/103, 6.67/95 |
+| Lineal, new workers | 9.21/129, 8.85/124, 8.85/126 |
+| Polars | 10.71/135, 11.49/155, 11.14/152 |
+| The baseline commit | 27.49/392, 22.49/339, 21.61/324 |
+
+Its speedup over Polars is 1.62, against 1.73 to 2.24 in the second series, so contention probably slowed the peers more than Lineal. The second series, at `19f2b45f`:
 
 | Engine | Written by Spark | `BIGINT` ids | String ids |
 | --- | --- | --- | --- |
