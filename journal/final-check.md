@@ -1,7 +1,7 @@
 # The final check of the promises
 
 A model that wrote none of the code recorded client histories under faults before release 0.4.0, with the rules of [the earlier check](independent-check.md). All verdicts are model-labelled.
-The runs had four cores of a machine whose load average was 15 to 75.
+The runs had four cores of a machine whose load average was 15 to 160.
 
 ## Added rules
 
@@ -44,6 +44,15 @@ It expected a failed `DROP TABLE` to change nothing, although the error listed i
 | New simulator seeds, half of them with pools | 1 of 12,000 failed. In seed 2077105608 a pool's timeout was reported with a shorter wall time, because two leaders' clocks differed. After [the fix](burst-cost.md), the 6,000 with pools pass |
 | Random scripts with up to 3,000 partitions, after the grouped decoding of small partitions; some on heaps of 200 MiB | 561 scripts equal DuckDB; 7 more were refused for the generator's duplicate column name |
 | Partition directories of 19 unusual values, such as `..`, `a/b` and a line break, in three formats | Read back unchanged. A value over 255 bytes fails only at publication on a file store, and blocks later appends until the staging table is deleted |
+
+## The repeat on the final code
+
+| Commit | Recorded histories | `bin/fault-test`, in a directory and with a REST catalog | Violations |
+| --- | --- | --- | --- |
+| `f46e7a3e` | 417 jobs and 53 faults: a directory on files, and REST on MinIO | 59 jobs, 76 faults | 0 |
+| `e707eff2`, after three further changes | 248 jobs and 26 faults: a directory on files | 33 jobs, 83 faults | 0 |
+
+Each run had a new seed.
 
 ## P5
 
@@ -94,6 +103,7 @@ The verdicts come from the diffs, except where a run is named.
 | `StandaloneTest`, `KilledTransactionContract` | The same crash points and assertions, and one more. The timeout applies to each point instead of their sum |
 | `ExportPublisherTest` | Stricter: it now pauses directly before the exchange |
 | The simulator's `ConsistencyChecker` | Two outputs are compared by partition instead of by task, since a restored log may split one elsewhere. Within one output it is unchanged, and different rows still differ |
+| The harness's `HistoryChecker` | It accepts `TRANSACTION_BLOCKED` only after a delayed commit to one of the job's remaining tables, and its files only until the next job on them. In a run with two such jobs, that job published both tables of each; the harness does not assert this |
 | `ScaleTest`, `JobLogTest`, `WebUiFailoverTest`, `BackupTest` | As strict, or stricter |
 | `RestCreationTest` | Stricter for Lineal's own drops, since `OUTCOME_UNKNOWN` no longer excuses a restored table. Another engine's drop can be undone, as before; the job now reports success, and it is a known issue |
 
