@@ -27,7 +27,7 @@ Cells are simulated means of 16 or 24 times of the first burst, with a standard 
 | New processes own no range of a small shuffle | 1.295 | 1.285 | Yes; otherwise the first option has their ranges stolen. Alone it gained nothing |
 | New owners keep their own tasks | 1.285 | 1.304 | No |
 | A lost owner's range does not pass to a new process | 1.279 | 1.277 | No |
-| A revoked duplicate moves to the idle slot, and a suspicion starts a review at once | 1.285 | 1.268 | The first. The second broke the progress timeout, as below. Alone, neither gained anything |
+| A revoked duplicate moves to the idle slot, and a suspicion starts a review at once | 1.285 | 1.268 | Both. The second at first broke the progress timeout, as below. Alone, neither gained anything |
 | A suspected worker's short batch is divided, not duplicated | 1.285; 1.268 | 1.270; 1.274 | No: a false suspicion would cancel it |
 | An owner's batch is priced with its fetch, and so divided sooner | 1.285 | 1.294 | No |
 | Restores avoid new processes | 1.285 | 1.279 | No. The model has no slow first request to the store |
@@ -58,6 +58,6 @@ Five of 166,000 [random schedules](../docs/internals/simulator.md#random-schedul
 | 2710083542 | An isolated job left the only worker to a job that had waited longer, but 30 batches of three other jobs came first | That job goes first |
 | 2710134867, 2710137156, 2710160556 | One leader stopped a job for its pool's timeout. Its successor had an earlier clock, and reported a shorter time than the timeout | Such a job's time is at least its timeout |
 | 2720003542 | **The model was wrong.** After a restored log, a job split a deterministic stage at other producer tasks. Two commits had the same rows, but the model gave the parts unrelated values | Values are linear in each input, so the parts add up to their partition's value |
-| 2730193751, 2730203564 | The review at a suspicion started a duplicate between two reviews of slot waits. The job's wait then counted, and `NO_PROGRESS` came up to a second early | That review is removed |
+| 2730193751, 2730203564 | The review at a suspicion started a duplicate between two reviews of slot waits. The job's wait then counted, and `NO_PROGRESS` came up to a second early | That review was removed at first. A job of `ScaleTest` then took 1,802 s against its limit of 1,800, so a suspicion now starts the whole review, with the slot waits |
 
-With all of these changes (`a83eef7b`), the 72,000 schedules from seed 2,740,000,000 on passed. The target of 1,000,000 on one build has not been run.
+Without a review at a suspicion (`a83eef7b`), the 72,000 schedules from seed 2,740,000,000 on passed. The target of 1,000,000 on one build has not been run.

@@ -230,15 +230,16 @@ public final class Leader {
     replicaReconciler.reviewRepairs();
     timers.runDueActions();
     lifecycle.checkStateSize();
-    membership.checkTimeouts();
+    boolean hasNewSuspects = membership.checkTimeouts();
     drains.finishDrains();
     replicaReconciler.restoreSegments();
     reconcileState();
     isolation.updateReservations();
     replicas.publishDueChanges();
     long intervalMillis = timers.getNowMillis() - reviewTimeMillis;
-    // The other checks depend on what heartbeats report.
-    if (intervalMillis >= heartbeatIntervalMillis) {
+    // The other checks depend on what heartbeats report, or on their absence. They run together,
+    // because a duplicate that starts between two reviews would hide its job's wait for a slot.
+    if (intervalMillis >= heartbeatIntervalMillis || hasNewSuspects) {
       reviewTimeMillis = timers.getNowMillis();
       backoffs.removeDisconnectedWorkers();
       workers.decaySlowdowns(intervalMillis);

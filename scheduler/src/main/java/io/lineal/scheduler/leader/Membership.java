@@ -78,10 +78,10 @@ final class Membership {
     }
   }
 
-  void checkTimeouts() {
-    detector
-        .takeSilentWorkers()
-        .forEach(worker -> setCondition(worker, Worker.Condition.SILENT, true));
+  /** Returns whether a worker has just become silent. */
+  boolean checkTimeouts() {
+    List<Worker> silentWorkers = detector.takeSilentWorkers();
+    silentWorkers.forEach(worker -> setCondition(worker, Worker.Condition.SILENT, true));
     for (Worker worker : detector.findExpiredLeases()) {
       closeConnection(worker);
       handleClosedConnection(worker);
@@ -90,6 +90,7 @@ final class Membership {
     for (Worker worker : detector.findExpiredDisconnections()) {
       declareLoss(worker, "its connection closed and it did not register again");
     }
+    return !silentWorkers.isEmpty();
   }
 
   /** Changes a condition that decides whether the worker's segments are readable. */
