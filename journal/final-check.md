@@ -108,3 +108,31 @@ The verdicts come from the diffs, except where a run is named.
 | `RestCreationTest` | Stricter for Lineal's own drops, since `OUTCOME_UNKNOWN` no longer excuses a restored table. Another engine's drop can be undone, as before; the job now reports success, and it is a known issue |
 
 Not covered: P5 with lost capacity, which the [cluster runs](400-workers.md) measure; the direct reads' limit on real processes, which needs over 16 slots; a catalog without renames under load; and a catalog that restarts.
+
+## Promises whose mechanism changed since 0.3.0, with their new wording
+Compared by the manual's diff from `a5b90ab4`, the code and recorded histories. Model-labelled.
+
+### As strong or stronger
+| Id | New wording |
+| --- | --- |
+| C21 | `checkpoint=auto` copies the nondeterministic stages of a job of 64 MiB or more on several workers, of any job on 20 or more workers, after a rollback, or if expected rollbacks take over 0.1 s; the narrow stages of such a large job of 2 s or more; all stages after a damaged segment, an unreachable worker or repeated recomputation; and any other stage when expected outages x delay per outage exceed the copy's cost (a new cluster assumes 5% of workers per 10 minutes). A `CHECKPOINT` event gives the reason, and for the last rule the three figures. |
+| C23 | With `checkpoint=auto` and `checkpoint.target=auto`, peers take the copies that a slow store cannot (`SLOW_STORE`). Only the store is used for a narrow stage, for a nondeterministic stage whose upload takes under a quarter of the job's time or that runs within an hour of an outage of a tenth of the workers, after a rollback, after a stage recomputed more tasks than it has, and with `rollback.limit=0`. The limit is unchanged. |
+| C25 | A slow worker gets less work, its delayed batches are divided or duplicated (`SPECULATION`) and its segments are read from copies or recomputed (`WORKER_SLOW`); slowness alone causes no rollback, and a uniformly slow cluster starts no alternative. Where waits for one server of the store explain half of a delay, one duplicate first tests whether the worker's link or the server is slow; a slow server, or a store that throttles several workers, causes no further duplicates. |
+| Q18 | No modifier or clause is ignored unless Spark ignores it too. `CACHE TABLE` is evaluated (`LAZY`: if a statement reads it). The CLI prints a notice for each `SET`, `UNCACHE`, `REFRESH`, hint and write property without effect. The limit is unchanged. |
+| T16 | Commits to one table are serializable: a write that lost a race is rebased, or fails with `COMMIT_CONFLICT` and changes nothing if the winner added or removed a file that the job's scan does not prune, or changed the schema, the partitioning or a reference that the job read. The writes up to a `COMMIT` are one transaction. Limits: only written tables are checked; a table can opt out for row-level statements with all three `write.*.isolation-level=snapshot`. |
+| T17 | A commit during a `DELETE`, `UPDATE` or `MERGE` fails it with `COMMIT_CONFLICT` if it adds or removes a file that the statement's filter does not prune. Otherwise both commit, with the rows of the serial order. |
+| C4, L8 | The tables of a transaction are all published or none; another engine can see some before the others. |
+| C36 | A commit is a logged start, a record, one put-if-absent decision and one conditional commit per table, applied at most once. |
+| K17 | Unchanged. With a user's key it had become weaker (a late resend reran a failed or cancelled job); fixed. |
+
+### Literally weaker, each by a design decision
+| Id | New wording |
+| --- | --- |
+| C32 | Without pools: while jobs are within a factor of 8 in work, a free slot goes to the job with the fewest running batches. Otherwise the small and the large jobs each get half of the slots and whatever the others leave idle, and that rule applies within each group. A job that has missed two turns of every job on every slot goes first. Repairs, stages under 8 MiB and small jobs below their share do not wait for a slot (up to half as many as slots per worker). **Weaker for two or more small jobs beside one large job.** |
+| K11, K12 | A repeated submit with the same key returns the first job, unless that has failed or was cancelled without publishing a table; then it runs again, except with the first job's `submit_id`. |
+| T23 | `table expire` deletes no `vN.metadata.json`, but empties all except the current one and the 5 before it. |
+| F6 | No option skips malformed rows except `mode`, which counts them. |
+| T21 | The consistency record lists the added manifests with checksums; each data file's CRC32C is in its name. `verify` checks as much as before. |
+| S1, S9 | `/ui/role` also answers without a token, and the UI may request it from the other coordinators. |
+
+C19 has the wording of `ac5a70b3` again (each leader counts from its takeover, and terms add up after five stalled ones). 0.3.0 carried the time over at every failover, so `NO_PROGRESS` can now come later than there, never sooner.
