@@ -27,6 +27,7 @@ import io.lineal.table.catalog.CatalogUpdater;
 import io.lineal.table.maintenance.DeletedFiles;
 import io.lineal.table.maintenance.ExportPublisher;
 import io.lineal.table.maintenance.TableMaintenance;
+import io.lineal.transaction.CommitBlockedException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -38,7 +39,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out the scheduler's commands for what follows a job's last commit. Every call blocks. */
-record CatalogTasks(Store store, StateLayout layout, Runnable leadershipCheck) {
+record CatalogTasks(
+    Store store, StateLayout layout, CommitTimeouts timeouts, Runnable leadershipCheck) {
   private static final long RESULT_BUFFER_BYTES = 1 << 20;
 
   Event updateCatalog(Command.UpdateCatalog command) {
@@ -63,22 +65,44 @@ record CatalogTasks(Store store, StateLayout layout, Runnable leadershipCheck) {
       }
       Map.Entry<Integer, String> lastTransaction = command.job().listTransactionUris().lastEntry();
       if (lastTransaction != null && !update.describeChanges().isEmpty()) {
-        store.putObject(
-            JobLayout.getCatalogMarkerUri(lastTransaction.getValue()),
-            List.of(ByteBuffer.wrap("{}".getBytes(StandardCharsets.UTF_8))));
+        writeMarker(jobId, lastTransaction.getValue());
       }
+      timeouts.removeJob(jobId);
       return new Event.CatalogUpdateFinished(
           jobId, command.requestId(), null, "", writeResult(command, deletions));
     } catch (RuntimeException e) {
       JobLogger.logFailure(jobId, "catalog update", e);
       ErrorCode code =
           e instanceof LinealException failure ? failure.getCode() : ErrorCode.INTERNAL;
+      if (e instanceof CommitBlockedException && code != ErrorCode.NOT_LEADER) {
+        code =
+            timeouts.recordFailure(jobId, code)
+                ? ErrorCode.OUTCOME_UNKNOWN
+                : ErrorCode.STORE_UNAVAILABLE;
+      }
       return new Event.CatalogUpdateFinished(
           jobId,
           command.requestId(),
           code == ErrorCode.NOT_LEADER ? ErrorCode.STORE_UNAVAILABLE : code,
           String.valueOf(e.getMessage()),
           List.of());
+    }
+  }
+
+  /**
+   * The marker only spares a rerun without the log its TRANSACTION_RECOVERED. It is in a table's
+   * directory, for which a catalog vends no credentials after the table's drop or rename.
+   */
+  private void writeMarker(String jobId, String transactionUri) {
+    try {
+      store.putObject(
+          JobLayout.getCatalogMarkerUri(transactionUri),
+          List.of(ByteBuffer.wrap("{}".getBytes(StandardCharsets.UTF_8))));
+    } catch (LinealException e) {
+      if (e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
+        throw e;
+      }
+      JobLogger.logFailure(jobId, "marker of the catalog update", e);
     }
   }
 

@@ -52,7 +52,8 @@ final class CommitExecutor {
     this.term = term;
     this.events = events;
     this.transactionTasks = transactionTasks;
-    this.catalogTasks = new CatalogTasks(context.store(), context.layout(), leadershipCheck);
+    this.catalogTasks =
+        new CatalogTasks(context.store(), context.layout(), timeouts, leadershipCheck);
     this.volumeTasks = new VolumeTasks(context.store(), context.layout().rootUri(), timeouts);
   }
 

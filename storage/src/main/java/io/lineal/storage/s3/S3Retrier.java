@@ -41,6 +41,7 @@ final class S3Retrier {
           "XAmzContentSHA256Mismatch",
           "RequestTimeTooSkewed",
           "ExpiredToken",
+          "TokenRefreshRequired",
           // The full quotas of MinIO and Ceph have the statuses 400 and 403.
           "XMinioAdminBucketQuotaExceeded",
           "QuotaExceeded",
@@ -104,7 +105,8 @@ final class S3Retrier {
         }
         ErrorCode code = classifyFailure(e);
         boolean isExpired =
-            e instanceof S3Exception response && getErrorCode(response).equals("ExpiredToken");
+            e instanceof S3Exception response
+                && getErrorCode(response).matches("ExpiredToken|TokenRefreshRequired");
         if (source != null && vended != null && (isExpired || code == ErrorCode.ACCESS_DENIED)) {
           if (!hasRenewed) {
             source.discardCredentials(vended);
@@ -167,6 +169,8 @@ final class S3Retrier {
       return ErrorCode.STORE_UNAVAILABLE;
     }
     return switch (response.statusCode()) {
+      // A copy, a completion or a multiple deletion can fail after its header was sent.
+      case 200 -> ErrorCode.STORE_UNAVAILABLE;
       // S3 names another region with 301 or 307, so these are a gateway's redirects.
       case 302, 303 -> ErrorCode.STORE_UNAVAILABLE;
       case 307 ->

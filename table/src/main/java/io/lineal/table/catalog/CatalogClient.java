@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The namespaces, table names and views of a warehouse directory or a REST catalog. Names are
  * exact; {@link CatalogNames} finds them in any letter case. Every call blocks. A change that the
- * catalog's state forbids throws COMMIT_CONFLICT, and after STORE_UNAVAILABLE its outcome is
- * unknown. After OUTCOME_UNKNOWN it must not be repeated.
+ * catalog's state forbids throws COMMIT_CONFLICT, and after STORE_UNAVAILABLE or a
+ * CommitBlockedException its outcome is unknown. After OUTCOME_UNKNOWN it must not be repeated.
  */
 public interface CatalogClient {
   enum Capability {

@@ -5,6 +5,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.TableCommit;
 import io.lineal.storage.Store;
+import io.lineal.transaction.CommitBlockedException;
 import java.util.List;
 import java.util.Objects;
 import org.apache.iceberg.TableMetadata;
@@ -48,18 +49,29 @@ public final class CatalogUpdater {
       } catch (LinealException e) {
         List<String> applied =
             changes.subList(0, i).stream().map(CatalogChange::describeChange).toList();
-        throw new LinealException(
-            e.getCode(),
+        throw replaceMessage(
+            e,
             "%s failed: %s.%s"
                 .formatted(
                     changes.get(i).describeChange(),
                     e.getMessage(),
                     applied.isEmpty()
                         ? ""
-                        : " Already applied: " + String.join(", ", applied) + "."),
-            e);
+                        : " Already applied: " + String.join(", ", applied) + "."));
       }
     }
+  }
+
+  /** Returns whether {@code failure} decides nothing, so that the change must be repeated. */
+  static boolean isRepeatable(LinealException failure) {
+    return failure.getCode() == ErrorCode.STORE_UNAVAILABLE
+        || failure instanceof CommitBlockedException;
+  }
+
+  static LinealException replaceMessage(LinealException failure, String message) {
+    return failure instanceof CommitBlockedException
+        ? new CommitBlockedException(failure.getCode(), message)
+        : new LinealException(failure.getCode(), message, failure);
   }
 
   private void applyChange(
@@ -118,7 +130,7 @@ public final class CatalogUpdater {
     try {
       commitView(identifier, change, context);
     } catch (LinealException e) {
-      if (e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
+      if (isRepeatable(e)) {
         throw e;
       }
       leadershipCheck.run();

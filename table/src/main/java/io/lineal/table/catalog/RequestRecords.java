@@ -2,6 +2,7 @@ package io.lineal.table.catalog;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.table.iceberg.RestClient.Meaning;
 import io.lineal.table.iceberg.RestClient.Response;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +12,9 @@ import java.util.function.Supplier;
 
 /** Has one object for each request of a change that may still reach a REST catalog. */
 record RequestRecords(ChangeContext context) {
+  private static final String UNANSWERED_MESSAGE =
+      "the catalog has not answered its request, which has applied or may still apply";
+
   /**
    * Sends {@code request} if {@code precondition} holds. The record precedes the checks, so whoever
    * applies the change first sees it. A successor that has missed the record may have finished, and
@@ -27,7 +31,7 @@ record RequestRecords(ChangeContext context) {
       }
       isUnanswered = true;
       Response response = request.get();
-      isUnanswered = !response.isSuccess() && !response.isCatalogError(response.status());
+      isUnanswered = response.getMeaning() == Meaning.NO_EVIDENCE;
       return Optional.of(response);
     } finally {
       if (!isUnanswered) {
@@ -44,11 +48,14 @@ record RequestRecords(ChangeContext context) {
    */
   Optional<Response> sendAtMostOnce(BooleanSupplier precondition, Supplier<Response> request) {
     if (hasUnansweredRequest()) {
-      throw new LinealException(
-          ErrorCode.OUTCOME_UNKNOWN,
-          "the catalog has not answered its request, which has applied or may still apply");
+      throw new LinealException(ErrorCode.OUTCOME_UNKNOWN, UNANSWERED_MESSAGE);
     }
-    return sendRecorded(precondition, request);
+    Optional<Response> response = sendRecorded(precondition, request);
+    if (response.isPresent() && response.get().getMeaning() == Meaning.NO_EVIDENCE) {
+      throw new LinealException(
+          ErrorCode.OUTCOME_UNKNOWN, UNANSWERED_MESSAGE + ". " + response.get().describeReply());
+    }
+    return response;
   }
 
   boolean hasUnansweredRequest() {

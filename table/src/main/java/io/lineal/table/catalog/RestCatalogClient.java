@@ -13,6 +13,7 @@ import io.lineal.table.iceberg.DroppedTables;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.table.iceberg.RestClient;
+import io.lineal.table.iceberg.RestClient.Meaning;
 import io.lineal.table.iceberg.RestClient.Response;
 import io.lineal.transaction.CreationAttempts;
 import java.net.URLEncoder;
@@ -31,6 +32,8 @@ import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.Endpoint;
+import org.apache.iceberg.rest.responses.ConfigResponse;
 import org.apache.iceberg.rest.responses.ConfigResponseParser;
 import org.apache.iceberg.rest.responses.LoadViewResponseParser;
 import org.apache.iceberg.view.ViewMetadata;
@@ -41,11 +44,15 @@ public final class RestCatalogClient implements CatalogClient {
   private static final Pattern CATALOG_URL =
       Pattern.compile("(?i)https?://[\\w.:\\[\\]-]+(/[\\w.~%/-]*)?");
 
-  /** The statuses of a missing object, and of an endpoint that the catalog lacks. */
+  /** The statuses of an endpoint that a catalog lacks. */
   private static final Set<Integer> ABSENT_STATUSES = Set.of(400, 404, 405, 406, 501);
 
   private final String prefixUrl;
   private final String levelSeparator;
+  private final String configUrl;
+
+  /** Empty if the catalog advertises none, as before Iceberg 1.7. */
+  private final List<Endpoint> endpoints;
 
   /** Asks the catalog for its configuration. */
   public RestCatalogClient(String catalogUrl, @Nullable String warehouse) {
@@ -56,12 +63,13 @@ public final class RestCatalogClient implements CatalogClient {
     }
 
     String apiUrl = Uris.resolveUri(catalogUrl, "v1/");
-    String configUrl =
+    configUrl =
         apiUrl + "config" + (warehouse == null ? "" : "?warehouse=" + encodeText(warehouse));
     String body = RestClient.fetchResource(configUrl).getSuccessBody();
-    Map<String, String> config =
-        IcebergErrors.translateErrors(configUrl, () -> ConfigResponseParser.fromJson(body))
-            .merge(Map.of());
+    ConfigResponse reply =
+        IcebergErrors.translateErrors(configUrl, () -> ConfigResponseParser.fromJson(body));
+    Map<String, String> config = reply.merge(Map.of());
+    endpoints = reply.endpoints();
     prefixUrl =
         config.containsKey("prefix") ? Uris.resolveUri(apiUrl + config.get("prefix"), "") : apiUrl;
     levelSeparator =
@@ -93,7 +101,8 @@ public final class RestCatalogClient implements CatalogClient {
   @Override
   public List<String> listNamespaces(Namespace parent) {
     String query = parent.isEmpty() ? "" : "?parent=" + encodeNamespace(parent);
-    return listEntries(prefixUrl + "namespaces" + query, "namespaces").stream()
+    return listEntries(prefixUrl + "namespaces" + query, "namespaces", Endpoint.V1_LIST_NAMESPACES)
+        .stream()
         .map(levels -> levels.path(levels.size() - 1).asText())
         .toList();
   }
@@ -228,8 +237,8 @@ public final class RestCatalogClient implements CatalogClient {
 
   @Override
   public @Nullable ViewMetadata loadView(TableIdentifier identifier) {
-    Response response = RestClient.fetchResource(formatUrl(identifier, "views"));
-    if (ABSENT_STATUSES.contains(response.status())) {
+    Response response = fetchIfPresent(formatUrl(identifier, "views"), Endpoint.V1_LOAD_VIEW);
+    if (response == null) {
       return null;
     }
     String body = response.getSuccessBody();
@@ -272,27 +281,46 @@ public final class RestCatalogClient implements CatalogClient {
   private List<String> listNames(Namespace namespace, String kind) {
     return namespace.isEmpty()
         ? List.of()
-        : listEntries(formatUrl(namespace) + "/" + kind, "identifiers").stream()
+        : listEntries(
+                formatUrl(namespace) + "/" + kind,
+                "identifiers",
+                kind.equals("views") ? Endpoint.V1_LIST_VIEWS : Endpoint.V1_LIST_TABLES)
+            .stream()
             .map(entry -> entry.path("name").asText())
             .toList();
   }
 
-  private static List<JsonNode> listEntries(String url, String field) {
+  /** Returns null if the catalog lacks the object or the endpoint. */
+  private @Nullable Response fetchIfPresent(String url, Endpoint endpoint) {
+    if (!endpoints.isEmpty() && !endpoints.contains(endpoint)) {
+      return null;
+    }
+    Response response = RestClient.fetchResource(url);
+    if (!endpoints.isEmpty()) {
+      return response.isCatalogError(404) ? null : response;
+    }
+    if (ABSENT_STATUSES.contains(response.status()) && response.getMeaning() != Meaning.REFUSAL) {
+      // A missing route has no error body. Unlike an outage, it spares the other routes, and lasts.
+      var _ = RestClient.fetchResource(configUrl).getSuccessBody();
+      response = RestClient.fetchResource(url);
+    }
+    return ABSENT_STATUSES.contains(response.status()) ? null : response;
+  }
+
+  private List<JsonNode> listEntries(String url, String field, Endpoint endpoint) {
     List<JsonNode> entries = new ArrayList<>();
-    String pageUrl = url;
-    while (true) {
-      Response response = RestClient.fetchResource(pageUrl);
-      if (pageUrl.equals(url) && ABSENT_STATUSES.contains(response.status())) {
-        return entries;
-      }
+    Response response = fetchIfPresent(url, endpoint);
+    while (response != null) {
       JsonNode page = parseBody(response);
       page.path(field).forEach(entries::add);
       String token = page.path("next-page-token").asText("");
-      if (token.isEmpty()) {
-        return entries;
-      }
-      pageUrl = url + (url.contains("?") ? "&" : "?") + "pageToken=" + encodeText(token);
+      response =
+          token.isEmpty()
+              ? null
+              : RestClient.fetchResource(
+                  url + (url.contains("?") ? "&" : "?") + "pageToken=" + encodeText(token));
     }
+    return entries;
   }
 
   private static JsonNode parseBody(Response response) {
@@ -317,7 +345,9 @@ public final class RestCatalogClient implements CatalogClient {
     if (response.isCatalogError(409)) {
       throw new LinealException(ErrorCode.COMMIT_CONFLICT, response.describeReply());
     }
-    var _ = response.getSuccessBody();
+    if (response.getMeaning() != Meaning.SUCCESS) {
+      throw response.createException();
+    }
   }
 
   private static Map<String, Object> describeIdentifier(TableIdentifier identifier) {

@@ -3,13 +3,14 @@ package io.lineal.table.catalog;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.table.iceberg.DroppedTables;
+import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.table.iceberg.RestClient.Response;
+import io.lineal.transaction.CommitBlockedException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.view.ViewMetadata;
@@ -27,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class TransitName {
   private static final String PREFIX = "_lineal_";
-  private static final Pattern NAME = Pattern.compile(PREFIX + "\\w+_\\d+");
   private static final String PLACEHOLDER_PROPERTY = "lineal.placeholder";
 
   private final RestCatalogClient client;
@@ -47,7 +47,7 @@ final class TransitName {
   }
 
   static boolean matchesName(String name) {
-    return NAME.matcher(name).matches();
+    return RestCatalog.CHANGE_TRANSIT_NAME.matcher(name).matches();
   }
 
   static boolean isPlaceholder(@Nullable TableMetadata table) {
@@ -114,40 +114,58 @@ final class TransitName {
     }
   }
 
+  /** Fails definitely only if the object has its own name, and no request can still move it. */
   private <T> boolean moveObject(
       String kind,
       Function<TableIdentifier, @Nullable T> loader,
       Predicate<T> isExpected,
       Consumer<TableIdentifier> action) {
-    requests
-        .sendRecorded(
-            () -> Optional.ofNullable(loader.apply(source)).filter(isExpected).isPresent(),
-            () -> client.sendRename(kind, source, identifier))
-        // After a 404, another leader or writer has moved the object.
-        .filter(response -> !response.isCatalogError(404))
-        .ifPresent(RestCatalogClient::checkApplied);
-    T moved = loader.apply(identifier);
-    boolean isMoved = moved != null && isExpected.test(moved);
+    LinealException refusal = null;
+    boolean isMoved;
     try {
+      Response response =
+          requests
+              .sendRecorded(
+                  () -> Optional.ofNullable(loader.apply(source)).filter(isExpected).isPresent(),
+                  () -> client.sendRename(kind, source, identifier))
+              .orElse(null);
+      // After a 404, another leader or writer has moved the object.
+      if (response != null && !response.isCatalogError(404)) {
+        refusal = findRefusal(() -> RestCatalogClient.checkApplied(response));
+      }
+      // The catalog refuses a gateway's second copy if the first one has applied.
+      T moved = loader.apply(identifier);
+      isMoved = moved != null && isExpected.test(moved);
       if (isMoved) {
-        action.accept(identifier);
-      } else if (moved != null) {
-        // Another writer replaced the object between the check and the rename.
+        refusal = findRefusal(() -> action.accept(identifier));
+      }
+      // If it is not the expected object, another writer has replaced that since the check.
+      if (moved != null && (!isMoved || refusal != null)) {
         client.renameObject(kind, identifier, source);
       }
-    } catch (LinealException e) {
-      if (e.getCode() == ErrorCode.STORE_UNAVAILABLE || !isMoved) {
-        throw new LinealException(
-            e.getCode(),
-            "%s; %s may now have the name %s".formatted(e.getMessage(), source, identifier),
-            e);
-      }
-      client.renameObject(kind, identifier, source);
       occupyIfUnanswered();
-      throw e;
+    } catch (LinealException e) {
+      throw CatalogUpdater.replaceMessage(
+          CommitBlockedException.translateReadFailure(e),
+          "%s; %s may now have the name %s".formatted(e.getMessage(), source, identifier));
     }
-    occupyIfUnanswered();
+    if (refusal != null) {
+      throw refusal;
+    }
     return isMoved;
+  }
+
+  /** Returns the definite failure of {@code request}, and throws any other. */
+  private static @Nullable LinealException findRefusal(Runnable request) {
+    try {
+      request.run();
+      return null;
+    } catch (LinealException e) {
+      if (CatalogUpdater.isRepeatable(e)) {
+        throw e;
+      }
+      return e;
+    }
   }
 
   private void occupyIfUnanswered() {

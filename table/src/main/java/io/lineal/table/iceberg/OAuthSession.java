@@ -58,12 +58,14 @@ final class OAuthSession {
       throw new UnusableTokenException(SERVER_VARIABLE + " must be an http or https URL");
     }
     Response response =
-        RestClient.exchangeBytes(
-            "POST",
-            serverUrl,
-            form,
-            Map.of("Content-Type", "application/x-www-form-urlencoded"),
-            RestClient.TIMEOUT);
+        RestClient.repeatRequest(
+            () ->
+                RestClient.exchangeBytes(
+                    "POST",
+                    serverUrl,
+                    form,
+                    Map.of("Content-Type", "application/x-www-form-urlencoded"),
+                    RestClient.TIMEOUT));
     String accessToken = response.findText("/access_token");
     if (response.isSuccess() && accessToken != null) {
       return new RenewedValue.Lease<>(

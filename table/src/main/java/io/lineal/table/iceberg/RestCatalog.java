@@ -14,6 +14,7 @@ import io.lineal.transaction.CommitRejectedException;
 import io.lineal.transaction.CreationAttempts;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,6 +40,9 @@ public final class RestCatalog implements MetadataCatalog {
 
   public static final String DEFAULT_LEVEL_SEPARATOR = "%1F";
 
+  /** The name that an object has during one change of one job. */
+  public static final Pattern CHANGE_TRANSIT_NAME = Pattern.compile("_lineal_\\w+_\\d+");
+
   private final String tableUrl;
   private volatile long maxLoadTimeMillis = Long.MAX_VALUE;
 
@@ -55,7 +59,7 @@ public final class RestCatalog implements MetadataCatalog {
   public @Nullable TableMetadata loadMetadata() {
     Response response = RestClient.fetchResource(tableUrl);
     maxLoadTimeMillis = response.getMaxTimeMillis();
-    return response.isCatalogError(404) ? null : parseMetadata(response);
+    return response.isMissingTable() ? null : parseMetadata(response);
   }
 
   /**
@@ -144,9 +148,7 @@ public final class RestCatalog implements MetadataCatalog {
   /** Sends the definition in {@code request} as a staged creation, which creates no table. */
   private Response stageCreation(ObjectNode request, Map<String, String> headers) {
     var _ = fetchNamespace();
-    request
-        .put("name", TableDefinition.decodePercentEscapes(Uris.getFileName(tableUrl)))
-        .put("stage-create", true);
+    request.put("name", getName()).put("stage-create", true);
     return RestClient.sendRepeatable(
         "POST",
         getNamespaceUrl() + "/tables",
@@ -189,7 +191,12 @@ public final class RestCatalog implements MetadataCatalog {
 
   @Override
   public boolean tryCommit(TableMetadata base, TableMetadata updated) {
-    RestCommit commit = RestCommit.createUpdate(base, updated, maxLoadTimeMillis);
+    // An expiry must exclude a concurrent tag or cherry-pick of a snapshot that it removes. Only in
+    // format version 2 is the placeholder valid, and only such tables have other Lineal commits.
+    RestCommit commit =
+        base.formatVersion() == 2
+            ? RestCommit.createExclusive(base, updated, maxLoadTimeMillis)
+            : RestCommit.createUpdate(base, updated, maxLoadTimeMillis);
     Response response = sendCommit(commit);
     return findMetadata(response) != null
         || resolveCommit(
@@ -212,13 +219,18 @@ public final class RestCatalog implements MetadataCatalog {
       return false;
     }
     List<UpdateTableRequest> requests = new ArrayList<>();
+    Map<String, List<String>> levelsByUrl = new HashMap<>();
     for (Change change : changes) {
       RestCommit commit =
           RestCommit.createExclusive(
               change.base(), change.updated(), change.catalog().maxLoadTimeMillis);
+      RestCatalog catalog = change.catalog();
+      List<String> levels =
+          levelsByUrl.computeIfAbsent(
+              catalog.getNamespaceUrl(), _ -> catalog.loadNamespaceLevels());
       requests.add(
           UpdateTableRequest.create(
-              change.catalog().parseIdentifier(DEFAULT_LEVEL_SEPARATOR),
+              TableIdentifier.of(Namespace.of(levels.toArray(String[]::new)), catalog.getName()),
               commit.requirements(),
               commit.updates()));
     }
@@ -227,6 +239,10 @@ public final class RestCatalog implements MetadataCatalog {
         RestClient.postRequest(
             prefixUrls.getFirst() + "/transactions/commit", body.getBytes(StandardCharsets.UTF_8));
     return response.isSuccess() || response.isCatalogError(409);
+  }
+
+  private String getName() {
+    return TableDefinition.decodePercentEscapes(Uris.getFileName(tableUrl));
   }
 
   String getPrefixUrl() {
@@ -252,7 +268,7 @@ public final class RestCatalog implements MetadataCatalog {
             Stream.of(Uris.getFileName(getNamespaceUrl()).split(Pattern.quote(levelSeparator), -1))
                 .map(TableDefinition::decodePercentEscapes)
                 .toArray(String[]::new)),
-        TableDefinition.decodePercentEscapes(Uris.getFileName(tableUrl)));
+        getName());
   }
 
   private Response sendCommit(RestCommit commit) {
@@ -356,7 +372,9 @@ public final class RestCatalog implements MetadataCatalog {
     TableMetadata table =
         IcebergErrors.translateErrors(
             response.url(), () -> LoadTableResponseParser.fromJson(body).tableMetadata());
-    if (!CreationAttempts.isTransitName(Uris.getFileName(tableUrl))) {
+    // An intermediate name is about to vanish, so it could not renew the table's credentials.
+    if (!CreationAttempts.isTransitName(getName())
+        && !CHANGE_TRANSIT_NAME.matcher(getName()).matches()) {
       VendedCredentials.registerTable(tableUrl, table);
     }
     return table;

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.transaction.CommitBlockedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -26,9 +27,24 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends requests to a REST catalog. It never repeats a change, so callers see each outcome (F31).
+ * Sends requests to a REST catalog. It never repeats a change that may have applied, so callers see
+ * each outcome (F31).
  */
 public final class RestClient {
+  /** What a reply proves about the copy of a request that it answers. */
+  public enum Meaning {
+    /** It has applied. */
+    SUCCESS,
+    /** It has not applied, because a gateway authorizes a request before forwarding it. */
+    DENIAL,
+    /** The catalog itself has not applied it. */
+    REFUSAL,
+    /** The catalog has ended it with a server error, and may have applied it. */
+    FAILURE,
+    /** Nothing: a gateway has answered, so it may have applied, or may still apply. */
+    NO_EVIDENCE
+  }
+
   public record Response(String url, int status, String body, String date, String retryAfter) {
     /** The body can have credentials. */
     @Override
@@ -66,6 +82,32 @@ public final class RestClient {
       }
     }
 
+    /**
+     * The specification gives every error of a catalog a message and a type. After 502 and 504 the
+     * catalog itself has no reply from its backend.
+     */
+    public Meaning getMeaning() {
+      if (status / 100 == 2) {
+        return body.isBlank() || parseBody().isObject() ? Meaning.SUCCESS : Meaning.NO_EVIDENCE;
+      }
+      if (isDenial()) {
+        return Meaning.DENIAL;
+      }
+      if (findErrorField("message") == null || findErrorField("type") == null) {
+        return Meaning.NO_EVIDENCE;
+      }
+      return switch (status) {
+        case 500, 503 -> Meaning.FAILURE;
+        case 501 -> Meaning.REFUSAL;
+        default -> status / 100 == 4 ? Meaning.REFUSAL : Meaning.NO_EVIDENCE;
+      };
+    }
+
+    /** Returns whether the object is missing. NotFoundException reports a missing metadata file. */
+    public boolean isMissingTable() {
+      return isCatalogError(404) && !"NotFoundException".equals(findErrorField("type"));
+    }
+
     public boolean isSuccess() {
       return status / 100 == 2;
     }
@@ -75,7 +117,7 @@ public final class RestClient {
       return status == 401 || status == 403 || status == 419;
     }
 
-    /** Returns whether the server says that it has not executed this copy of the request. */
+    /** Returns whether a repetition is unlikely to help. Only {@link #getMeaning} is evidence. */
     boolean isRejection() {
       return status / 100 == 4 && status != 408 && status != 429;
     }
@@ -97,7 +139,10 @@ public final class RestClient {
       return body;
     }
 
-    LinealException createException() {
+    /**
+     * Returns a {@link CommitBlockedException} if a gateway or a token may be the passing cause.
+     */
+    public LinealException createException() {
       ErrorCode code =
           isDenial()
               ? ErrorCode.ACCESS_DENIED
@@ -107,15 +152,20 @@ public final class RestClient {
                 case 409 ->
                     isNameConflict() ? ErrorCode.COMMIT_CONFLICT : ErrorCode.STORE_UNAVAILABLE;
                 default ->
-                    status >= 500 ? ErrorCode.STORE_UNAVAILABLE : ErrorCode.TABLE_UNSUPPORTED;
+                    status >= 500 || isSuccess()
+                        ? ErrorCode.STORE_UNAVAILABLE
+                        : ErrorCode.TABLE_UNSUPPORTED;
               };
       String remedy = code == ErrorCode.ACCESS_DENIED ? AUTHENTICATOR.describeRemedy() : "";
-      return new LinealException(code, describeReply() + remedy);
+      return code != ErrorCode.STORE_UNAVAILABLE
+              && (isTokenRefusal() || getMeaning() == Meaning.NO_EVIDENCE)
+          ? new CommitBlockedException(code, describeReply() + remedy)
+          : new LinealException(code, describeReply() + remedy);
     }
 
-    /** Returns whether the catalog itself, and not a proxy before it, replied with the status. */
+    /** Returns whether the catalog itself, and not a proxy, has refused with the status. */
     public boolean isCatalogError(int expectedStatus) {
-      return status == expectedStatus && findErrorField("message") != null;
+      return status == expectedStatus && getMeaning() == Meaning.REFUSAL;
     }
 
     /** Only a catalog's error message is shown, not the reply of an arbitrary server. */
@@ -154,20 +204,17 @@ public final class RestClient {
     return sendRepeatable("GET", url, null, Map.of());
   }
 
-  /**
-   * Sends a request that changes nothing. It is repeated with backoff for about 3 s, or for as long
-   * as Retry-After asks, up to the timeout, and once with a renewed token.
-   */
+  /** Sends a request that changes nothing. */
   static Response sendRepeatable(
       String method, String url, byte @Nullable [] body, Map<String, String> headers) {
+    return repeatRequest(() -> sendWithRenewal(method, url, body, headers));
+  }
+
+  /** Repeats with backoff for about 3 s, or for as long as Retry-After asks, up to the timeout. */
+  static Response repeatRequest(Supplier<Response> request) {
     long totalMillis = 0;
-    boolean mayRenew = true;
     for (long backoffMillis = FIRST_DELAY_MILLIS; ; backoffMillis *= 2) {
-      Response response = sendRequest(method, url, body, headers, TIMEOUT);
-      if (mayRenew && response.isTokenRefusal() && AUTHENTICATOR.renewsToken(url)) {
-        mayRenew = false;
-        continue;
-      }
+      Response response = request.get();
       long delayMillis = Math.max(backoffMillis, response.getRetryDelayMillis());
       totalMillis += delayMillis;
       if (!RETRIED_STATUSES.contains(response.status())
@@ -185,11 +232,20 @@ public final class RestClient {
   }
 
   public static Response postRequest(String url, byte[] body) {
-    return sendRequest("POST", url, body, Map.of(), TIMEOUT);
+    return sendWithRenewal("POST", url, body, Map.of());
   }
 
   public static Response deleteResource(String url) {
-    return sendRequest("DELETE", url, null, Map.of(), TIMEOUT);
+    return sendWithRenewal("DELETE", url, null, Map.of());
+  }
+
+  /** A request whose token is refused has not applied, so even a change can be sent again. */
+  private static Response sendWithRenewal(
+      String method, String url, byte @Nullable [] body, Map<String, String> headers) {
+    Response response = sendRequest(method, url, body, headers, TIMEOUT);
+    return response.isTokenRefusal() && AUTHENTICATOR.renewsToken(url)
+        ? sendRequest(method, url, body, headers, TIMEOUT)
+        : response;
   }
 
   static Response sendRequest(

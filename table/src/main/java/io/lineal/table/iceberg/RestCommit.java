@@ -25,8 +25,8 @@ record RestCommit(List<UpdateRequirement> requirements, List<MetadataUpdate> upd
   /**
    * Returns a request that applies at most once, and excludes all other such requests for {@code
    * base}. The protocol has no requirement on a table's version or properties, but a catalog gives
-   * each sequence number to one snapshot. A change without a snapshot therefore adds a placeholder,
-   * which the same request removes.
+   * each sequence number to one snapshot. It checks only the number of a snapshot with a parent. A
+   * change without such a snapshot therefore adds a placeholder, which the same request removes.
    *
    * @param maxTimeMillis an upper bound of the catalog's clock
    */
@@ -36,7 +36,8 @@ record RestCommit(List<UpdateRequirement> requirements, List<MetadataUpdate> upd
       return createTable(updated, maxTimeMillis);
     }
     RestCommit commit = createUpdate(base, updated, maxTimeMillis);
-    if (commit.findAddedSnapshot() != null) {
+    Snapshot added = commit.findAddedSnapshot();
+    if (added != null && added.parentId() != null) {
       return commit;
     }
     Snapshot current = base.currentSnapshot();
@@ -48,11 +49,16 @@ record RestCommit(List<UpdateRequirement> requirements, List<MetadataUpdate> upd
             .put(
                 "parent-snapshot-id",
                 current == null ? placeholderId ^ Long.MAX_VALUE : current.snapshotId())
-            .put("sequence-number", base.nextSequenceNumber())
+            .put(
+                "sequence-number",
+                added == null ? base.nextSequenceNumber() : added.sequenceNumber())
             .put(
                 "timestamp-ms",
-                Math.max(
-                    base.lastUpdatedMillis(), Math.min(System.currentTimeMillis(), maxTimeMillis)))
+                added != null
+                    ? added.timestampMillis()
+                    : Math.max(
+                        base.lastUpdatedMillis(),
+                        Math.min(System.currentTimeMillis(), maxTimeMillis)))
             .put(
                 "manifest-list",
                 current == null
@@ -60,8 +66,14 @@ record RestCommit(List<UpdateRequirement> requirements, List<MetadataUpdate> upd
                     : current.manifestListLocation());
     placeholder.putObject("summary").put("operation", "append");
     List<MetadataUpdate> updates = new ArrayList<>(commit.updates());
-    updates.add(new MetadataUpdate.AddSnapshot(SnapshotParser.fromJson(placeholder.toString())));
-    updates.add(new MetadataUpdate.RemoveSnapshots(placeholderId));
+    updates.addAll(
+        added == null ? updates.size() : 0,
+        List.of(
+            new MetadataUpdate.AddSnapshot(SnapshotParser.fromJson(placeholder.toString())),
+            new MetadataUpdate.RemoveSnapshots(placeholderId)));
+    if (added != null) {
+      return new RestCommit(commit.requirements(), updates);
+    }
     List<UpdateRequirement> requirements = new ArrayList<>(commit.requirements());
     requirements.add(
         new UpdateRequirement.AssertRefSnapshotID(
@@ -72,11 +84,11 @@ record RestCommit(List<UpdateRequirement> requirements, List<MetadataUpdate> upd
   static RestCommit createUpdate(TableMetadata base, TableMetadata updated, long maxTimeMillis) {
     return new RestCommit(
         createRequirements(base, updated),
-        listChanges(updated, Math.max(maxTimeMillis, base.lastUpdatedMillis()), true));
+        listChanges(updated, Math.max(maxTimeMillis, base.lastUpdatedMillis())));
   }
 
   private static RestCommit createTable(TableMetadata updated, long maxTimeMillis) {
-    List<MetadataUpdate> changes = listChanges(updated, maxTimeMillis, false);
+    List<MetadataUpdate> changes = listChanges(updated, maxTimeMillis);
     // The builder's own changes omit whatever equals the Java library's defaults.
     List<MetadataUpdate> updates =
         new ArrayList<>(
@@ -120,15 +132,11 @@ record RestCommit(List<UpdateRequirement> requirements, List<MetadataUpdate> upd
     return null;
   }
 
-  private static List<MetadataUpdate> listChanges(
-      TableMetadata updated, long maxTimeMillis, boolean tableExists) {
-    return updated.changes().stream()
-        .map(update -> adaptSnapshot(update, maxTimeMillis, tableExists))
-        .toList();
+  private static List<MetadataUpdate> listChanges(TableMetadata updated, long maxTimeMillis) {
+    return updated.changes().stream().map(update -> adaptSnapshot(update, maxTimeMillis)).toList();
   }
 
-  private static MetadataUpdate adaptSnapshot(
-      MetadataUpdate update, long maxTimeMillis, boolean tableExists) {
+  private static MetadataUpdate adaptSnapshot(MetadataUpdate update, long maxTimeMillis) {
     if (!(update instanceof MetadataUpdate.AddSnapshot addition)) {
       return update;
     }
@@ -137,11 +145,6 @@ record RestCommit(List<UpdateRequirement> requirements, List<MetadataUpdate> upd
     ObjectNode json =
         JsonUtil.parse(SnapshotParser.toJson(snapshot), ObjectNode.class::cast)
             .put("timestamp-ms", Math.min(snapshot.timestampMillis(), maxTimeMillis));
-    if (tableExists && snapshot.parentId() == null) {
-      // A catalog checks the sequence number only of a snapshot with a parent, so a delayed request
-      // could apply after a rollback. Readers take an unknown parent for an expired one.
-      json.put("parent-snapshot-id", snapshot.snapshotId() ^ Long.MAX_VALUE);
-    }
     return new MetadataUpdate.AddSnapshot(SnapshotParser.fromJson(json.toString()));
   }
 

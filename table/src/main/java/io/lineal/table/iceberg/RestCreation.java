@@ -96,7 +96,8 @@ public final class RestCreation {
       Response response = catalog.sendCreation(table);
       boolean hasReplied = catalog.hasReplied(response, hasChange);
       isUnanswered =
-          !hasReplied && !response.isDenial() && !response.isCatalogError(response.status());
+          !hasReplied
+              && (response.isSuccess() || response.getMeaning() == RestClient.Meaning.NO_EVIDENCE);
       return hasReplied || catalog.resolveCreation(response, hasChange);
     } catch (CommitRejectedException e) {
       isUnanswered = false;

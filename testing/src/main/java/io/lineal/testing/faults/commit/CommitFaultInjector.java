@@ -61,7 +61,8 @@ public final class CommitFaultInjector implements AutoCloseable {
   private static final int REPLACED_REPLY_COUNT = 8;
   private static final List<Integer> COMMON_STATUSES =
       List.of(200, 302, 400, 401, 403, 404, 408, 409, 419, 429, 500, 502, 504);
-  private static final String CATALOG_ERROR = "{\"error\": {\"message\": \"injected\"}}";
+  private static final String CATALOG_ERROR =
+      "{\"error\": {\"message\": \"injected\", \"type\": \"Error\"}}";
   private static final List<String> BODIES = List.of("", "<html>Gateway</html>", CATALOG_ERROR);
 
   private final Targets targets;
