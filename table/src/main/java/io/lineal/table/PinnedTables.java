@@ -42,7 +42,10 @@ final class PinnedTables {
     /** The directory that the catalog has given for writes; null until the first. */
     @Nullable String givenLocation;
 
-    private PinnedTable(@Nullable TableMetadata metadata) {
+    private final MetadataCatalog catalog;
+
+    private PinnedTable(MetadataCatalog catalog, @Nullable TableMetadata metadata) {
+      this.catalog = catalog;
       this.metadata = metadata;
       this.planned = new PlannedDefinition(metadata);
     }
@@ -79,6 +82,13 @@ final class PinnedTables {
     return metadataLoads.loadOnce(address, load);
   }
 
+  /** Must precede all loads. */
+  void presetVersions(LoadedVersions preset) {
+    for (LoadedVersions.Version version : preset.getVersions()) {
+      var _ = loadMetadata(version.catalog().getAddress(), version::metadata);
+    }
+  }
+
   Collection<PinnedTable> getTables() {
     return tablesByAddress.values();
   }
@@ -95,7 +105,7 @@ final class PinnedTables {
         || metadata.uuid() == null
         || !(TableDefinition.isCatalogUrl(catalog.getAddress())
             || TableLocations.isSameDirectory(catalog.getAddress(), metadata.location()))) {
-      return new PinnedTable(metadata);
+      return new PinnedTable(catalog, metadata);
     }
     for (FirstUse use : firstUses) {
       if (metadata.uuid().equals(use.metadata().uuid())
@@ -103,7 +113,7 @@ final class PinnedTables {
         return use.table();
       }
     }
-    firstUses.add(new FirstUse(catalog, metadata, new PinnedTable(metadata)));
+    firstUses.add(new FirstUse(catalog, metadata, new PinnedTable(catalog, metadata)));
     return firstUses.getLast().table();
   }
 
@@ -142,18 +152,23 @@ final class PinnedTables {
 
   /** Omits copies of tables, whose markers lead to the transactions of the originals. */
   PinnedVersions describeVersions() {
-    List<Marker> markers = new ArrayList<>();
-    Map<String, Long> sequenceNumbersByUuid = new HashMap<>();
-    for (FirstUse use : firstUses) {
-      markers.addAll(MarkerProperties.listMarkers(use.metadata()));
-      sequenceNumbersByUuid.put(use.metadata().uuid(), use.metadata().lastSequenceNumber());
-    }
+    List<Marker> markers =
+        firstUses.stream()
+            .flatMap(use -> MarkerProperties.listMarkers(use.metadata()).stream())
+            .toList();
+    // Any other name without a table is that of a view or of plain files, or fails the planning.
+    List<LoadedVersions.Version> versions =
+        tablesByAddress.values().stream()
+            .distinct()
+            .filter(table -> table.metadata != null || table.writtenName != null)
+            .map(table -> new LoadedVersions.Version(table.catalog, table.metadata))
+            .toList();
     List<String> missingLocations =
         tablesByAddress.entrySet().stream()
             .filter(entry -> entry.getValue().metadata == null)
             .map(Map.Entry::getKey)
             .filter(address -> !TableDefinition.isCatalogUrl(address))
             .toList();
-    return new PinnedVersions(markers, sequenceNumbersByUuid, missingLocations);
+    return new PinnedVersions(markers, new LoadedVersions(versions), missingLocations);
   }
 }

@@ -99,6 +99,11 @@ public final class WarehouseCatalog implements Catalog {
             this, resolver, exports, settings.getValue(SqlSettings.CATALOG_NAME));
   }
 
+  /** Makes the job pin these versions instead of the current ones. Must precede all other calls. */
+  public void presetVersions(LoadedVersions preset) {
+    pinnedTables.presetVersions(preset);
+  }
+
   /** Starts to load the tables that {@code sql} probably names. */
   public void prefetchTables(String sql) {
     new TablePrefetcher(store, resolver, pinnedTables, plainTables).startLoads(sql);

@@ -229,10 +229,27 @@ public final class Transaction {
     }
     // The owner may have finished, and exited, since the first read of the outcome.
     boolean isUnfinished = directory.findStoredOutcome() == null;
-    if (!finish().isCommitted() || !isUnfinished) {
+    if (!isUnfinished && !hasPreparedTable(record)) {
+      return Recovery.ENDED;
+    }
+    try {
+      if (!finish().isCommitted() || !isUnfinished) {
+        return Recovery.ENDED;
+      }
+    } catch (LinealException e) {
+      // For example, the job has removed a table that it had dropped in this transaction.
+      if (directory.findStoredOutcome() == null || hasPreparedTable(record)) {
+        throw e;
+      }
       return Recovery.ENDED;
     }
     return isOwnerAlive ? Recovery.PUBLISHED_FOR_OWNER : Recovery.RECOVERED;
+  }
+
+  private boolean hasPreparedTable(TransactionRecord record) {
+    return record.updates().stream()
+        .map(update -> context.catalog().loadTable(update.target()).findMarker(record.getId()))
+        .anyMatch(marker -> marker != null && marker.state() == Marker.State.PREPARED);
   }
 
   /** Like {@link #resolve}, but revokes the transaction after a conflict. */

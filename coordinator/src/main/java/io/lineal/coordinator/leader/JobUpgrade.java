@@ -11,6 +11,8 @@ import io.lineal.core.plan.JobPlan;
 import io.lineal.core.table.JobLayout;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.LogRecord;
+import io.lineal.table.LoadedVersions;
+import io.lineal.table.PinnedVersions;
 import io.lineal.table.commit.ConsistencyRecord;
 import io.lineal.transaction.Marker;
 import java.time.Duration;
@@ -27,6 +29,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -118,14 +121,26 @@ final class JobUpgrade {
     if (SubmissionKeys.isSessionKey(outline.submissionKey())) {
       throw new IllegalStateException("The log lacks the temporary views of the job's session");
     }
-    JobPlan plan =
-        jobPlanner.planJob(
-            request,
-            JobPlanner.NO_SESSION,
-            job.jarUris(),
-            SLOT_COUNT,
-            Instant.EPOCH.plus(job.submitTimeMicros(), ChronoUnit.MICROS),
-            versions -> checkNoTransaction(versions.markers()));
+    JobPlan plan;
+    LoadedVersions preset = LoadedVersions.NONE;
+    while (true) {
+      AtomicReference<PinnedVersions> pinned = new AtomicReference<>();
+      plan =
+          jobPlanner.planJob(
+              request,
+              JobPlanner.NO_SESSION,
+              job.jarUris(),
+              SLOT_COUNT,
+              Instant.EPOCH.plus(job.submitTimeMicros(), ChronoUnit.MICROS),
+              preset,
+              pinned::set);
+      PinnedVersions versions = Objects.requireNonNull(pinned.get());
+      checkNoTransaction(versions.markers());
+      if (versions.loadedVersions().isConsistent(preset)) {
+        break;
+      }
+      preset = versions.loadedVersions().loadConsistentVersions();
+    }
     if (!listDirectories(plan, jobId).containsAll(listDirectories(outline.plan(), jobId))) {
       throw new IllegalStateException(
           "The job's tables have other locations now, so cleanup would miss its earlier files");

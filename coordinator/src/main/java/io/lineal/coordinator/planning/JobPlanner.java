@@ -31,6 +31,7 @@ import io.lineal.storage.PinnedObjects;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
+import io.lineal.table.LoadedVersions;
 import io.lineal.table.LocationChecks;
 import io.lineal.table.OutputVolumes;
 import io.lineal.table.PinnedVersions;
@@ -122,7 +123,15 @@ public final class JobPlanner {
   /** Returns the plan that a submit at {@code submitTime} would get, and changes nothing. */
   public JobPlan previewPlan(
       JobRequest request, SessionState session, int slotCount, Instant submitTime) {
-    return planRequest(request, session, request.jars(), slotCount, submitTime, false, _ -> {});
+    return planRequest(
+        request,
+        session,
+        request.jars(),
+        slotCount,
+        submitTime,
+        false,
+        LoadedVersions.NONE,
+        _ -> {});
   }
 
   /** Resolves the names and types of a script, and changes nothing. */
@@ -144,6 +153,7 @@ public final class JobPlanner {
   /**
    * Plans a job that will run, with the archives at {@code jarUris} in place of the request's.
    *
+   * @param preset the versions to pin in place of the current ones
    * @param versionListener gets the versions of the pinned tables, also if the planning fails
    */
   public JobPlan planJob(
@@ -152,8 +162,10 @@ public final class JobPlanner {
       List<String> jarUris,
       int slotCount,
       Instant submitTime,
+      LoadedVersions preset,
       Consumer<PinnedVersions> versionListener) {
-    return planRequest(request, session, jarUris, slotCount, submitTime, true, versionListener);
+    return planRequest(
+        request, session, jarUris, slotCount, submitTime, true, preset, versionListener);
   }
 
   private JobPlan planRequest(
@@ -163,6 +175,7 @@ public final class JobPlanner {
       int slotCount,
       Instant submitTime,
       boolean isSubmitted,
+      LoadedVersions preset,
       Consumer<PinnedVersions> versionListener) {
     PlanningContext context = createContext(request, jarUris, slotCount, submitTime);
     PlanningRun run = new PlanningRun(PlanningRun.MAX_CPU_TIME);
@@ -174,6 +187,7 @@ public final class JobPlanner {
                 context,
                 run,
                 isSubmitted,
+                preset,
                 versionListener));
   }
 
@@ -183,9 +197,11 @@ public final class JobPlanner {
       PlanningContext context,
       PlanningRun run,
       boolean isSubmitted,
+      LoadedVersions preset,
       Consumer<PinnedVersions> versionListener)
       throws IOException {
     List<WarehouseCatalog> catalogs = new ArrayList<>(List.of(openCatalog(request, session)));
+    catalogs.getFirst().presetVersions(preset);
     catalogs.getFirst().prefetchTables(request.sql());
     Function<FunctionRegistry, JobPlan> planning =
         functions -> {
@@ -217,6 +233,7 @@ public final class JobPlanner {
                   return plan;
                 }
                 catalogs.add(openCatalog(request, session));
+                catalogs.getLast().presetVersions(preset);
                 catalogs.getLast().findMetastore().addEarlyCreations(namespaces);
                 return planning.apply(functions);
               }));

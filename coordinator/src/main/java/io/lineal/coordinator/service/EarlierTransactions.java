@@ -13,6 +13,7 @@ import io.lineal.core.plan.StageOutput;
 import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.task.Cancellation;
+import io.lineal.table.LoadedVersions;
 import io.lineal.table.PinnedVersions;
 import io.lineal.table.commit.PendingCreations;
 import io.lineal.transaction.JobIdentity;
@@ -30,8 +31,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +54,9 @@ final class EarlierTransactions {
 
   record Attach(JobRecord job) implements Verdict {}
 
-  /** Tables that are always prepared by some live job are read as they are. */
+  /**
+   * Later plannings read a prepared table as it was before its transaction, which is consistent.
+   */
   private static final int MAX_PLANNING_COUNT = 5;
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -83,8 +86,12 @@ final class EarlierTransactions {
     this.keyDigest = JobIdentities.digestKey(request.submissionKey());
   }
 
-  /** {@code planner} passes the versions of the tables that it has pinned to its argument. */
-  Verdict planRequest(Function<Consumer<PinnedVersions>, JobPlan> planner) {
+  /**
+   * {@code planner} pins the versions in its first argument, and reports all that it has pinned to
+   * its second. Those of a second planning are fixed before it starts, so it may take any time.
+   */
+  Verdict planRequest(BiFunction<LoadedVersions, Consumer<PinnedVersions>, JobPlan> planner) {
+    LoadedVersions preset = LoadedVersions.NONE;
     Marker recovered = null;
     for (int planningCount = 1; ; planningCount++) {
       AtomicReference<PinnedVersions> pinned = new AtomicReference<>();
@@ -92,7 +99,7 @@ final class EarlierTransactions {
       JobPlan plan = null;
       LinealException failure = null;
       try {
-        plan = planner.apply(pinned::set);
+        plan = planner.apply(preset, pinned::set);
         markers.addAll(listCreationMarkers(plan));
       } catch (LinealException e) {
         // For example, the earlier run of the script has created one of its tables.
@@ -105,15 +112,20 @@ final class EarlierTransactions {
           markers.addAll(PendingCreations.listMarkers(context.store(), location));
         }
       }
-      boolean isStale = false;
+      // Checked before any wait, during which the tables would change.
+      boolean isStale =
+          (failure == null || failure.getCode().getCategory() != ErrorCode.Category.TRANSIENT)
+              && !versions.loadedVersions().isConsistent(preset);
       // The tables of one transaction all have its marker, and are judged alike once it has ended.
-      Set<String> currentUris = new HashSet<>();
+      Set<String> newlyEndedUris = new HashSet<>();
       for (Marker marker : markers) {
         boolean hasSameKey = keyDigest != null && keyDigest.equals(marker.keyDigest());
         if (marker.wholeJob() && !hasSameKey && !recoveredUris.contains(marker.uri())) {
           continue;
         }
-        if (marker.state() == Marker.State.PUBLISHED && currentUris.contains(marker.uri())) {
+        if (marker.state() == Marker.State.PUBLISHED
+            && !hasSameKey
+            && newlyEndedUris.contains(marker.uri())) {
           continue;
         }
         Recovery recovery = endedUris.contains(marker.uri()) ? null : awaitEnd(marker);
@@ -126,19 +138,19 @@ final class EarlierTransactions {
         if (earlierJob != null) {
           return new Attach(earlierJob);
         }
-        isStale |=
-            recovery == Recovery.RECOVERED
-                || recovery == Recovery.PUBLISHED_FOR_OWNER
-                || (planningCount < MAX_PLANNING_COUNT
-                    && (recovery == Recovery.ENDED
-                        || (recovery == Recovery.ALREADY_ENDED
-                            && isPinnedBeforeCommit(marker, versions))));
-        if (!isStale && !hasSameKey && recovery == Recovery.ALREADY_ENDED) {
-          currentUris.add(marker.uri());
+        if (recovery != null && !recovery.isPending()) {
+          newlyEndedUris.add(marker.uri());
+          isStale |=
+              recovery == Recovery.RECOVERED
+                  || recovery == Recovery.PUBLISHED_FOR_OWNER
+                  || isPartlyPublished(marker, markers)
+                  || (planningCount < MAX_PLANNING_COUNT
+                      && (recovery == Recovery.ENDED || marker.state() == Marker.State.PREPARED));
         }
       }
       if (isStale) {
-        markers.forEach(marker -> endedUris.add(marker.uri()));
+        endedUris.addAll(newlyEndedUris);
+        preset = versions.loadedVersions().loadConsistentVersions();
         continue;
       }
       if (keyDigest == null && (plan == null || !streamTargets(plan).toList().isEmpty())) {
@@ -151,18 +163,13 @@ final class EarlierTransactions {
     }
   }
 
-  /**
-   * A whole transaction can run between the loads of two tables, so that the first has no marker.
-   */
-  private boolean isPinnedBeforeCommit(Marker marker, PinnedVersions versions) {
-    if (marker.state() == Marker.State.PREPARED) {
-      return true;
-    }
-    Outcome outcome =
-        versions.sequenceNumbersByUuid().size() < 2
-            ? null
-            : new TransactionDirectory(context.store(), marker.uri()).findOutcome();
-    return outcome != null && outcome.commits().stream().anyMatch(versions::precedesCommit);
+  /** Returns whether the transaction of {@code marker} has published only some pinned tables. */
+  private static boolean isPartlyPublished(Marker marker, List<Marker> markers) {
+    return markers.stream()
+        .filter(other -> other.uri().equals(marker.uri()))
+        .map(Marker::state)
+        .toList()
+        .containsAll(List.of(Marker.State.PREPARED, Marker.State.PUBLISHED));
   }
 
   /** Only this leader's jobs are known to be alive. A heartbeat outlasts its killed process. */
@@ -210,7 +217,8 @@ final class EarlierTransactions {
   private @Nullable JobRecord findJob(Marker marker) {
     String key = Objects.requireNonNull(request.submissionKey());
     TransactionDirectory directory = new TransactionDirectory(context.store(), marker.uri());
-    if (marker.state() == Marker.State.REVOKED && !directory.hasRecord()) {
+    if ((marker.state() == Marker.State.REVOKED || (marker.wholeJob() && marker.commit() == null))
+        && !directory.hasRecord()) {
       return null;
     }
     JobIdentity job = directory.getRecord().job();

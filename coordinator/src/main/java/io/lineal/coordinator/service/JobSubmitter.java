@@ -179,13 +179,14 @@ final class JobSubmitter {
                 request,
                 JobAttachment.digestRequest(request))
             .planRequest(
-                listener ->
+                (preset, listener) ->
                     planner.planJob(
                         request,
                         session,
                         jarUris,
                         slotCountSupplier.getAsInt(),
                         submitTime,
+                        preset,
                         listener));
     return switch (verdict) {
       case EarlierTransactions.Attach(JobRecord job) -> {

@@ -21,14 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies a {@link DefinitionChange} to the metadata that a table has at the commit. */
 public final class DefinitionChanges {
-  /** These identify commits, and so outlast the table's history. */
-  static final String TRANSACTION_PREFIX = "lineal.transaction.";
-
   private DefinitionChanges() {}
 
   /** Returns whether only Lineal itself may set the property. */
   public static boolean isInternalProperty(String key) {
-    return key.startsWith(TRANSACTION_PREFIX)
+    return MarkerProperties.isTransactionProperty(key)
         || key.startsWith(DeclaredTypes.PROPERTY_PREFIX)
         || ExportFormat.isFormatProperty(key)
         || key.equals(DroppedTables.PROPERTY);
@@ -68,7 +65,7 @@ public final class DefinitionChanges {
         .removeSnapshots(table.snapshots())
         .removeProperties(
             table.properties().keySet().stream()
-                .filter(key -> !key.startsWith(TRANSACTION_PREFIX))
+                .filter(key -> !MarkerProperties.isTransactionProperty(key))
                 .collect(Collectors.toSet()))
         .setProperties(TableChanges.DEFAULT_PROPERTIES)
         .build();

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
 
 /** Stores each transaction's marker as JSON in the table property {@code lineal.transaction.ID}. */
 public final class MarkerProperties {
@@ -18,7 +19,22 @@ public final class MarkerProperties {
   /** Identifies a commit in its snapshot, in case another engine replaces all table properties. */
   public static final String SUMMARY_PROPERTY = "lineal.transaction-id";
 
+  /**
+   * Names the last transaction of a job with several table commits, also after its marker's
+   * removal.
+   */
+  public static final String LAST_TRANSACTION_PROPERTY = "lineal.last-transaction";
+
   private MarkerProperties() {}
+
+  public static @Nullable String findLastTransactionId(TableMetadata table) {
+    return table.properties().get(LAST_TRANSACTION_PROPERTY);
+  }
+
+  /** These identify commits, and so outlast the table's history. */
+  public static boolean isTransactionProperty(String key) {
+    return key.startsWith(PREFIX) || key.equals(LAST_TRANSACTION_PROPERTY);
+  }
 
   /** Omits the markers that were copied from another table. */
   public static List<Marker> listMarkers(TableMetadata table) {
@@ -36,10 +52,15 @@ public final class MarkerProperties {
 
   /** Returns {@code table} with exactly these markers. */
   public static TableMetadata replaceMarkers(TableMetadata table, List<Marker> markers) {
+    List<Marker> oldMarkers = listMarkers(table);
     Map<String, String> properties = new TreeMap<>();
     for (Marker marker : markers) {
-      properties.put(
-          PREFIX + marker.transactionId(), Serialization.JSON.valueToTree(marker).toString());
+      String name = PREFIX + marker.transactionId();
+      String json = Serialization.JSON.valueToTree(marker).toString();
+      properties.put(name, json);
+      if (!marker.wholeJob() && !oldMarkers.contains(marker)) {
+        properties.put(LAST_TRANSACTION_PROPERTY, marker.transactionId());
+      }
     }
     Set<String> removedNames =
         table.properties().keySet().stream()

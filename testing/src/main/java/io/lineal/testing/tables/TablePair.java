@@ -2,6 +2,7 @@ package io.lineal.testing.tables;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.table.commit.MarkerProperties;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,7 +36,7 @@ record TablePair(
     Map<String, String> properties = new TreeMap<>(table.properties());
     // Spark sets the owner in each CREATE and REPLACE.
     properties.remove("owner");
-    properties.keySet().removeIf(key -> key.startsWith("lineal.transaction."));
+    properties.keySet().removeIf(MarkerProperties::isTransactionProperty);
     // The reference REST server sets this only for a staged creation, whose metadata Lineal
     // discards.
     if (isCreatedBySpark) {

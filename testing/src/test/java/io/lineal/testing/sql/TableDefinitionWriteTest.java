@@ -55,7 +55,7 @@ class TableDefinitionWriteTest {
 
   private static Map<String, String> omitMarkers(Map<String, String> properties) {
     Map<String, String> others = new TreeMap<>(properties);
-    others.keySet().removeIf(key -> key.startsWith(MarkerProperties.PREFIX));
+    others.keySet().removeIf(MarkerProperties::isTransactionProperty);
     return others;
   }
 
