@@ -224,7 +224,7 @@ record CatalogRequests(Operation operation) {
             new ArrayList<>(
                 Boolean.TRUE.equals(row.get(2))
                     ? List.of()
-                    : splitName(String.valueOf(row.get(0))));
+                    : splitNamespace(String.valueOf(row.get(0))));
         name.add(String.valueOf(row.get(1)));
         tables.add(describeTable(name));
       }
@@ -245,7 +245,7 @@ record CatalogRequests(Operation operation) {
       return createRow(
           name.getLast(),
           getCatalogName(),
-          splitName(getCurrentNamespace()),
+          splitNamespace(getCurrentNamespace()),
           null,
           "EXTERNAL",
           false);
@@ -321,6 +321,11 @@ record CatalogRequests(Operation operation) {
     return database.isEmpty()
         ? splitName(table)
         : Stream.concat(splitName(database).stream(), Stream.of(table)).toList();
+  }
+
+  /** The root of the warehouse has the empty name. */
+  private static List<String> splitNamespace(String name) {
+    return name.isEmpty() ? List.of() : splitName(name);
   }
 
   private static List<String> splitName(String name) {

@@ -207,8 +207,9 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
           Statement.Uncache _,
           Statement.Commit _ ->
           true;
-      case ViewStatement.Drop drop ->
-          CatalogRequests.isTemporaryView(operation.session.getRecord(), drop.name().names);
+      case ViewStatement.Drop _, TableStatement.Drop _ ->
+          CatalogRequests.isTemporaryView(
+              operation.session.getRecord(), ((Statement.Definition) statement).name().names);
       default -> false;
     };
   }

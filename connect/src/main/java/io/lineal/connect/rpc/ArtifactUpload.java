@@ -9,6 +9,7 @@ import io.lineal.core.error.LinealException;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32;
 import org.apache.spark.connect.proto.AddArtifactsRequest;
 import org.apache.spark.connect.proto.AddArtifactsResponse;
 import org.jspecify.annotations.Nullable;
@@ -77,13 +78,13 @@ final class ArtifactUpload implements StreamObserver<AddArtifactsRequest> {
     }
     if (request.hasBeginChunk()) {
       beginArtifact(request.getBeginChunk().getName(), request.getBeginChunk().getNumChunks());
-      appendChunk(request.getBeginChunk().getInitialChunk().getData());
+      appendChunk(request.getBeginChunk().getInitialChunk());
     } else if (request.hasChunk()) {
-      appendChunk(request.getChunk().getData());
+      appendChunk(request.getChunk());
     }
     for (AddArtifactsRequest.SingleChunkArtifact artifact : request.getBatch().getArtifactsList()) {
       beginArtifact(artifact.getName(), 1);
-      appendChunk(artifact.getData().getData());
+      appendChunk(artifact.getData());
     }
   }
 
@@ -99,8 +100,16 @@ final class ArtifactUpload implements StreamObserver<AddArtifactsRequest> {
     missingChunkCount = chunkCount;
   }
 
-  private void appendChunk(ByteString data) {
-    content = content.concat(data);
+  /** PySpark ignores {@code is_crc_successful}, so only an error tells its user of a mismatch. */
+  private void appendChunk(AddArtifactsRequest.ArtifactChunk chunk) {
+    CRC32 checksum = new CRC32();
+    checksum.update(chunk.getData().asReadOnlyByteBuffer());
+    if (checksum.getValue() != chunk.getCrc()) {
+      throw createError(
+          "has a chunk with the CRC-32 %d instead of %d; upload it again"
+              .formatted(checksum.getValue(), chunk.getCrc()));
+    }
+    content = content.concat(chunk.getData());
     if (--missingChunkCount < 0 || content.size() > MAX_ARTIFACT_BYTES) {
       throw createError(
           "has an unannounced chunk, or over %d MiB".formatted(MAX_ARTIFACT_BYTES >> 20));

@@ -34,6 +34,9 @@ final class ExpressionTranslator {
 
   private static final Set<String> CHAINED_OPERATORS = Set.of("+", "*", "and", "or");
 
+  /** These name fields after the aliases of their arguments, unless a cast encloses the alias. */
+  private static final Set<String> NAMING_FUNCTIONS = Set.of("struct", "arrays_zip");
+
   /** The argument count with a seed, which is the last argument. */
   private static final Map<String, Integer> SEEDED_FUNCTIONS =
       Map.of("rand", 1, "randn", 1, "uuid", 1, "shuffle", 2, "randstr", 2, "uniform", 3);
@@ -142,15 +145,7 @@ final class ExpressionTranslator {
                 translateExpression(access.getExtraction()));
       }
       case UPDATE_FIELDS -> translateUpdate(expression.getUpdateFields());
-      case LAMBDA_FUNCTION -> {
-        Expression.LambdaFunction lambda = expression.getLambdaFunction();
-        yield "(%s) -> %s"
-            .formatted(
-                String.join(
-                    ", ",
-                    Lists.map(lambda.getArgumentsList(), ExpressionTranslator::translateVariable)),
-                translateExpression(lambda.getFunction()));
-      }
+      case LAMBDA_FUNCTION -> translateLambda(expression.getLambdaFunction());
       case UNRESOLVED_NAMED_LAMBDA_VARIABLE ->
           translateVariable(expression.getUnresolvedNamedLambdaVariable());
       case SUBQUERY_EXPRESSION -> translateSubquery(expression.getSubqueryExpression());
@@ -162,8 +157,36 @@ final class ExpressionTranslator {
     };
   }
 
+  /**
+   * In SQL a parameter hides a column, but PySpark names its parameters {@code x_1} and so on. One
+   * keeps that name, which can become a field's, only if the body has no other use of it.
+   */
+  private String translateLambda(Expression.LambdaFunction lambda) {
+    String text =
+        "(%s) -> %s"
+            .formatted(
+                String.join(
+                    ", ",
+                    Lists.map(lambda.getArgumentsList(), ExpressionTranslator::translateVariable)),
+                translateExpression(lambda.getFunction()));
+    for (var parameter : lambda.getArgumentsList()) {
+      String name = parameter.getNameParts(0);
+      String otherText = text.replace(quoteParameter(name), "").toLowerCase(Locale.ROOT);
+      if (!otherText.contains(name.toLowerCase(Locale.ROOT))) {
+        text = text.replace(quoteParameter(name), Names.quoteName(name));
+      }
+    }
+    return text;
+  }
+
   private static String translateVariable(Expression.UnresolvedNamedLambdaVariable variable) {
-    return String.join(".", Lists.map(variable.getNamePartsList(), Names::quoteName));
+    List<String> parts = Lists.map(variable.getNamePartsList(), Names::quoteName);
+    parts.set(0, quoteParameter(variable.getNameParts(0)));
+    return String.join(".", parts);
+  }
+
+  private static String quoteParameter(String name) {
+    return Names.quoteName("(parameter " + name + ")");
   }
 
   private String translateStar(Expression.UnresolvedStar star) {
@@ -225,7 +248,12 @@ final class ExpressionTranslator {
       return translateInfix(name, operands);
     }
     List<String> arguments =
-        name.equals("struct") ? translateItems(operands) : translateAll(operands);
+        Lists.map(
+            operands,
+            operand ->
+                NAMING_FUNCTIONS.contains(name) && !operand.hasCast()
+                    ? translateItem(operand)
+                    : translateExpression(operand));
     if (SEEDED_FUNCTIONS.getOrDefault(name, -1) == operands.size()
         && Math.abs(operands.getLast().getLiteral().getLong()) >= MIN_GENERATED_SEED) {
       arguments.add("generated_seed(" + arguments.removeLast() + ")");

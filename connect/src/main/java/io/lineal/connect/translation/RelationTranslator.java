@@ -1,6 +1,7 @@
 package io.lineal.connect.translation;
 
 import io.lineal.core.table.ColumnDescription;
+import io.lineal.core.time.ZoneConverter;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.SqlText;
 import java.time.ZoneId;
@@ -76,9 +77,8 @@ final class RelationTranslator {
   }
 
   ZoneId getTimeZone() {
-    return ZoneId.of(
-        Objects.requireNonNullElse(runner.getConfiguration("spark.sql.session.timeZone"), "UTC"),
-        ZoneId.SHORT_IDS);
+    return ZoneConverter.parseZone(
+        Objects.requireNonNullElse(runner.getConfiguration("spark.sql.session.timeZone"), "UTC"));
   }
 
   /** Adds the steps of {@code relation}, and returns the id of the last. */

@@ -1,5 +1,6 @@
 package io.lineal.core.settings;
 
+import io.lineal.core.time.ZoneConverter;
 import java.time.ZoneId;
 import java.util.List;
 
@@ -16,7 +17,8 @@ public final class SqlSettings {
   }
 
   public static final SettingKey<ZoneId> TIME_ZONE =
-      new SettingKey<>("time_zone", "UTC", ZoneId::of, "Time zone of TIMESTAMP values.");
+      new SettingKey<>(
+          "time_zone", "UTC", ZoneConverter::parseZone, "Time zone of TIMESTAMP values.");
 
   public static final SettingKey<PartitionOverwriteMode> PARTITION_OVERWRITE_MODE =
       new SettingKey<>(

@@ -330,7 +330,7 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
     String qualifier = prefix.isEmpty() ? null : String.join(".", prefix);
     List<NamedValue> values =
         Lists.map(
-            Lists.filter(scope.columns(), column -> column.isVisibleWith(qualifier)),
+            scope.expandStar(qualifier, star),
             column -> new NamedValue(column.name(), column.column()));
     if (values.isEmpty() && qualifier != null) {
       values.addAll(listFields(resolveNames(prefix, star)));

@@ -62,7 +62,14 @@ final class FrameJoins {
             step.getNode(),
             conditionType.symbol(position),
             condition);
-    Relation joined = JoinAnalyzer.joinRelations(join, left, right, isLateral, context);
+    String joinId = step.syntax().id().getSimple();
+    List<NamedColumn> rightColumns =
+        Lists.map(
+            right.namedColumns(),
+            column -> column.withPlanIds(column.planIds().addRightInput(joinId)));
+    Relation joined =
+        JoinAnalyzer.joinRelations(
+            join, left, new Relation(right.plan(), rightColumns), isLateral, context);
     // A key that one input supplies is that input's column, with its qualifier and plan ids.
     List<NamedColumn> columns = new ArrayList<>(joined.namedColumns());
     for (int i = 0; i < keyNames.size(); i++) {
@@ -94,7 +101,10 @@ final class FrameJoins {
     Relation output =
         SetOperations.combineRelations(
             kind, step.getBoolean(1, 1), inputs, step.getNode(), step.context());
-    List<NamedColumn> leftColumns = inputs.getFirst().getVisibleColumns();
+    List<NamedColumn> leftColumns =
+        Lists.map(
+            inputs.getFirst().getVisibleColumns(),
+            column -> column.withPlanIds(column.planIds().addSetOperation()));
     List<ColumnReference> columns = output.getColumns();
     return new FrameRows(
         new Relation(

@@ -177,8 +177,7 @@ final class FrameProjections {
     String qualifier = star.names.size() == 1 ? null : star.names.getFirst();
     List<NamedColumn> columns =
         Lists.filter(
-            scope.columns(),
-            column -> column.isVisibleWith(qualifier) && !FileNameTable.isFileName(column));
+            scope.expandStar(qualifier, node), column -> !FileNameTable.isFileName(column));
     return columns.isEmpty() && qualifier != null
         ? null
         : Lists.map(columns, column -> column.spellAs(column.name()));

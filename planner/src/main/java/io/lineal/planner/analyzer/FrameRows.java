@@ -4,6 +4,7 @@ import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,16 +40,25 @@ record FrameRows(Relation relation, List<List<NamedColumn>> dropped) {
     Set<NamedColumn> kept = new HashSet<>(columns);
     List<NamedColumn> removed = Lists.filter(getColumns(), column -> !kept.contains(column));
     List<NamedColumn> qualified = Lists.filter(relation.namedColumns(), NamedColumn::qualifiedOnly);
+    // In Spark, alias.* starts with the keys that USING has hidden.
     return new FrameRows(
-        new Relation(plan, Lists.concat(columns, qualified)),
+        new Relation(plan, Lists.concat(qualified, columns)),
         removed.isEmpty() ? dropped : Lists.concat(List.of(removed), dropped));
   }
 
+  /** A key that USING has hidden is no column of the step. */
   FrameRows addPlanId(String stepId) {
-    return new FrameRows(
-        new Relation(
-            getPlan(), Lists.map(relation.namedColumns(), column -> column.addPlanId(stepId))),
-        dropped);
+    int columnCount = getColumns().size();
+    List<NamedColumn> columns = new ArrayList<>();
+    int index = 0;
+    for (NamedColumn column : relation.namedColumns()) {
+      columns.add(
+          column.qualifiedOnly()
+              ? column
+              : column.withPlanIds(
+                  column.planIds().add(new PlanIds.Output(stepId, index++, columnCount))));
+    }
+    return new FrameRows(new Relation(getPlan(), columns), dropped);
   }
 
   /** Creates an analyzer with a new plan builder. A dropped column is the last resort. */

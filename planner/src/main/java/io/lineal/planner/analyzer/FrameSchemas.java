@@ -13,7 +13,6 @@ import io.lineal.planner.logical.Plans;
 import io.lineal.planner.parser.SqlErrors;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 
@@ -150,17 +149,28 @@ record FrameSchemas(FrameStep step, ExpressionAnalyzer analyzer, boolean permits
                       new NamedValue(field.name(), selectField(sources, field, casts, depth)))));
     }
     if (type.kind() == TypeKind.ARRAY && value.type().kind() == TypeKind.ARRAY) {
-      LambdaScope scope = LambdaScope.getScope(analyzer.clause());
-      for (int i = 0; i <= depth; i++) {
-        scope = scope.withParameter("element", value.type().getElementType());
-      }
-      Expression element = Objects.requireNonNull(scope.findParameter("element"));
+      Expression element = Lambdas.createParameter(depth, value.type().getElementType());
       Expression body =
           convertValue(element, new Field(target.name(), type.getElementType()), casts, depth + 1);
       return body.equals(element)
           ? value
           : analyzer.createCall(
               node, "transform", value, Lambdas.createLambda(List.of(element), body));
+    }
+    if (casts && type.kind() == TypeKind.MAP && value.type().kind() == TypeKind.MAP) {
+      Expression entries =
+          convertValue(
+              analyzer.createCall(node, "map_entries", value),
+              new Field(
+                  target.name(),
+                  DataType.createArray(
+                      DataType.createStruct(
+                          List.of(
+                              new Field("key", type.getKeyType()),
+                              new Field("value", type.getValueType()))))),
+              casts,
+              depth);
+      return analyzer.createCall(node, "map_from_entries", entries);
     }
     if (casts && !StoreAssignment.canAssign(value.type(), type)) {
       throw SqlErrors.createInvalid(

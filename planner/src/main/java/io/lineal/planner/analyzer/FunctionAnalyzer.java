@@ -12,6 +12,7 @@ import io.lineal.functions.catalog.FunctionProperties.Trait;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
+import io.lineal.planner.parser.Frame;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.SqlText;
 import io.lineal.planner.parser.Syntax;
@@ -21,6 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -140,7 +142,7 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
       case FileNameTable.FUNCTION_NAME -> FileNameTable.resolveCall(this);
       case "current_catalog", "current_database", "current_schema" -> analyzeCurrentName();
       case "decode" -> call.arguments().size() > 2 ? analyzeDecode() : analyzeScalar();
-      case "arrays_zip" -> nameZippedFields(analyzeScalar());
+      case "arrays_zip" -> analyzeZip();
       case "with_field", "drop_field" -> StructUpdates.analyzeCall(this);
       case "generated_seed" -> new SeededFunctions(analyzer, call, node).analyzeGeneratedSeed();
       case "uuid" ->
@@ -230,14 +232,29 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
     return analyzer.createCall(node, "case", branches);
   }
 
-  /** Names each field after its array, if that is a column. */
-  private Expression nameZippedFields(Expression zipped) {
-    List<Field> fields = new ArrayList<>(zipped.type().getElementType().children());
-    for (int i = 0; i < call.arguments().size(); i++) {
-      if (call.arguments().get(i) instanceof SqlIdentifier column && !column.isStar()) {
-        fields.set(i, new Field(column.names.getLast(), fields.get(i).type()));
+  /** Names each field after its array, if that is a column or a field, or has an alias. */
+  private Expression analyzeZip() {
+    List<SqlNode> arrays = Lists.map(call.arguments(), Frame::getExpression);
+    Expression zipped =
+        new FunctionAnalyzer(analyzer, Syntax.FunctionCall.create(call.name(), arrays), node)
+            .analyzeScalar();
+    List<String> names = new ArrayList<>();
+    for (SqlNode argument : call.arguments()) {
+      if (argument instanceof SqlIdentifier star && star.isStar()) {
+        analyzer.expandStar(star, List.of()).forEach(value -> names.add(value.name()));
+      } else {
+        List<String> aliases = Frame.getAliases(argument);
+        names.add(
+            aliases.isEmpty()
+                ? getFieldName(argument, String.valueOf(names.size()))
+                : aliases.getFirst());
       }
     }
+    List<Field> types = zipped.type().getElementType().children();
+    List<Field> fields =
+        IntStream.range(0, names.size())
+            .mapToObj(i -> new Field(names.get(i), types.get(i).type()))
+            .toList();
     return analyzer
         .context()
         .factory()
@@ -407,16 +424,20 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
   }
 
   static String getFieldName(SqlNode argument, int index) {
+    return getFieldName(argument, "col" + (index + 1));
+  }
+
+  private static String getFieldName(SqlNode argument, String defaultName) {
     return switch (argument) {
       case SqlIdentifier column -> column.names.getLast();
       case SqlCall access when access.getKind() == SqlKind.DOT ->
-          getFieldName(access.operand(1), index);
+          getFieldName(access.operand(1), defaultName);
       case SqlCall access
           when access.getKind() == SqlKind.ITEM
               && Syntax.unwrap(access.operand(1)) instanceof Syntax.Constant(Literal key)
               && key.type().equals(DataType.STRING) ->
           String.valueOf(key.value());
-      default -> "col" + (index + 1);
+      default -> defaultName;
     };
   }
 }

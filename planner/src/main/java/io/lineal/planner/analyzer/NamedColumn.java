@@ -38,11 +38,8 @@ record NamedColumn(
     return new NamedColumn(qualifier, spelling, column, false, planIds);
   }
 
-  /** A key that USING has hidden is no column of later steps. */
-  NamedColumn addPlanId(String stepId) {
-    return qualifiedOnly
-        ? this
-        : new NamedColumn(qualifier, name, column, qualifiedOnly, planIds.add(stepId));
+  NamedColumn withPlanIds(PlanIds newPlanIds) {
+    return new NamedColumn(qualifier, name, column, qualifiedOnly, newPlanIds);
   }
 
   boolean isVisibleWith(@Nullable String referenceQualifier) {

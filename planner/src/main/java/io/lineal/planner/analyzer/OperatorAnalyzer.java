@@ -235,7 +235,12 @@ record OperatorAnalyzer(ExpressionAnalyzer analyzer) {
   private Expression analyzeSubscript(SqlCall call) {
     Expression container = analyzer.analyzeExpression(call.operand(0));
     Expression subscript = analyzer.analyzeExpression(call.operand(1));
-    return container.type().kind() == TypeKind.STRUCT && subscript instanceof Literal name
+    boolean hasFields =
+        container.type().kind() == TypeKind.STRUCT
+            || (container.type().kind() == TypeKind.ARRAY
+                && container.type().getElementType().kind() == TypeKind.STRUCT
+                && subscript.type().kind() == TypeKind.STRING);
+    return hasFields && subscript instanceof Literal name
         ? analyzer.getFields(container, List.of(String.valueOf(name.value())), call)
         : analyzer.createCall(call, "get_item", container, subscript);
   }

@@ -1,33 +1,73 @@
 package io.lineal.planner.analyzer;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The DataFrame steps that have emitted a column, as a linked list with the latest first. */
+/** The DataFrame steps that a column has passed, as a linked list with the latest first. */
 final class PlanIds {
-  static final PlanIds NONE = new PlanIds("", null);
+  static final PlanIds NONE = new PlanIds(new SetOperation(), null);
 
-  private final String id;
+  /**
+   * How a step's column has reached the present one.
+   *
+   * @param rightJoinIds the joins that it has entered from the right. They differ for two reads of
+   *     one step, as in {@code a.join(a.where(...))}
+   */
+  record Origin(Output output, List<String> rightJoinIds, boolean passesSetOperation) {}
+
+  private sealed interface Entry {}
+
+  /** The column is number {@code index} of the step's {@code columnCount}. */
+  record Output(String stepId, int index, int columnCount) implements Entry {}
+
+  private record RightInput(String joinId) implements Entry {}
+
+  private record SetOperation() implements Entry {}
+
+  private final Entry entry;
   private final @Nullable PlanIds earlier;
 
-  private PlanIds(String id, @Nullable PlanIds earlier) {
-    this.id = id;
+  private PlanIds(Entry entry, @Nullable PlanIds earlier) {
+    this.entry = entry;
     this.earlier = earlier;
   }
 
-  PlanIds add(String stepId) {
-    return new PlanIds(stepId, this);
+  PlanIds add(Output output) {
+    return new PlanIds(output, this);
+  }
+
+  PlanIds addRightInput(String joinId) {
+    return new PlanIds(new RightInput(joinId), this);
+  }
+
+  PlanIds addSetOperation() {
+    return new PlanIds(new SetOperation(), this);
   }
 
   boolean isLatest(String stepId) {
-    return id.equals(stepId);
+    return entry instanceof Output output
+        ? output.stepId().equals(stepId)
+        : earlier != null && earlier.isLatest(stepId);
   }
 
   boolean contains(String stepId) {
+    return findOrigin(stepId) != null;
+  }
+
+  @Nullable Origin findOrigin(String stepId) {
+    List<String> rightJoinIds = new ArrayList<>();
+    boolean passesSetOperation = false;
     for (PlanIds ids = this; ids != null; ids = ids.earlier) {
-      if (ids.id.equals(stepId)) {
-        return true;
+      switch (ids.entry) {
+        case RightInput(String joinId) -> rightJoinIds.add(joinId);
+        case SetOperation _ -> passesSetOperation = true;
+        case Output output when output.stepId().equals(stepId) -> {
+          return new Origin(output, rightJoinIds, passesSetOperation);
+        }
+        case Output _ -> {}
       }
     }
-    return false;
+    return null;
   }
 }

@@ -5,7 +5,12 @@ import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.Frame;
 import io.lineal.planner.parser.SqlErrors;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +45,56 @@ record Scope(List<NamedColumn> columns, @Nullable Scope outer) {
     // As in Spark, the DataFrame that is an input itself precedes one that another input has read.
     List<NamedColumn> direct =
         Lists.filter(matches, column -> column.planIds().isLatest(qualifier));
-    return direct.isEmpty() ? matches : direct;
+    return direct.isEmpty() ? skipSetOperations(matches, qualifier) : direct;
+  }
+
+  /** Returns the columns of {@code qualifier.*}, or of {@code *} for null. */
+  List<NamedColumn> expandStar(@Nullable String qualifier, SqlNode node) {
+    List<NamedColumn> matches = Lists.filter(columns, column -> column.isVisibleWith(qualifier));
+    return qualifier != null && Frame.isStepId(qualifier)
+        ? selectOutput(matches, qualifier, node)
+        : matches;
+  }
+
+  /**
+   * As in Spark, {@code df["*"]} has the columns of {@code df} in their order, from the only input
+   * that still has all of them. An aggregation of {@code df}, for example, has only some.
+   */
+  private static List<NamedColumn> selectOutput(
+      List<NamedColumn> matches, String stepId, SqlNode node) {
+    Map<List<String>, Map<Integer, NamedColumn>> columnsByPath = new HashMap<>();
+    int columnCount = 0;
+    for (NamedColumn column : matches) {
+      PlanIds.Origin origin = Objects.requireNonNull(column.planIds().findOrigin(stepId));
+      columnCount = origin.output().columnCount();
+      columnsByPath
+          .computeIfAbsent(origin.rightJoinIds(), _ -> new TreeMap<>())
+          .putIfAbsent(origin.output().index(), column);
+    }
+    List<NamedColumn> complete = new ArrayList<>();
+    for (Map<Integer, NamedColumn> input : columnsByPath.values()) {
+      complete.addAll(input.size() == columnCount ? input.values() : List.of());
+    }
+    List<NamedColumn> output = skipSetOperations(complete, stepId);
+    if (output.isEmpty() || output.size() > columnCount) {
+      throw SqlErrors.createInvalid(
+          node,
+          output.isEmpty()
+              ? "The star of a DataFrame needs all of its columns, but it is no input, or one was replaced or dropped since; use \"*\", or list the columns"
+              : "The star of a DataFrame is ambiguous, because several inputs have its columns; give each input an alias, and select \"alias.*\"");
+    }
+    return output;
+  }
+
+  /** Spark finds no DataFrame below a union, so such a column is only the last resort. */
+  private static List<NamedColumn> skipSetOperations(List<NamedColumn> matches, String qualifier) {
+    List<NamedColumn> preferred =
+        Lists.filter(
+            matches,
+            column ->
+                !(column.planIds().findOrigin(qualifier) instanceof PlanIds.Origin origin
+                    && origin.passesSetOperation()));
+    return preferred.isEmpty() ? matches : preferred;
   }
 
   /** Returns the columns that a DataFrame step has emitted, in this scope and those around it. */

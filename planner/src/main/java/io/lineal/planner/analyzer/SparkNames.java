@@ -85,8 +85,7 @@ record SparkNames(Scope scope, QueryContext context) {
       List<String> parts = new ArrayList<>(name.names);
       if (name.isStar()) {
         String qualifier = parts.size() == 1 ? null : parts.getFirst();
-        return names.scope.columns().stream()
-            .filter(column -> column.isVisibleWith(qualifier))
+        return names.scope.expandStar(qualifier, name).stream()
             .map(NamedColumn::name)
             .collect(Collectors.joining(", "));
       }

@@ -2,8 +2,8 @@ package io.lineal.planner.parser;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.settings.SqlSettings;
+import io.lineal.core.time.ZoneConverter;
 import java.time.DateTimeException;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -131,7 +131,8 @@ public final class SetStatements {
   private static Statement parseTimeZone(Token value) {
     try {
       return new Statement.SetTimeZone(
-          new SqlIdentifier("SET", ScriptParser.getParserPosition(value)), ZoneId.of(value.image));
+          new SqlIdentifier("SET", ScriptParser.getParserPosition(value)),
+          ZoneConverter.parseZone(value.image));
     } catch (DateTimeException e) {
       throw ScriptParser.createSyntaxError(
           value, "a time zone is a region such as Europe/Berlin, or an offset such as +01:00");
