@@ -48,6 +48,7 @@ record CacheFiller(Operation operation) {
         missing.key(), id, entry -> entry.withContent(missing.sources(), entry.layout()))) {
       return;
     }
+    operation.log.beginPreparation();
     new CacheInvalidation(operation).trackRunningWrites();
     Session session = operation.session;
     JobRequest request = session.createRequest(sql);

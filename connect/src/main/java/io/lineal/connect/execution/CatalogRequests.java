@@ -59,7 +59,7 @@ record CatalogRequests(Operation operation) {
         yield ArrowRows.EMPTY;
       }
       case SET_CURRENT_DATABASE ->
-          runInSession("USE " + quoteName(splitName(request.getSetCurrentDatabase().getDbName())));
+          runInSession("USE " + quoteNamespace(request.getSetCurrentDatabase().getDbName()));
       case LIST_DATABASES ->
           new ArrowRows(
               DATABASE_FIELDS,
@@ -206,7 +206,7 @@ record CatalogRequests(Operation operation) {
 
   private List<@Nullable Object> describeDatabase(String name) {
     Map<String, @Nullable Object> details =
-        collectDetails(inspectCatalog("DESCRIBE NAMESPACE " + quoteName(splitName(name))).rows());
+        collectDetails(inspectCatalog("DESCRIBE NAMESPACE " + quoteNamespace(name)).rows());
     return createRow(
         details.get("Namespace Name"),
         details.get("Catalog Name"),
@@ -321,6 +321,10 @@ record CatalogRequests(Operation operation) {
     return database.isEmpty()
         ? splitName(table)
         : Stream.concat(splitName(database).stream(), Stream.of(table)).toList();
+  }
+
+  private String quoteNamespace(String name) {
+    return quoteName(name.isEmpty() ? List.of(getCatalogName()) : splitName(name));
   }
 
   /** The root of the warehouse has the empty name. */

@@ -19,6 +19,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.spark.connect.proto.Catalog;
+import org.apache.spark.connect.proto.ExecutePlanResponse.ObservedMetrics;
 import org.jspecify.annotations.Nullable;
 
 /** One request of a session, and the jobs that it runs. */
@@ -26,23 +27,28 @@ final class Operation implements QueryRunner {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_COLLECTED_VALUE_COUNT = 2_000_000;
 
+  private static final Set<ErrorCode> STORE_ERRORS =
+      Set.of(ErrorCode.STORE_UNAVAILABLE, ErrorCode.ACCESS_DENIED);
+
   final SessionJobService jobs;
   final Session session;
   final String key;
+  final OperationLog log;
   private volatile boolean isInterrupted;
 
   Operation(SessionJobService jobs, Session session, String key) {
     this.jobs = jobs.restrictToCaller(session.caller());
     this.session = session;
     this.key = key;
+    this.log = new OperationLog(session, key);
   }
 
-  /** Makes the client retry after an outage of the store, because its job may exist or go on. */
+  /** Makes the client retry after any failure of the store, because its job may exist or go on. */
   static <T extends @Nullable Object> T callResumable(Supplier<T> call) {
     try {
       return call.get();
     } catch (LinealException e) {
-      throw e.getCode() == ErrorCode.STORE_UNAVAILABLE
+      throw STORE_ERRORS.contains(e.getCode())
           ? new LinealException(ErrorCode.OUTCOME_UNKNOWN, String.valueOf(e.getMessage()), e)
           : e;
     }
@@ -77,11 +83,16 @@ final class Operation implements QueryRunner {
   }
 
   /** Returns the operation's job, which an earlier copy of its request may have started. */
-  JobStatus submitJob(String sql) {
+  JobStatus submitJob(String sql, List<ObservedMetrics> metrics) {
     // The earlier copy of a write may have discarded the cached rows that it read.
     JobStatus earlierJob =
         OperationKeys.isCommand(key) && !listCacheKeys().isEmpty() ? findJob() : null;
-    return earlierJob != null ? earlierJob.markAttached() : submitJob(sql, key);
+    if (earlierJob != null) {
+      return earlierJob.markAttached();
+    }
+    SessionState state = new CacheFiller(this).fillCaches(sql);
+    log.endPreparation(metrics);
+    return submitJob(sql, key, state);
   }
 
   /**
@@ -97,14 +108,23 @@ final class Operation implements QueryRunner {
       job = callResumable(() -> jobs.waitForJob(firstStatus.jobId(), PROGRESS_INTERVAL));
       if (!job.state().isTerminal()) {
         progressListener.accept(job);
-        // Renews the session, or fails if it has ended.
-        session.getRecord();
+        renewSession();
       }
     }
     if (job.state() != JobState.SUCCEEDED) {
       throw new JobFailedException(job);
     }
     return job;
+  }
+
+  /** Fails only if the session has ended. A failed renewal says nothing about the job. */
+  private void renewSession() {
+    try {
+      session.getRecord();
+    } catch (LinealException e) {
+      System.getLogger(Operation.class.getName())
+          .log(System.Logger.Level.WARNING, "Cannot renew session " + session.id(), e);
+    }
   }
 
   @Override
@@ -114,7 +134,10 @@ final class Operation implements QueryRunner {
 
   @Override
   public List<List<@Nullable Object>> collectRows(String sql) {
-    return readRows(waitForSuccess(submitJob(sql, key + "/" + UUID.randomUUID()), _ -> {}));
+    log.beginPreparation();
+    SessionState state = new CacheFiller(this).fillCaches(sql);
+    JobStatus job = submitJob(sql, key + "/" + UUID.randomUUID(), state);
+    return readRows(waitForSuccess(job, _ -> {}));
   }
 
   List<List<@Nullable Object>> readRows(JobStatus job) {
@@ -169,8 +192,7 @@ final class Operation implements QueryRunner {
     return session.findProperty(name);
   }
 
-  private JobStatus submitJob(String sql, String submissionKey) {
-    SessionState state = new CacheFiller(this).fillCaches(sql);
+  private JobStatus submitJob(String sql, String submissionKey, SessionState state) {
     checkNotInterrupted();
     return new CacheInvalidation(this)
         .trackSubmit(

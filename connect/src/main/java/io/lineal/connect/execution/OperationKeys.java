@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
  */
 final class OperationKeys {
   private static final String COMMAND_SUFFIX = "/command";
+  private static final String CHUNKED_SUFFIX = "/chunked";
   private static final int MAX_TAG_COUNT = 50;
   private static final Pattern OPERATION_ID = Pattern.compile("[\\w-]{1,64}");
 
@@ -41,6 +42,15 @@ final class OperationKeys {
   /** Returns the key of the job that fills a cache entry, for all operations that wait for it. */
   static String formatCacheKey(Session session, String entryId) {
     return formatKey(session, "cache-" + entryId, List.of());
+  }
+
+  /** Only its first request says that a client accepts a batch in several responses. */
+  static String markChunked(String key) {
+    return key + CHUNKED_SUFFIX;
+  }
+
+  static boolean isChunked(String key) {
+    return key.endsWith(CHUNKED_SUFFIX);
   }
 
   static boolean isCommand(String key) {

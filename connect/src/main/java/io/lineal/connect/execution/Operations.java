@@ -2,12 +2,15 @@ package io.lineal.connect.execution;
 
 import io.lineal.client.JobStatus;
 import io.lineal.connect.session.ConnectException;
+import io.lineal.connect.session.OperationRecord;
 import io.lineal.connect.session.Session;
+import io.lineal.connect.session.SessionRecord;
 import io.lineal.connect.translation.PlanTranslator;
 import io.lineal.coordinator.common.Threads;
 import io.lineal.coordinator.service.SessionJobService;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -16,16 +19,19 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.spark.connect.proto.AnalyzePlanRequest;
 import org.apache.spark.connect.proto.AnalyzePlanResponse;
 import org.apache.spark.connect.proto.ExecutePlanRequest;
 import org.apache.spark.connect.proto.ExecutePlanResponse;
 import org.apache.spark.connect.proto.InterruptRequest;
 import org.apache.spark.connect.proto.ReattachExecuteRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs, resumes and interrupts operations. One has no durable state of its own: its job is found by
- * its submission key, and its position in the result by the client's last response id.
+ * Runs, resumes and interrupts operations. The job of one is found by its submission key, its
+ * position in the result by the client's last response id, and the rest in its {@link
+ * OperationLog}.
  */
 public final class Operations {
   /** An operation holds a few copies of one batch. */
@@ -34,6 +40,7 @@ public final class Operations {
 
   private final SessionJobService jobs;
   private final Set<Operation> activeOperations = ConcurrentHashMap.newKeySet();
+  private final SharedStarts<PlanExecutor.Outcome> starts = new SharedStarts<>();
   private final Semaphore permits = new Semaphore(MAX_OPERATION_COUNT);
 
   public Operations(SessionJobService jobs) {
@@ -51,17 +58,25 @@ public final class Operations {
             ? request.getOperationId()
             : UUID.randomUUID().toString();
     String key = OperationKeys.formatKey(session, operationId, request.getTagsList());
+    if (request.getPlan().hasCommand()) {
+      key = OperationKeys.markCommand(key);
+    } else if (request.getRequestOptionsList().stream()
+        .anyMatch(option -> option.getResultChunkingOptions().getAllowArrowBatchChunking())) {
+      key = OperationKeys.markChunked(key);
+    }
     runOperation(
-        new Operation(
-            jobs, session, request.getPlan().hasCommand() ? OperationKeys.markCommand(key) : key),
+        new Operation(jobs, session, key),
         operation ->
             new PlanExecutor(
                     operation, new Responses(operation, sink), new PlanTranslator(operation))
-                .executePlan(request.getPlan()));
+                .executePlan(request.getPlan(), starts));
   }
 
   public void resumeOperation(
-      Session session, ReattachExecuteRequest request, Consumer<ExecutePlanResponse> sink) {
+      Supplier<Session> sessionOpener,
+      ReattachExecuteRequest request,
+      Consumer<ExecutePlanResponse> sink) {
+    Session session = Operation.callResumable(sessionOpener);
     String key = OperationKeys.formatKey(session, request.getOperationId(), List.of());
     if (!request.hasLastResponseId()) {
       // The client answers by sending its request again.
@@ -84,13 +99,18 @@ public final class Operations {
     }
     runOperation(
         new Operation(jobs, session, jobKey),
-        operation -> new Responses(operation, sink).sendJob(job, position.rowIndex()));
+        operation -> new Responses(operation, sink).sendJob(job, position));
   }
 
   public AnalyzePlanResponse.Builder analyzePlan(Session session, AnalyzePlanRequest request) {
     String key = OperationKeys.formatKey(session, UUID.randomUUID().toString(), List.of());
-    AnalyzePlanResponse.Builder response =
-        new PlanInspector(new Operation(jobs, session, key)).analyzePlan(request);
+    Operation operation = new Operation(jobs, session, key);
+    AnalyzePlanResponse.Builder response;
+    try {
+      response = new PlanInspector(operation).analyzePlan(request);
+    } finally {
+      Threads.runLoggingFailure(() -> operation.log.endPreparation(List.of()));
+    }
     if (request.hasUnpersist()) {
       deleteRetiredCaches(session);
     }
@@ -99,6 +119,11 @@ public final class Operations {
 
   /** Returns the ids of the operations that were running. */
   public Set<String> interruptOperations(Session session, InterruptRequest request) {
+    if (request.hasOperationId()) {
+      // Its request may still be on its way.
+      recordInterruptions(
+          session, Set.of(OperationKeys.formatKey(session, request.getOperationId(), List.of())));
+    }
     return interruptMatches(
         session,
         switch (request.getInterruptType()) {
@@ -113,7 +138,7 @@ public final class Operations {
   }
 
   public void interruptSession(Session session) {
-    interruptMatches(session, _ -> true);
+    stopOperations(session, _ -> true);
   }
 
   /** Stops an operation whose responses the client no longer reads. */
@@ -124,23 +149,59 @@ public final class Operations {
         .forEach(Operation::interruptOperation);
   }
 
+  /**
+   * The record comes first, so a request that is sent again finds either it or the cancellation.
+   */
   private Set<String> interruptMatches(Session session, Predicate<String> keyFilter) {
     String prefix = OperationKeys.formatPrefix(session);
-    Set<String> operationIds = new TreeSet<>();
+    Set<String> keys = new HashSet<>();
+    activeOperations.forEach(operation -> keys.add(operation.key));
+    jobs.listRunningJobs().forEach(job -> keys.add(String.valueOf(job.submissionKey())));
+    session.getRecord().operations().stream()
+        .filter(operation -> operation.state() == OperationRecord.State.PREPARING)
+        .forEach(operation -> keys.add(operation.key()));
+    keys.removeIf(key -> !key.startsWith(prefix) || !keyFilter.test(key));
+    Set<String> ids = new TreeSet<>(keys.stream().map(OperationKeys::getOperationId).toList());
+    try {
+      recordInterruptions(session, keys);
+    } finally {
+      stopOperations(session, key -> ids.contains(OperationKeys.getOperationId(key)));
+    }
+    return ids;
+  }
+
+  /** Keeps the metrics, because a write whose commit is under way can still succeed. */
+  private static void recordInterruptions(Session session, Set<String> keys) {
+    session.updateRecord(
+        record -> {
+          SessionRecord changed = record;
+          for (String key : keys) {
+            String id = OperationKeys.getOperationId(key);
+            List<String> metrics =
+                record.findOperation(id) instanceof OperationRecord earlier
+                    ? earlier.metrics()
+                    : List.of();
+            changed =
+                changed.putOperation(
+                    new OperationRecord(id, key, OperationRecord.State.INTERRUPTED, metrics));
+          }
+          return changed;
+        });
+  }
+
+  private void stopOperations(Session session, Predicate<String> keyFilter) {
+    String prefix = OperationKeys.formatPrefix(session);
     for (Operation operation : activeOperations) {
       if (operation.key.startsWith(prefix) && keyFilter.test(operation.key)) {
         operation.interruptOperation();
-        operationIds.add(operation.getId());
       }
     }
     for (JobStatus job : jobs.listRunningJobs()) {
       String key = job.submissionKey();
       if (key != null && key.startsWith(prefix) && keyFilter.test(key)) {
         jobs.cancelJob(job.jobId());
-        operationIds.add(OperationKeys.getOperationId(key));
       }
     }
-    return operationIds;
   }
 
   private void runOperation(Operation operation, Consumer<Operation> action) {
@@ -151,6 +212,11 @@ public final class Operations {
     }
     activeOperations.add(operation);
     try {
+      if (Operation.<@Nullable OperationRecord>callResumable(operation.log::findRecord)
+              instanceof OperationRecord record
+          && record.state() == OperationRecord.State.INTERRUPTED) {
+        operation.interruptOperation();
+      }
       action.accept(operation);
     } finally {
       activeOperations.remove(operation);

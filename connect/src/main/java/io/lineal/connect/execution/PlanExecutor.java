@@ -4,6 +4,7 @@ import io.lineal.client.JobStatus;
 import io.lineal.connect.arrow.ArrowReader;
 import io.lineal.connect.arrow.ArrowRows;
 import io.lineal.connect.translation.PlanTranslator;
+import io.lineal.coordinator.common.Threads;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.PythonFunction;
@@ -15,6 +16,7 @@ import io.lineal.planner.parser.ViewStatement;
 import io.lineal.planner.session.CacheUsage;
 import java.util.List;
 import java.util.Locale;
+import org.apache.spark.connect.proto.CachedRemoteRelation;
 import org.apache.spark.connect.proto.Command;
 import org.apache.spark.connect.proto.ExecutePlanResponse.ObservedMetrics;
 import org.apache.spark.connect.proto.Plan;
@@ -26,7 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the plan of an operation: as a job, as a change of the session, or from the catalog. */
 record PlanExecutor(Operation operation, Responses responses, PlanTranslator translator) {
-  private sealed interface Outcome {}
+  sealed interface Outcome {}
+
+  private record Checkpoint(CachedRemoteRelation relation) implements Outcome {}
 
   private record Job(JobStatus status, List<ObservedMetrics> metrics) implements Outcome {}
 
@@ -35,14 +39,7 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
   /** As in Spark, {@code spark.sql} only checks a query, which then runs for each action. */
   private record LazyQuery(Relation relation) implements Outcome {}
 
-  void executePlan(Plan plan) {
-    new CacheInvalidation(operation).handleEndedWrites();
-    if (plan.getCommand().hasCheckpointCommand()) {
-      responses.sendCheckpoint(
-          new Caching(operation)
-              .createCheckpoint(plan.getCommand().getCheckpointCommand().getRelation()));
-      return;
-    }
+  void executePlan(Plan plan, SharedStarts<Outcome> starts) {
     if (plan.getCommand().hasRemoveCachedRemoteRelationCommand()) {
       new Caching(operation)
           .releaseCheckpoint(
@@ -51,10 +48,11 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
       responses.sendCompletion();
       return;
     }
-    switch (startOnce(plan)) {
+    switch (starts.runOrJoin(operation.key, () -> startOnce(plan))) {
+      case Checkpoint(CachedRemoteRelation relation) -> responses.sendCheckpoint(relation);
       case Job(JobStatus status, List<ObservedMetrics> metrics) -> {
         responses.sendMetrics(status, metrics);
-        responses.sendJob(status, 0);
+        responses.sendJob(status, new Responses.Position(status.jobId(), 0));
       }
       case LazyQuery(Relation relation) -> responses.sendCommandResult(relation);
       case Rows(ArrowRows rows) when plan.hasCommand() -> responses.sendCommandResult(rows);
@@ -76,17 +74,28 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
   /** A resent command can fail because its first copy has succeeded: its table exists by now. */
   private Outcome startOnce(Plan plan) {
     try {
-      return Cancellation.runWithCheck(operation::checkNotInterrupted, () -> startPlan(plan));
+      JobStatus earlierJob = operation.log.findRecord() == null ? null : operation.findJob();
+      if (earlierJob != null) {
+        return new Job(earlierJob, Operation.callResumable(operation.log::readMetrics));
+      }
+      Outcome outcome =
+          Cancellation.runWithCheck(operation::checkNotInterrupted, () -> startPlan(plan));
+      if (!(outcome instanceof Job)) {
+        Threads.runLoggingFailure(() -> operation.log.endPreparation(List.of()));
+      }
+      return outcome;
     } catch (LinealException e) {
+      Threads.runLoggingFailure(() -> operation.log.recordFailure(e));
       JobStatus earlierJob = plan.hasCommand() ? operation.findJob() : null;
       if (earlierJob == null) {
         throw e;
       }
-      return new Job(earlierJob, List.of());
+      return new Job(earlierJob, Operation.callResumable(operation.log::readMetrics));
     }
   }
 
   private Outcome startPlan(Plan plan) {
+    new CacheInvalidation(operation).handleEndedWrites();
     if (plan.hasRoot()) {
       return startQuery(plan.getRoot());
     }
@@ -96,6 +105,10 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
 
     Command command = plan.getCommand();
 
+    if (command.hasCheckpointCommand()) {
+      return new Checkpoint(
+          new Caching(operation).createCheckpoint(command.getCheckpointCommand().getRelation()));
+    }
     if (command.hasSqlCommand()) {
       return startSql(getInput(command.getSqlCommand()));
     }
@@ -140,8 +153,11 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
     if (properties != null) {
       return new Rows(properties);
     }
-    String sql = translator.translateRelation(input);
+    String sql = translateSql(input);
     List<Statement> statements = ScriptAnalysis.parseScript(sql);
+    if (statements.stream().anyMatch(statement -> statement instanceof Statement.DeclareVariable)) {
+      throw createRefusal("A variable that outlasts its statement, unlike the args of spark.sql,");
+    }
     if (isQuery(statements)) {
       operation.analyzeScript(sql);
       return new LazyQuery(input);
@@ -161,6 +177,21 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
       throw new LinealException(ErrorCode.SQL_SYNTAX, "The text must be exactly one statement");
     }
     return startCommand(PlanTranslator.requireTarget(sql, statements.getFirst()), statements);
+  }
+
+  private String translateSql(Relation input) {
+    try {
+      return translator.translateRelation(input);
+    } catch (LinealException e) {
+      for (String name : operation.session.getRecord().properties().keySet()) {
+        if (input.getSql().getQuery().contains("${" + name + "}")) {
+          throw createRefusal(
+              "The substitution of the property ${%s}, unlike the args of spark.sql,"
+                  .formatted(name));
+        }
+      }
+      throw e;
+    }
   }
 
   /** The SET statements and views in the script of a job end with that job. */
@@ -192,11 +223,9 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
     return new Rows(ArrowRows.EMPTY);
   }
 
-  /** Metrics that were collected after an earlier copy's write could describe other rows. */
   private Job startJob(String sql) {
     List<ObservedMetrics> metrics = translator.collectMetrics();
-    JobStatus job = operation.submitJob(sql);
-    return new Job(job, job.attached() && job.resultSchema() == null ? List.of() : metrics);
+    return new Job(operation.submitJob(sql, metrics), metrics);
   }
 
   private boolean isSessionStatement(Statement statement) {

@@ -1,9 +1,11 @@
 package io.lineal.connect.execution;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.lineal.client.JobStatus;
 import io.lineal.client.StageStatus;
 import io.lineal.connect.arrow.ArrowRows;
+import io.lineal.coordinator.common.Threads;
 import io.lineal.core.column.Page;
 import io.lineal.core.column.PageBuilder;
 import io.lineal.core.error.ErrorCode;
@@ -11,6 +13,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.type.Field;
 import io.lineal.execution.arrow.ArrowWriter;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,15 +35,30 @@ record Responses(Operation operation, Consumer<ExecutePlanResponse> sink) {
   private static final int MAX_BATCH_ROW_COUNT = 1 << 18;
   private static final int MAX_SLICE_ROW_COUNT = 1024;
 
-  /** The client has the rows of a job's result before {@code rowIndex}. */
-  record Position(String jobId, long rowIndex) {
-    private static final Pattern ID = Pattern.compile("([\\w-]+)/(\\d{1,18})");
+  /** A client accepts messages of 128 MiB. */
+  private static final int CHUNK_BYTES = 32 << 20;
+
+  /**
+   * The client has the rows of a job's result before {@code rowIndex}, and the first {@code
+   * chunkCount} chunks of a batch with the next {@code rowCount}.
+   */
+  record Position(String jobId, long rowIndex, int rowCount, int chunkCount) {
+    private static final Pattern ID =
+        Pattern.compile("([\\w-]+)/(\\d{1,18})(?:/(\\d{1,6})/(\\d{1,6}))?");
+
+    Position(String jobId, long rowIndex) {
+      this(jobId, rowIndex, 0, 0);
+    }
 
     /** Returns null if only the completion remains. */
     static @Nullable Position parseId(String responseId) {
       Matcher matcher = ID.matcher(responseId);
       if (matcher.matches()) {
-        return new Position(matcher.group(1), Long.parseLong(matcher.group(2)));
+        return new Position(
+            matcher.group(1),
+            Long.parseLong(matcher.group(2)),
+            Integer.parseInt(Objects.requireNonNullElse(matcher.group(3), "0")),
+            Integer.parseInt(Objects.requireNonNullElse(matcher.group(4), "0")));
       }
       if (!responseId.equals(FINAL_ID)) {
         throw new LinealException(
@@ -50,12 +68,18 @@ record Responses(Operation operation, Consumer<ExecutePlanResponse> sink) {
     }
 
     String formatId() {
-      return jobId + "/" + rowIndex;
+      return jobId + "/" + rowIndex + (chunkCount == 0 ? "" : "/" + rowCount + "/" + chunkCount);
     }
   }
 
   void sendRows(ArrowRows rows) {
-    sendResponse(FINAL_ID, createBatch(rows.fields(), 0, rows.rows().size(), rows.encodeStream()));
+    sendResponse(
+        FINAL_ID,
+        createBatch(
+            rows.fields(),
+            0,
+            rows.rows().size(),
+            UnsafeByteOperations.unsafeWrap(rows.encodeStream())));
     sendCompletion();
   }
 
@@ -95,22 +119,35 @@ record Responses(Operation operation, Consumer<ExecutePlanResponse> sink) {
     }
   }
 
-  /** Waits for the job, and sends its result from the row {@code startIndex}. */
-  void sendJob(JobStatus firstStatus, long startIndex) {
+  /** Waits for the job, and sends its result from {@code start}. */
+  void sendJob(JobStatus firstStatus, Position start) {
     JobStatus job = operation.waitForSuccess(firstStatus, this::sendProgress);
     if (OperationKeys.isCommand(operation.key)) {
-      new CacheInvalidation(operation).handleJob(job);
+      // The write has committed. After a failure it stays pending, and the next action handles it.
+      Threads.runLoggingFailure(() -> new CacheInvalidation(operation).handleJob(job));
     }
     List<Field> fields = job.resultSchema();
     if (fields == null || OperationKeys.isCommand(operation.key)) {
       sendCommandResult(
-          fields == null ? ArrowRows.EMPTY : new ArrowRows(fields, operation.readRows(job)));
+          fields == null ? ArrowRows.EMPTY : new ArrowRows(fields, readCommandRows(job)));
       return;
     }
-    Batcher batcher = new Batcher(job.jobId(), fields, startIndex);
-    operation.jobs.readResultPages(job.jobId(), startIndex, batcher::appendPage);
+    Batcher batcher = new Batcher(fields, start);
+    operation.jobs.readResultPages(job.jobId(), start.rowIndex(), batcher::appendPage);
     batcher.sendLastBatch();
     sendCompletion();
+  }
+
+  private List<List<@Nullable Object>> readCommandRows(JobStatus job) {
+    try {
+      return Operation.callResumable(() -> operation.readRows(job));
+    } catch (LinealException e) {
+      throw new LinealException(
+          e.getCode(),
+          "Job %s has succeeded, so do not repeat its statement, but its result cannot be read: %s"
+              .formatted(job.jobId(), e.getMessage()),
+          e);
+    }
   }
 
   void sendCompletion() {
@@ -149,14 +186,14 @@ record Responses(Operation operation, Consumer<ExecutePlanResponse> sink) {
   }
 
   private static ExecutePlanResponse.Builder createBatch(
-      List<Field> fields, long startIndex, int rowCount, byte[] stream) {
+      List<Field> fields, long startIndex, int rowCount, ByteString stream) {
     ExecutePlanResponse.Builder response =
         ExecutePlanResponse.newBuilder()
             .setArrowBatch(
                 ExecutePlanResponse.ArrowBatch.newBuilder()
                     .setStartOffset(startIndex)
                     .setRowCount(rowCount)
-                    .setData(UnsafeByteOperations.unsafeWrap(stream)));
+                    .setData(stream));
     return startIndex == 0 ? response.setSchema(ProtoTypes.convertFields(fields)) : response;
   }
 
@@ -170,12 +207,20 @@ record Responses(Operation operation, Consumer<ExecutePlanResponse> sink) {
     private int rowLimit = MAX_BATCH_ROW_COUNT;
     private long byteLimit = BATCH_BYTES;
 
-    Batcher(String jobId, List<Field> fields, long startIndex) {
-      this.jobId = jobId;
+    private int sentChunkCount;
+
+    Batcher(List<Field> fields, Position start) {
+      this.jobId = start.jobId();
       this.fields = fields;
       this.writer = new ArrowWriter(fields);
       this.builder = new PageBuilder(fields.stream().map(Field::type).toList());
-      this.startIndex = startIndex;
+      this.startIndex = start.rowIndex();
+      this.sentChunkCount = start.chunkCount();
+      if (sentChunkCount > 0) {
+        // The same rows have the same encoding.
+        rowLimit = Math.clamp(start.rowCount(), 1, MAX_BATCH_ROW_COUNT);
+        byteLimit = Long.MAX_VALUE;
+      }
     }
 
     /** A slice at most doubles the batch, because a dictionary hides the size of its rows. */
@@ -203,9 +248,28 @@ record Responses(Operation operation, Consumer<ExecutePlanResponse> sink) {
     private void sendBatch(String responseId) {
       operation.checkNotInterrupted();
       int rowCount = builder.getRowCount();
-      byte[] stream = writer.encodePage(builder.build());
+      ByteString stream = UnsafeByteOperations.unsafeWrap(writer.encodePage(builder.build()));
       resetBuilder();
-      sendResponse(responseId, createBatch(fields, startIndex, rowCount, stream));
+      int chunkBytes = OperationKeys.isChunked(operation.key) ? CHUNK_BYTES : stream.size();
+      int chunkCount = Math.ceilDiv(stream.size(), chunkBytes);
+      for (int index = sentChunkCount; index < chunkCount; index++) {
+        ByteString rest = stream.substring(index * chunkBytes);
+        ExecutePlanResponse.Builder response =
+            createBatch(
+                fields, startIndex, rowCount, rest.substring(0, Math.min(rest.size(), chunkBytes)));
+        if (chunkCount > 1) {
+          response.setArrowBatch(
+              response.getArrowBatch().toBuilder()
+                  .setChunkIndex(index)
+                  .setNumChunksInBatch(chunkCount));
+        }
+        sendResponse(
+            index == chunkCount - 1
+                ? responseId
+                : new Position(jobId, startIndex, rowCount, index + 1).formatId(),
+            response);
+      }
+      sentChunkCount = 0;
       startIndex += rowCount;
     }
 

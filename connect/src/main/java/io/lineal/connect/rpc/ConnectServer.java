@@ -84,10 +84,11 @@ public final class ConnectServer implements AutoCloseable {
                 })
             .executor(executor)
             .maxInboundMessageSize(MAX_REQUEST_BYTES)
-            // Clients ping every minute. The server's pings end the streams of a vanished client.
+            // Clients ping every minute. The server's pings end the streams of a vanished client,
+            // and keep a load balancer from closing the connection of a request without responses.
             .permitKeepAliveTime(5, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true)
-            .keepAliveTime(5, TimeUnit.MINUTES)
+            .keepAliveTime(10, TimeUnit.SECONDS)
             .keepAliveTimeout(5, TimeUnit.MINUTES)
             .handshakeTimeout(20, TimeUnit.SECONDS)
             .intercept(new TokenCheck(coordinator.getClientTokens()))

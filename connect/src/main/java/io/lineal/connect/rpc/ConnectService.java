@@ -106,10 +106,11 @@ record ConnectService(SessionStore sessions, Operations operations, Executor exe
 
   private void resumeOperation(ReattachExecuteRequest request, Consumer<ExecutePlanResponse> sink) {
     operations.resumeOperation(
-        openSession(
-            request.getUserContext(),
-            request.getSessionId(),
-            request.getClientObservedServerSideSessionId()),
+        () ->
+            openSession(
+                request.getUserContext(),
+                request.getSessionId(),
+                request.getClientObservedServerSideSessionId()),
         request,
         sink);
   }

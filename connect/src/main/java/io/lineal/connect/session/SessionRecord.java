@@ -4,16 +4,19 @@ import io.lineal.core.plan.Settings;
 import io.lineal.planner.session.CacheUsage;
 import io.lineal.planner.session.PythonState;
 import io.lineal.planner.session.SessionState;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The durable state of a session.
@@ -24,6 +27,8 @@ import java.util.stream.Stream;
  * @param caches by the planner's key of each relation
  * @param retiredCacheIds of former entries, whose tables running jobs may still read
  * @param pendingWriteKeys of the jobs whose effect on the caches is not yet recorded
+ * @param operations the latest first
+ * @param listings the latest first
  * @param operationIds of the latest operations that changed this record, so that each applies once
  */
 public record SessionRecord(
@@ -33,8 +38,19 @@ public record SessionRecord(
     Map<String, CacheEntry> caches,
     Set<String> retiredCacheIds,
     Set<String> pendingWriteKeys,
+    List<OperationRecord> operations,
+    List<ListingEntry> listings,
     List<String> operationIds) {
   private static final int MAX_OPERATION_COUNT = 1000;
+
+  private static final int MAX_ENDED_OPERATION_COUNT = 200;
+  private static final int MAX_METRICS_LENGTH = 1 << 20;
+
+  /** A record of format version 1 has no operations and listings. */
+  public SessionRecord {
+    operations = Objects.requireNonNullElse(operations, List.of());
+    listings = Objects.requireNonNullElse(listings, List.of());
+  }
 
   static SessionRecord createEmpty() {
     return new SessionRecord(
@@ -44,12 +60,22 @@ public record SessionRecord(
         Map.of(),
         Set.of(),
         Set.of(),
+        List.of(),
+        List.of(),
         List.of());
   }
 
   public SessionRecord withProperties(Map<String, String> newProperties) {
     return new SessionRecord(
-        serverId, newProperties, sqlState, caches, retiredCacheIds, pendingWriteKeys, operationIds);
+        serverId,
+        newProperties,
+        sqlState,
+        caches,
+        retiredCacheIds,
+        pendingWriteKeys,
+        operations,
+        listings,
+        operationIds);
   }
 
   /**
@@ -75,6 +101,8 @@ public record SessionRecord(
             caches,
             retiredCacheIds,
             pendingWriteKeys,
+            operations,
+            listings,
             operationIds)
         .updateCaches(
             entries -> {
@@ -97,6 +125,8 @@ public record SessionRecord(
         caches,
         retiredCacheIds,
         pendingWriteKeys,
+        operations,
+        listings,
         operationIds);
   }
 
@@ -113,14 +143,79 @@ public record SessionRecord(
     Set<String> retiredIds = listCacheIds();
     entries.values().forEach(entry -> retiredIds.remove(entry.id()));
     return new SessionRecord(
-        serverId, properties, sqlState, entries, retiredIds, pendingWriteKeys, operationIds);
+        serverId,
+        properties,
+        sqlState,
+        entries,
+        retiredIds,
+        pendingWriteKeys,
+        operations,
+        listings,
+        operationIds);
   }
 
   public SessionRecord updatePendingWrites(Consumer<Set<String>> change) {
     Set<String> keys = new HashSet<>(pendingWriteKeys);
     change.accept(keys);
     return new SessionRecord(
-        serverId, properties, sqlState, caches, retiredCacheIds, keys, operationIds);
+        serverId,
+        properties,
+        sqlState,
+        caches,
+        retiredCacheIds,
+        keys,
+        operations,
+        listings,
+        operationIds);
+  }
+
+  public @Nullable OperationRecord findOperation(String id) {
+    return operations.stream()
+        .filter(operation -> operation.id().equals(id))
+        .findAny()
+        .orElse(null);
+  }
+
+  /** An interruption is final. Forgets the oldest operations that are no longer preparing. */
+  public SessionRecord putOperation(OperationRecord added) {
+    OperationRecord earlier = findOperation(added.id());
+    if (earlier != null && earlier.state() == OperationRecord.State.INTERRUPTED) {
+      return this;
+    }
+    List<OperationRecord> kept = new ArrayList<>(List.of(added));
+    long metricsLength = 0;
+    for (OperationRecord operation : operations) {
+      metricsLength += operation.metrics().stream().mapToLong(String::length).sum();
+      boolean isPreparing = operation.state() == OperationRecord.State.PREPARING;
+      if (!operation.id().equals(added.id())
+          && kept.size() < (isPreparing ? MAX_OPERATION_COUNT : MAX_ENDED_OPERATION_COUNT)
+          && (operation.metrics().isEmpty() || metricsLength <= MAX_METRICS_LENGTH)) {
+        kept.add(operation);
+      }
+    }
+    return new SessionRecord(
+        serverId,
+        properties,
+        sqlState,
+        caches,
+        retiredCacheIds,
+        pendingWriteKeys,
+        kept,
+        listings,
+        operationIds);
+  }
+
+  SessionRecord withListings(List<ListingEntry> newListings) {
+    return new SessionRecord(
+        serverId,
+        properties,
+        sqlState,
+        caches,
+        retiredCacheIds,
+        pendingWriteKeys,
+        operations,
+        newListings,
+        operationIds);
   }
 
   /** Returns a mutable set of the ids of the current and retired entries. */
@@ -133,7 +228,15 @@ public record SessionRecord(
     Set<String> retiredIds = new HashSet<>(retiredCacheIds);
     retiredIds.removeAll(deletedIds);
     return new SessionRecord(
-        serverId, properties, sqlState, caches, retiredIds, pendingWriteKeys, operationIds);
+        serverId,
+        properties,
+        sqlState,
+        caches,
+        retiredIds,
+        pendingWriteKeys,
+        operations,
+        listings,
+        operationIds);
   }
 
   SessionRecord addOperation(String operationId) {
@@ -144,6 +247,8 @@ public record SessionRecord(
         caches,
         retiredCacheIds,
         pendingWriteKeys,
+        operations,
+        listings,
         Stream.concat(Stream.of(operationId), operationIds.stream())
             .limit(MAX_OPERATION_COUNT)
             .toList());

@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.Striped;
 import io.lineal.coordinator.access.Caller;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.common.StoredJson;
+import io.lineal.coordinator.common.Threads;
 import io.lineal.coordinator.service.SessionJobService;
 import io.lineal.core.Digests;
 import io.lineal.core.error.ErrorCode;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class SessionStore {
   static final Duration IDLE_TIMEOUT = Duration.ofHours(24);
   private static final Duration RENEWAL_INTERVAL = Duration.ofHours(1);
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int MAX_SESSION_COUNT = 100_000;
   private static final int MAX_RECORD_BYTES = 16 << 20;
   private static final long MAX_ARTIFACT_BYTES = 1L << 30;
@@ -292,7 +293,10 @@ public final class SessionStore {
     if (content == null) {
       return findVersion(key);
     }
-    byte[] json = JsonEnvelope.unwrapValue(FORMAT_VERSION, content);
+    byte[] json = null;
+    for (int formatVersion = FORMAT_VERSION; json == null && formatVersion > 0; formatVersion--) {
+      json = JsonEnvelope.unwrapValue(formatVersion, content);
+    }
     if (json == null) {
       throw new LinealException(
           ErrorCode.CORRUPT_INPUT,
@@ -326,7 +330,8 @@ public final class SessionStore {
     jobs.checkLeadership();
     versions.put(key, new Version(epoch, number, clock.millis(), json.length, record));
     if (number > 0) {
-      store.deleteObjects(List.of(getRecordUri(key, number - 1)));
+      // The change has applied, so the client must not get an error.
+      Threads.runLoggingFailure(() -> store.deleteObjects(List.of(getRecordUri(key, number - 1))));
     }
     return true;
   }

@@ -124,6 +124,8 @@ class StoredSessionTest {
         Map.of(CacheUsage.VIEW_PREFIX + "v", cacheEntry),
         Set.of("retired-cache"),
         Set.of("pending-write"),
+        List.of(),
+        List.of(),
         List.of("operation"));
   }
 }

@@ -77,6 +77,9 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
           "first",
           "last");
 
+  private static final Map<String, Integer> JSON_OPTIONS_INDEXES =
+      Map.of("to_json", 1, "from_json", 2);
+
   private static final Set<String> NULL_SKIPPING =
       Set.of("first", "last", "first_value", "last_value", "any_value");
 
@@ -134,6 +137,9 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
     }
     if (DerivedFunctions.isDefined(call)) {
       return DerivedFunctions.analyzeCall(this);
+    }
+    if (JSON_OPTIONS_INDEXES.getOrDefault(call.name(), -2) == call.arguments().size() - 1) {
+      throw SqlErrors.createUnsupported(node, "The map of options of " + call.name());
     }
     return switch (call.name()) {
       case "grouping" -> analyzeIndicator(DataType.TINYINT);

@@ -55,7 +55,10 @@ record Generator(ExpressionAnalyzer analyzer, SqlNode node, String name, boolean
     }
     if (!isCall(node)) {
       throw SqlErrors.createUnsupported(
-          node, "A table function other than range or " + new TreeSet<>(NAMES));
+          node,
+          call.name().equals("identifier")
+              ? "The IDENTIFIER clause"
+              : "A table function other than range or " + new TreeSet<>(NAMES));
     }
     Generator generator =
         new Generator(
