@@ -1,5 +1,8 @@
 package io.lineal.format;
 
+import io.lineal.format.text.TextSampling;
+import java.util.Comparator;
+import java.util.stream.Stream;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.Catalog;
@@ -59,6 +62,12 @@ public record FileSample(
     this(schema, options, rowCount, statistics, SchemaGuesses.NONE, null);
   }
 
+  /** Samples files that are in no partition directories. */
+  public static FileSample read(
+      Store store, FileFormat format, Map<String, String> options, List<InputFile> files, ZoneId timeZone) {
+    return read(store, format, options, files, timeZone, List.of());
+  }
+
   /**
    * Validates {@code options} and reads a sample of {@code files}.
    *
@@ -68,12 +77,13 @@ public record FileSample(
       Store store,
       FileFormat format,
       Map<String, String> options,
-      List<InputFile> files,
-      ZoneId timeZone) {
+      List<InputFile> files, ZoneId timeZone, List<String> partitionNames) {
     Map<String, String> values = new TreeMap<>(options);
     ReadOptions parsed = new ReadOptions(values);
     parsed.checkNames(format);
     values.putIfAbsent("time_zone", timeZone.getId());
+    partitionNames.forEach(
+        name -> values.put(ReadOptions.PARTITION_PREFIX + name.toLowerCase(Locale.ROOT), "true"));
     List<InputFile> nonEmptyFiles = files.stream().filter(file -> file.size() > 0).toList();
     TableSample sample =
         switch (format) {
@@ -84,10 +94,7 @@ public record FileSample(
                       nonEmptyFiles, parsed.getSampleFileCount(PARQUET_FILE_COUNT)),
                   parsed);
           case CSV ->
-              CsvSampler.sampleFiles(
-                  store,
-                  Samples.selectEvenly(nonEmptyFiles, parsed.getSampleFileCount(TEXT_FILE_COUNT)),
-                  parsed);
+              CsvSampler.sampleFiles(store, selectCsvFiles(nonEmptyFiles, parsed), parsed);
           case AVRO ->
               AvroSampler.sampleFiles(
                   store,
@@ -101,10 +108,12 @@ public record FileSample(
           case JSON_LINES ->
               JsonSampler.sampleFiles(
                   store,
-                  Samples.selectEvenly(nonEmptyFiles, parsed.getSampleFileCount(TEXT_FILE_COUNT)),
+                  TextSampling.isSampledWhole(nonEmptyFiles, parsed)
+                      ? nonEmptyFiles
+                      : Samples.selectEvenly(nonEmptyFiles, parsed.getSampleFileCount(TEXT_FILE_COUNT)),
                   parsed);
         };
-    if (sample.schema().isEmpty()) {
+    if (sample.schema().isEmpty() && !parsed.hasDeclaredSchema()) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT,
           "Cannot infer a schema, because %s has no columns or rows. Declare it with the option schema"
@@ -117,6 +126,21 @@ public record FileSample(
         selectSchema(sample, parsed),
         values,
         files.stream().mapToLong(InputFile::size).sum());
+  }
+
+  /** Spark takes the columns from the largest file, so that is the first. */
+  private static List<InputFile> selectCsvFiles(List<InputFile> files, ReadOptions options) {
+    List<InputFile> selected =
+        TextSampling.isSampledWhole(files, options)
+            ? files
+            : Samples.selectEvenly(files, options.getSampleFileCount(TEXT_FILE_COUNT));
+    return options.followsSpark()
+        ? Stream.concat(
+                files.stream().max(Comparator.comparingLong(InputFile::size)).stream(),
+                selected.stream())
+            .distinct()
+            .toList()
+        : selected;
   }
 
   /**
@@ -164,7 +188,7 @@ public record FileSample(
   private static List<Field> selectSchema(TableSample sample, ReadOptions options) {
     List<Field> declared = Objects.requireNonNullElse(options.findDeclaredSchema(), List.of());
     List<Field> schema =
-        declared.stream().anyMatch(options::isCorruptRecordField) ? declared : sample.schema();
+        declared.stream().anyMatch(options::isCorruptRecordField) ? declared.stream().filter(field -> !options.isMovedLast(field)).toList() : sample.schema();
     for (Field field : schema) {
       if (options.isCorruptRecordField(field) && !field.type().equals(DataType.STRING)) {
         throw new LinealException(

@@ -85,9 +85,7 @@ final class PlainTables {
 
   private TableListing listFiles(String name, TableDefinition definition) {
     return TableListing.listPatterns(
-        store,
-        definition.getUris(),
-        uri -> {
+        store, definition, uri -> {
           if (resolver.isDeclared(name)) {
             throw new LinealException(
                 ErrorCode.TABLE_NOT_FOUND,

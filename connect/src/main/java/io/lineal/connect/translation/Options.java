@@ -23,23 +23,6 @@ final class Options {
         .orElse(null);
   }
 
-  boolean takeFlag(String name) {
-    String value = takeValue(name);
-    if (value != null && !value.matches("(?i)true|false")) {
-      throw Refusals.createInvalid(
-          "Option %s must be true or false, not '%s'".formatted(name, value));
-    }
-    return Boolean.parseBoolean(value);
-  }
-
-  /** Takes an option that is supported only with {@code supportedValue}. */
-  void requireValue(String name, String supportedValue) {
-    String value = takeValue(name);
-    Refusals.refuseIf(
-        value != null && !value.equalsIgnoreCase(supportedValue),
-        "Option %s=%s of %s, unlike %s,".formatted(name, value, owner, supportedValue));
-  }
-
   Map<String, String> takeAll() {
     Map<String, String> remaining = new TreeMap<>(values);
     values.clear();

@@ -1,5 +1,7 @@
 package io.lineal.connect.translation;
 
+import io.lineal.planner.parser.SparkReadOptions;
+import java.util.regex.Pattern;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.planner.logical.Lists;
@@ -21,10 +23,14 @@ import org.apache.spark.connect.proto.Read;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Translates a reader to a table's name or definition. Spark's defaults become explicit options,
- * because Lineal would otherwise detect the layout and the types of text files.
+ * Translates a reader to a table's name or definition.
  */
 final class ReadTranslator {
+  /** The names of a table's options, which errors offer as remedies. Spark's others are one word. */
+  private static final Pattern TABLE_OPTION =
+      Pattern.compile(
+          ".*_.*|format\\..+|schema|conventions|partitions|split|mode|encoding|header|delimiter|quote|escape|trim");
+
   private final RelationTranslator relations;
   private final Options options;
   private final String paths;
@@ -54,6 +60,8 @@ final class ReadTranslator {
     if (paths.isEmpty()) {
       throw Refusals.createInvalid("The " + format + " reader needs a path");
     }
+    Refusals.refuseIf(
+        paths.stream().anyMatch(PathTables::hasOptions), "An option after ? in a reader's path, unlike option(name, value),");
     if (format.equals("iceberg") && paths.size() == 1 && !paths.getFirst().contains("/")) {
       return readTable(paths.getFirst(), options);
     }
@@ -90,129 +98,42 @@ final class ReadTranslator {
   }
 
   private Step readFiles(String format, @Nullable List<Field> declared) {
-    tableOptions.put("format", format);
-    if (options.takeFlag("recursiveFileLookup")) {
-      tableOptions.put("partitions", "ignore");
+    if (format.equals("iceberg")) {
+      tableOptions.put("format", format);
+      String snapshotId = options.takeValue("snapshot-id");
+      tableOptions.putAll(snapshotId == null ? Map.of() : Map.of("snapshot", snapshotId));
+      options.checkAllTaken();
+    } else {
+      tableOptions.putAll(SparkReadOptions.translateOptions(format, options.takeAll()));
+      List<String> unknownNames = Lists.filter(List.copyOf(tableOptions.keySet()), TABLE_OPTION.asMatchPredicate().negate());
+      Refusals.refuseIf(!unknownNames.isEmpty(), "Option %s of the %s reader".formatted(unknownNames, format));
+      SparkReadOptions.addDefaults(format, tableOptions);
     }
-    options.requireValue("ignoreCorruptFiles", "false");
-    options.requireValue("ignoreMissingFiles", "false");
-    List<Field> schema =
-        switch (format) {
-          case "csv" -> prepareCsv(declared);
-          case "json" -> {
-            copyTextOptions();
-            options.requireValue("multiLine", "false");
-            yield declared;
-          }
-          case "text" -> {
-            options.requireValue("wholetext", "false");
-            yield declared;
-          }
-          case "iceberg" -> {
-            copyOption("snapshot", "snapshot-id");
-            yield declared;
-          }
-          default -> {
-            if (options.takeFlag("mergeSchema")) {
-              tableOptions.put("sample_files", "all");
-            }
-            yield declared;
-          }
-        };
-    options.checkAllTaken();
-    if (schema != null) {
-      tableOptions.put("schema", Types.formatFields(schema));
-    }
-    Step files = createStep(tableOptions);
-    return format.equals("json") && schema == null ? sortJsonFields(files) : files;
-  }
-
-  private void copyOption(String tableOption, String... sparkNames) {
-    String value = options.takeValue(sparkNames);
-    if (value != null) {
-      tableOptions.put(tableOption, value);
-    }
-  }
-
-  private void copyTextOptions() {
-    copyOption("mode", "mode");
-    copyOption("corrupt_record_column", "columnNameOfCorruptRecord");
-    copyOption("max_malformed_rows", "max_malformed_rows");
-    copyOption("encoding", "encoding", "charset");
-    copyOption("date_format", "dateFormat");
-    copyOption("timestamp_format", "timestampFormat");
-    copyOption("time_zone", "timeZone");
-  }
-
-  private @Nullable List<Field> prepareCsv(@Nullable List<Field> declared) {
-    tableOptions.putAll(new TreeMap<>(PathTables.SPARK_CSV_DEFAULTS));
-    tableOptions.remove("infer_types");
-    copyTextOptions();
-    String delimiter = Objects.requireNonNullElse(options.takeValue("sep", "delimiter"), ",");
-    tableOptions.put(
-        "delimiter",
-        Map.of("\t", "tab", "\\t", "tab", " ", "space").getOrDefault(delimiter, delimiter));
-    String quote = Objects.requireNonNullElse(options.takeValue("quote"), "\"");
-    tableOptions.put("quote", quote.isEmpty() || quote.equals("\0") ? "none" : quote);
-    String escape = Objects.requireNonNullElse(options.takeValue("escape"), "\\");
-    tableOptions.put("escape", escape.equals(quote) ? "none" : escape);
-
-    copyOption("null_value", "nullValue");
-    boolean trims = options.takeFlag("ignoreLeadingWhiteSpace");
-    Refusals.refuseIf(
-        trims != options.takeFlag("ignoreTrailingWhiteSpace"),
-        "Only one of ignoreLeadingWhiteSpace and ignoreTrailingWhiteSpace");
-    tableOptions.put("trim", String.valueOf(trims));
-    // Only FAILFAST reads a quoted line break, with either value of multiLine.
-    boolean isTolerant =
-        !tableOptions.getOrDefault("mode", "FAILFAST").equalsIgnoreCase("FAILFAST");
-    Refusals.refuseIf(
-        options.takeFlag("multiLine") && isTolerant, "multiLine with a mode other than FAILFAST");
-    options.requireValue("enforceSchema", "true");
-    boolean hasHeader = options.takeFlag("header");
-    boolean infersTypes = options.takeFlag("inferSchema");
     if (declared != null) {
-      // Spark matches a schema by position, whatever the header says.
-      tableOptions.put("skip_rows", hasHeader ? "1" : "0");
-      return movePartitionsLast(declared);
+      tableOptions.put("schema", Types.formatFields(declared));
     }
-    tableOptions.put("header", String.valueOf(hasHeader));
-    options.checkAllTaken();
-    if (!infersTypes) {
-      tableOptions.put("infer_types", "false");
-      return null;
+    if (tableOptions.containsKey("schema")) {
+      return createStep(tableOptions);
+    } else if (format.equals("json")) {
+      // A program can act on df.columns, so any of its results may depend on a missing key.
+      tableOptions.putIfAbsent("check_columns", "true");
+      return sortJsonFields(createStep(tableOptions));
+    } else if (format.equals("csv") && Boolean.parseBoolean(tableOptions.get("infer_types"))) {
+      // Spark also infers the types from the rows that it then drops.
+      Refusals.refuseIf(
+          !tableOptions.getOrDefault("mode", "FAILFAST").equalsIgnoreCase("FAILFAST"),
+          "inferSchema with a mode other than FAILFAST, unlike a declared schema,");
+      tableOptions.put("infer_types", "spark");
+      return narrowIntegers(relations.addStep(createStep(tableOptions)));
     }
-    // A valid value that the sample's type cannot hold would count as malformed.
-    Refusals.refuseIf(
-        isTolerant, "inferSchema with a mode other than FAILFAST, unlike a declared schema,");
-    Map<String, String> sampling = createSamplingOptions();
-    sampling.putIfAbsent("date_format", "yyyy-MM-dd");
-    return narrowIntegers(describeFiles(sampling));
-  }
-
-  /** A partition column takes no field of a row. The table adds those that a schema omits. */
-  private List<Field> movePartitionsLast(List<Field> declared) {
-    Map<String, String> probe = new LinkedHashMap<>(tableOptions);
-    probe.keySet().retainAll(Set.of("encoding", "partitions"));
-    probe.put("format", "text");
-    probe.put("mode", "PERMISSIVE");
-    probe.put("schema", "`(line)` STRING");
-    Set<String> partitionNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    describeFiles(probe).forEach(field -> partitionNames.add(field.name()));
-    return declared.stream()
-        .sorted(Comparator.comparing(field -> partitionNames.contains(field.name())))
-        .toList();
+    return createStep(tableOptions);
   }
 
   /** Spark infers INT if all values fit, for which it also reads all files. */
-  private List<Field> narrowIntegers(List<Field> fields) {
+  private Step narrowIntegers(String filesId) {
+    List<Field> fields = new ArrayList<>(describeStep(filesId));
     List<Integer> indexes =
         Lists.findIndexes(fields, field -> field.type().equals(DataType.BIGINT));
-    if (indexes.isEmpty()) {
-      return fields;
-    }
-    Map<String, String> declared = createSamplingOptions();
-    declared.put("schema", Types.formatFields(fields));
     List<String> tests =
         Lists.map(
             indexes,
@@ -223,16 +144,18 @@ final class ReadTranslator {
                         Integer.MIN_VALUE,
                         Integer.MAX_VALUE));
     List<@Nullable Object> fits =
-        relations
-            .collectRows(new Step("project", relations.addStep(createStep(declared))).addAll(tests))
-            .getFirst();
-    List<Field> narrowed = new ArrayList<>(fields);
+        tests.isEmpty() ? List.of() : relations.collectRows(new Step("project", filesId).addAll(tests)).getFirst();
     for (int i = 0; i < indexes.size(); i++) {
       if (Objects.equals(fits.get(i), true)) {
-        narrowed.set(indexes.get(i), new Field(fields.get(indexes.get(i)).name(), DataType.INT));
+        fields.set(indexes.get(i), new Field(fields.get(indexes.get(i)).name(), DataType.INT));
       }
     }
-    return narrowed;
+    return convertColumns(filesId, fields);
+  }
+
+  private static Step convertColumns(String inputId, List<Field> fields) {
+    return new Step("to_schema", inputId)
+        .addAll(Lists.map(fields, field -> Types.formatDeclaration(field.name(), field.type())));
   }
 
   /** A declared schema would hide the keys that the sample lacks, for which a read must fail. */
@@ -243,11 +166,9 @@ final class ReadTranslator {
             describeFiles(tableOptions),
             field ->
                 stored.stream().noneMatch(other -> other.name().equalsIgnoreCase(field.name())));
-    return new Step("to_schema", relations.addStep(files))
-        .addAll(
-            Lists.map(
-                Lists.concat(sortFields(DataType.createStruct(stored)).children(), partitions),
-                field -> Types.formatDeclaration(field.name(), field.type())));
+    return convertColumns(
+        relations.addStep(files),
+        Lists.concat(sortFields(DataType.createStruct(stored)).children(), partitions));
   }
 
   private static DataType sortFields(DataType type) {
@@ -271,8 +192,11 @@ final class ReadTranslator {
   }
 
   private List<Field> describeFiles(Map<String, String> definitionOptions) {
-    return Lists.map(
-        relations.describeStep(relations.addStep(createStep(definitionOptions))),
+    return describeStep(relations.addStep(createStep(definitionOptions)));
+  }
+
+  private List<Field> describeStep(String stepId) {
+    return Lists.map(relations.describeStep(stepId),
         column -> new Field(column.name(), column.type()));
   }
 
@@ -281,10 +205,6 @@ final class ReadTranslator {
   }
 
   static Step createFilesStep(String paths, Map<String, String> definitionOptions) {
-    StringJoiner definition = new StringJoiner("&", paths + "?", "");
-    definitionOptions.forEach(
-        (name, value) ->
-            definition.add(name + "=" + value.replace("%", "%25").replace("&", "%26")));
-    return new Step("files").addStrings(List.of(definition.toString()));
+    return new Step("files").addStrings(List.of(SparkReadOptions.formatDefinition(paths, definitionOptions)));
   }
 }

@@ -123,7 +123,7 @@ final class ColumnMatcher {
       ReadOptions options,
       List<Field> schema) {
     List<Field> declared = options.findSchema();
-    if (names.isEmpty() || (declared == null && !layout.hasHeader())) {
+    if (names.isEmpty() || options.followsSpark() || (declared == null && !layout.hasHeader())) {
       return names;
     }
     if (declared != null) {

@@ -11,7 +11,7 @@ import io.lineal.format.text.TextInput;
 import io.lineal.format.text.ValueFormats;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Map;
+
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +43,7 @@ final class CsvColumn {
             : typeParser;
     isText = field.type().getLayout() == Layout.BYTES;
     String nullText = options.values().get("null_value");
-    nullValue = nullText == null ? null : nullText.getBytes(StandardCharsets.UTF_8);
+    nullValue = nullText == null || (nullText.isEmpty() && options.followsSpark()) ? null : nullText.getBytes(StandardCharsets.UTF_8);
   }
 
   static boolean isNullMarker(String text) {
@@ -60,14 +60,14 @@ final class CsvColumn {
     if (builder instanceof BytesColumnBuilder text) {
       text.reserveBytes(sumLengths(fields, endIndex, stride));
     }
-    Map<Integer, String> malformedRows = input.getMalformedRecords();
+    boolean hasInvalidText = records.hasInvalidText();
     for (int index = fieldIndex, row = 0; index < endIndex; index += stride, row++) {
       int start = fields.getStart(index);
       int end = fields.getEnd(index);
       byte kind = fields.getKind(index);
       if (isNull(bytes, start, end, kind)) {
         builder.appendNull();
-      } else if (isText && !malformedRows.isEmpty() && malformedRows.containsKey(row)) {
+      } else if (isText && hasInvalidText) {
         // Decoding replaces the bytes that are not UTF-8.
         ((BytesColumnBuilder) builder)
             .appendString(new String(fields.decodeField(bytes, index), StandardCharsets.UTF_8));
@@ -103,8 +103,9 @@ final class CsvColumn {
 
   /** A value that contradicts an inferred type shows a fault of the sample, not of the row. */
   private void handleMismatch(TextInput input, int row, int start, int end) {
-    if (isNullMarker(new String(input.getBytes(), start, end - start, StandardCharsets.UTF_8))
-        || input.getMalformedRecords().containsKey(row)) {
+    // Such a marker makes the column a STRING in Spark.
+    boolean acceptsMarkers = options.hasDeclaredSchema() || !options.infersSparkTypes();
+    if ((acceptsMarkers && isNullMarker(new String(input.getBytes(), start, end - start, StandardCharsets.UTF_8))) || input.getMalformedRecords().containsKey(row)) {
       return;
     }
     if (input.toleratesMalformedRows() && options.hasDeclaredSchema()) {

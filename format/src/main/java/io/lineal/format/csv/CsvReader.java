@@ -34,7 +34,10 @@ public final class CsvReader {
   private CsvReader(FileRequest request, TextInput input) {
     ReadOptions options = new ReadOptions(request.scan().options());
     CsvLayout tableLayout = Objects.requireNonNull(request.scan().csvLayout());
-    FileLayout layout = new LayoutValidator(input, tableLayout, options).readHeader();
+    FileLayout layout =
+        options.followsSpark()
+            ? new SparkLayout(input, tableLayout, options).readHeader()
+            : new LayoutValidator(input, tableLayout, options).readHeader();
     this.input = input;
     records = new CsvRecords(input, layout, options);
     checker = new RowChecker(input, layout, records, options);

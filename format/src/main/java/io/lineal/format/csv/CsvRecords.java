@@ -33,15 +33,23 @@ final class CsvRecords implements RecordSource {
   /** The option skip_empty_rows; null if it is not set. */
   private final @Nullable Boolean skipsEmptyRows;
 
+  private final boolean isSingleLine;
+  private final boolean followsSpark;
+  private final boolean skipsBlankLines;
+ private boolean hasInvalidText;
+
   CsvRecords(TextInput input, FileLayout layout, ReadOptions options) {
+    isSingleLine = options.hasSingleLineRows();
+    followsSpark = options.followsSpark();
     this.input = input;
     this.layout = layout;
     tokenizer = new CsvTokenizer(layout.dialect());
     columnCount = layout.names().size();
     Boolean option = options.findFlag("skip_empty_rows");
+ skipsBlankLines = followsSpark && option == null;
     // Spark skips blank lines, and reads bare delimiters as NULLs.
     skipsEmptyRows =
-        (option == null && input.toleratesMalformedRows())
+        (option == null && (followsSpark || input.toleratesMalformedRows()))
             ? Boolean.valueOf(columnCount == 1)
             : option;
   }
@@ -55,6 +63,20 @@ final class CsvRecords implements RecordSource {
     return columnCount;
   }
 
+  /** Returns whether a row of the last group has bytes that are not UTF-8. */
+  boolean hasInvalidText() {
+    return hasInvalidText;
+  }
+
+  /** Spark skips a line of spaces and control characters, even if they are delimiters. */
+  static boolean isBlankLine(byte[] bytes, int start, int end) {
+    int index = TextInput.skipByteOrderMark(bytes, start);
+    while (index < end && bytes[index] >= 0 && bytes[index] <= ' ') {
+      index++;
+    }
+    return index >= end;
+  }
+
   @Override
   public boolean isSplittable() {
     return input.isSeekable();
@@ -62,7 +84,7 @@ final class CsvRecords implements RecordSource {
 
   @Override
   public boolean isSeekExact() {
-    return layout.dialect().quote() == ReadOptions.NO_CHARACTER || input.toleratesMalformedRows();
+    return layout.dialect().quote() == ReadOptions.NO_CHARACTER || isSingleLine;
   }
 
   @Override
@@ -95,9 +117,7 @@ final class CsvRecords implements RecordSource {
     }
     input.seekTo(offset - 1);
     input.skipLine(TextInput.LINE_ENDS);
-    if (input.toleratesMalformedRows()) {
-      return;
-    }
+    if (isSingleLine) { return; }
     while (input.getLimit() - input.getPosition() < LOOKAHEAD_BYTES && !input.isAtEnd()) {
       input.readMore();
     }
@@ -125,6 +145,8 @@ final class CsvRecords implements RecordSource {
         switch (result) {
           case CsvTokenizer.INCOMPLETE ->
               "the quote is never closed. Set the option quote=none if quotes are ordinary text";
+          case CsvTokenizer.UNCLOSED ->
+              "the quote is not closed on its line. Set the option multi_line=true if values have line breaks, or quote=none if quotes are ordinary text";
           case CsvTokenizer.UNKNOWN_ESCAPE ->
               "the backslash can be an escape character, as Spark writes it, or text. Set the option escape=\\ or escape=none";
           default ->
@@ -141,21 +163,26 @@ final class CsvRecords implements RecordSource {
     int position = input.getPosition();
     int rowCount = 0;
     boolean isTolerant = input.toleratesMalformedRows();
+ hasInvalidText = false;
     tokenizer.truncateFields(0);
     while (position < end
         && rowCount < Page.TARGET_ROW_COUNT
         && tokenizer.getFieldCount() < MAX_GROUP_FIELDS) {
       int first = tokenizer.getFieldCount();
-      int next =
-          isTolerant
-              ? tokenizer.parseLine(bytes, position, input.getLimit())
+      int next = isSingleLine ? tokenizer.parseLine(bytes, position, input.getLimit())
               : tokenizer.parseRecord(bytes, position, input.getLimit());
       if (next == CsvTokenizer.INCOMPLETE) {
         break;
       } else if (next < 0) {
         throw createQuoteError(input, tokenizer, next);
+      } else if (!isTolerant && tokenizer.hasQuoteError()) {
+        throw createQuoteError(input, tokenizer, tokenizer.getQuoteError());
       }
-      if (skipsEmptyRows == null && mayBeNullRow(bytes, first)) {
+      boolean isValidText = !isTolerant || input.isValidLine(position, next);
+      hasInvalidText |= !isValidText;
+      if (skipsBlankLines && isBlankLine(bytes, position, next)) {
+        tokenizer.truncateFields(first);
+      } else if (skipsEmptyRows == null && mayBeNullRow(bytes, first)) {
         throw input.createError(
             position,
             "%s can be a row of NULLs or padding. Set the option skip_empty_rows=false to read it as a row, or skip_empty_rows=true to skip it"
@@ -165,10 +192,7 @@ final class CsvRecords implements RecordSource {
                         : "a line of bare delimiters"));
       } else if (isSkipped(bytes, first) && !(isTolerant && isTruncatedNullRow(first))) {
         tokenizer.truncateFields(first);
-      } else if (isTolerant
-          && (tokenizer.hasQuoteError()
-              || !hasColumnCount(bytes, first)
-              || !input.isValidLine(position, next))) {
+      } else if (isTolerant && isMalformed(bytes, first, isValidText)) {
         tokenizer.resizeFields(first + columnCount, next);
         input.markRecord(rowCount, position);
         input.markMalformed(rowCount++);
@@ -187,8 +211,14 @@ final class CsvRecords implements RecordSource {
     return rowCount;
   }
 
+  /** In Spark, only the number of fields makes a line malformed. */
+  private boolean isMalformed(byte[] bytes, int firstField, boolean isValidText) {
+    return !hasColumnCount(bytes, firstField)
+        || (!followsSpark && (tokenizer.hasQuoteError() || !isValidText));
+  }
+
   private boolean isSkipped(byte[] bytes, int firstField) {
-    return tokenizer.areBlank(bytes, firstField)
+    return !(skipsBlankLines && tokenizer.getFieldCount() - firstField > 1) && tokenizer.areBlank(bytes, firstField)
         && !(Boolean.FALSE.equals(skipsEmptyRows) && mayBeNullRow(bytes, firstField));
   }
 
@@ -207,7 +237,7 @@ final class CsvRecords implements RecordSource {
   private boolean hasColumnCount(byte[] bytes, int firstField) {
     return tokenizer.getFieldCount() - firstField == layout.getFieldCount()
         ? tokenizer.areBlank(bytes, firstField + columnCount)
-        : mayBeNullRow(bytes, firstField);
+        : !followsSpark && mayBeNullRow(bytes, firstField);
   }
 
   /**

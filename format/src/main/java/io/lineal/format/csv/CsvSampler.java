@@ -1,5 +1,7 @@
 package io.lineal.format.csv;
 
+import java.util.Objects;
+import java.util.function.ToLongFunction;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.BytesColumnBuilder;
 import io.lineal.core.error.ErrorCode;
@@ -50,15 +52,17 @@ public final class CsvSampler {
   private CsvSampler(Store store, List<InputFile> files, CsvLayout layout, ReadOptions options) {
     this.layout = layout;
     this.options = options;
-    long byteCount = TextSampling.getBytesPerFile(options, files.size());
+    ToLongFunction<PinnedFile> byteCounts = TextSampling.divideSample(files, options);
     samples =
-        ParallelReads.readFiles(store, files, file -> readRows(file, layout, options, byteCount))
-            .stream()
+        ParallelReads.readFiles(store, files, file -> readRows(file, layout, options, byteCounts.applyAsLong(file))).stream()
             .filter(sample -> !sample.names().isEmpty())
             .toList();
   }
 
   public static TableSample sampleFiles(Store store, List<InputFile> files, ReadOptions options) {
+    if (options.followsSpark()) {
+      return new CsvSampler(store, files, SparkLayout.createLayout(store, files, options), options).inferSchema(null);
+    }
     LayoutDetector detector = new LayoutDetector(store, files, options);
     try {
       return new CsvSampler(store, files, detector.detectLayout(), options)
@@ -80,11 +84,7 @@ public final class CsvSampler {
   private static FileRows readRows(
       PinnedFile file, CsvLayout tableLayout, ReadOptions options, long byteCount) {
     try (TextInput input = new TextInput(file, options)) {
-      LayoutValidator validator = new LayoutValidator(input, tableLayout, options);
-      FileLayout layout = validator.readHeader();
-      if (layout.hasHeader() && options.checksRows() && !options.hasDeclaredSchema()) {
-        validator.checkSecondRow();
-      }
+      FileLayout layout = readHeader(input, tableLayout, options);
       List<String> names =
           options.hasDeclaredSchema()
               ? ColumnMatcher.matchNames(input, layout.names(), tableLayout, options, List.of())
@@ -125,6 +125,18 @@ public final class CsvSampler {
     }
   }
 
+  private static FileLayout readHeader(TextInput input, CsvLayout tableLayout, ReadOptions options) {
+    if (options.followsSpark()) {
+      return new SparkLayout(input, tableLayout, options).readHeader();
+    }
+    LayoutValidator validator = new LayoutValidator(input, tableLayout, options);
+    FileLayout layout = validator.readHeader();
+    if (layout.hasHeader() && options.checksRows() && !options.hasDeclaredSchema()) {
+      validator.checkSecondRow();
+    }
+    return layout;
+  }
+
   private TableSample inferSchema(@Nullable LayoutGuess guess) {
     Map<String, String> detected = new TreeMap<>();
     List<Field> declared = options.findSchema();
@@ -132,8 +144,14 @@ public final class CsvSampler {
     Map<String, MixedText> mixedTexts = new TreeMap<>();
     for (Field field : declared != null ? declared : listColumns()) {
       String name = field.name();
-      if (declared == null
-          ? !options.getFlag("infer_types", true)
+      if (declared == null && options.infersSparkTypes()) {
+        DataType type = SparkTypes.inferType(name, collectValues(name), options);
+        schema.add(new Field(name, type == null ? DataType.STRING : type));
+        if (type == null && !options.declaresType(name)) {
+          detected.put(ReadOptions.UNKNOWN_TYPE_PREFIX + name, "true");
+        }
+        continue;
+      } else if (declared == null ? !options.getFlag("infer_types", true)
           : options.toleratesMalformedRows()) {
         // The sample must not decide which values are malformed, so only options give a spelling.
         schema.add(field);
@@ -141,6 +159,11 @@ public final class CsvSampler {
       }
       TypeDetector detector =
           new TypeDetector(name, collectValues(name), layout.dialect().delimiter(), options);
+      if (declared != null && options.followsSpark() && detector.fitsColumnParser(field.type())) {
+        // Detection applies only where Spark would fail.
+        schema.add(field);
+        continue;
+      }
       Spelling spelling = detector.detectSpelling(declared == null ? null : field.type());
       schema.add(new Field(name, spelling.type()));
       if (declared == null && detector.hasUnknownType()) {
@@ -165,6 +188,9 @@ public final class CsvSampler {
 
   /** Returns the columns of all files, except an empty one after the header's last delimiter. */
   private List<Field> listColumns() {
+    if (options.followsSpark()) {
+      return Objects.requireNonNull(layout.positionalHeader()).stream().map(name -> new Field(name, DataType.STRING)).toList();
+    }
     List<Field> fields = new ArrayList<>();
     for (FileRows sample : samples) {
       if (sample.names().stream().flatMap(samples.getFirst()::findColumn).findAny().isEmpty()) {

@@ -17,6 +17,9 @@ final class CsvTokenizer {
   /** The result for a record with an escape sequence, if the escape character is unknown. */
   static final int UNKNOWN_ESCAPE = -3;
 
+  /** The quote error of a line that ends within quotes. */
+  static final int UNCLOSED = -4;
+
   static final byte UNQUOTED = 0;
   static final byte QUOTED = 1;
   static final byte ESCAPED = 2;
@@ -31,7 +34,9 @@ final class CsvTokenizer {
   private byte[] kinds = new byte[128];
   private int fieldCount;
   private int errorPosition;
-  private boolean hasQuoteError;
+  
+  /** {@link #MALFORMED} or {@link #UNCLOSED} for the first such field of the last line, or 0. */
+  private int quoteError;
 
   CsvTokenizer(CsvDialect dialect) {
     this.dialect = dialect;
@@ -99,7 +104,7 @@ final class CsvTokenizer {
   int parseLine(byte[] bytes, int start, int limit) {
     int lineEnd = TextInput.LINE_ENDS.findNext(bytes, start);
     int next = TextInput.skipLineBreak(bytes, lineEnd);
-    hasQuoteError = false;
+    quoteError = 0;
     if (next > limit) {
       return INCOMPLETE;
     }
@@ -107,14 +112,14 @@ final class CsvTokenizer {
     // As in Spark, an unclosed quote takes the rest of the line, and a value with text after its
     // closing quote is read as it is, up to the next delimiter.
     while (result == MALFORMED) {
-      hasQuoteError = true;
+ quoteError = MALFORMED;
       int end = fieldEnds.findNext(bytes, errorPosition);
       int openingQuote = getStart(--fieldCount) - 1;
       addField(openingQuote, end, UNQUOTED);
       result = end == lineEnd ? next : parseRecord(bytes, end + 1, next);
     }
     if (result == INCOMPLETE) {
-      hasQuoteError = true;
+ quoteError = quoteError == 0 ? UNCLOSED : quoteError;
       addField(errorPosition + 1, lineEnd, ESCAPED);
       return next;
     }
@@ -123,7 +128,11 @@ final class CsvTokenizer {
 
   /** Returns whether the last line had an unclosed quote, or text after a closing quote. */
   boolean hasQuoteError() {
-    return hasQuoteError;
+    return quoteError != 0;
+  }
+
+  int getQuoteError() {
+    return quoteError;
   }
 
   /** Discards fields, or appends empty ones at {@code position}, until there are {@code count}. */

@@ -59,7 +59,7 @@ final class LayoutDetector {
   CsvLayout detectLayout() {
     List<Field> declared = Objects.requireNonNullElse(options.findSchema(), List.of());
     if (starts.isEmpty()) {
-      return createDefaultLayout(declared.size());
+      return createDefaultLayout(options, declared.size());
     }
     FileStart reference = selectStart(start -> start.ambiguity() == null);
     boolean hasHeader = reference.hasHeader();
@@ -179,7 +179,7 @@ final class LayoutDetector {
         == TRAILING_DELIMITER_ROW_COUNT;
   }
 
-  private CsvLayout createDefaultLayout(int columnCount) {
+  static CsvLayout createDefaultLayout(ReadOptions options, int columnCount) {
     Byte escape = options.findCharacter("escape");
     CsvDialect dialect =
         new CsvDialect(

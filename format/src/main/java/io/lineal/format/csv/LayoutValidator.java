@@ -1,5 +1,7 @@
 package io.lineal.format.csv;
 
+import io.lineal.core.type.Field;
+import java.util.Objects;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CsvDialect;
 import io.lineal.core.table.CsvLayout;
@@ -136,6 +138,12 @@ final class LayoutValidator {
    * rows are tolerated, a short row is one, as in Spark.
    */
   private int countColumns(CsvPreview.Row first) {
+    List<Field> declared = Objects.requireNonNullElse(options.findSchema(), List.of());
+    long lastPartitionCount = declared.reversed().stream().takeWhile(options::isPartitionField).count();
+    if (first.fieldCount() == declared.size() - lastPartitionCount && !layout.hasTrailingDelimiter()) {
+      // The directories supply the values of the other columns.
+      return first.fieldCount();
+    }
     boolean mayLackColumns =
         options.hasDeclaredSchema()
             && options.findFlag("header") != null

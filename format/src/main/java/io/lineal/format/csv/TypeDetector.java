@@ -83,6 +83,11 @@ final class TypeDetector {
     return fallback;
   }
 
+  /** Returns whether a scan would accept all sampled values without a detected format. */
+  boolean fitsColumnParser(DataType type) {
+    return streamValues().allMatch(createMatcher(type, ValueFormats.createColumnParser(name, type, options)));
+  }
+
   /** Returns whether 1.234 would be ambiguous in the rows outside the sample. */
   boolean hasUnknownSeparator() {
     return mayGroupWithPoints() && !hasValueWith(".") && !hasValueWith(",");
@@ -132,9 +137,11 @@ final class TypeDetector {
   }
 
   private Predicate<String> createMatcher(Spelling spelling) {
-    ValueParser parser =
-        ValueFormats.createParser(spelling.type(), spelling.format(), options.getTimeZone(), true);
-    ColumnBuilder discarded = ColumnBuilder.create(spelling.type());
+    return createMatcher(spelling.type(), ValueFormats.createParser(spelling.type(), spelling.format(), options.getTimeZone(), true));
+  }
+
+  static Predicate<String> createMatcher(DataType type, ValueParser parser) {
+    ColumnBuilder discarded = ColumnBuilder.create(type);
     return text -> {
       byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
       return parser.appendValue(bytes, 0, bytes.length, discarded);
@@ -244,7 +251,7 @@ final class TypeDetector {
   }
 
   private boolean mayGroupWithPoints() {
-    return options.findFormat(name, DataType.DOUBLE) == null && delimiter != ',';
+    return options.findFormat(name, DataType.DOUBLE) == null && delimiter != ',' && !options.followsSpark();
   }
 
   private LinealException createNumberError() {

@@ -1,5 +1,8 @@
 package io.lineal.format.json;
 
+import io.lineal.core.column.LongColumnBuilder;
+import io.lineal.core.time.Dates;
+import java.nio.charset.StandardCharsets;
 import io.lineal.core.column.ArrayColumnBuilder;
 import io.lineal.core.column.BytesColumnBuilder;
 import io.lineal.core.column.ColumnBuilder;
@@ -36,7 +39,11 @@ final class JsonDecoder {
   /** As in Spark, "" stands for a missing value wherever it cannot be a value. */
   private final boolean readsEmptyStringAsNull;
 
+  /** Spark reads an integer in a TIMESTAMP as the seconds since 1970. */
+  private final boolean readsEpochSeconds;
+
   JsonDecoder(String path, DataType type, ReadOptions options) {
+    readsEpochSeconds = type.kind() == TypeKind.TIMESTAMP && options.followsSpark();
     this.path = path;
     this.type = type;
     this.options = options;
@@ -71,7 +78,7 @@ final class JsonDecoder {
         switch (first) {
           case '"' -> readString(scanner, builder);
           case '{', '[' -> readContainer(scanner, builder, first);
-          default -> readScalar(scanner, builder);
+          default -> scanner.isSingleQuoteNext() ? readString(scanner, builder) : readScalar(scanner, builder);
         };
     if (!isAccepted) {
       throw scanner.createError(
@@ -109,6 +116,9 @@ final class JsonDecoder {
     if (scalar == JsonScanner.Scalar.NULL) {
       builder.appendNull();
       return true;
+    }
+    if (scalar == JsonScanner.Scalar.INTEGER && readsEpochSeconds) {
+      return appendEpochSeconds(scanner.getBytes(), start, scanner.getPosition(), builder);
     }
     boolean isCompatible =
         acceptsJsonText
@@ -172,6 +182,16 @@ final class JsonDecoder {
       entries.finishRow();
     }
     map.finishRow();
+  }
+
+  private static boolean appendEpochSeconds(byte[] bytes, int start, int end, ColumnBuilder builder) {
+    try {
+      long seconds = Long.parseLong(new String(bytes, start, end - start, StandardCharsets.US_ASCII));
+      ((LongColumnBuilder) builder).appendLong(Math.multiplyExact(seconds, Dates.MICROS_PER_SECOND));
+      return true;
+    } catch (NumberFormatException | ArithmeticException e) {
+      return false;
+    }
   }
 
   private static boolean appendBase64(byte[] text, BytesColumnBuilder builder) {

@@ -1,5 +1,6 @@
 package io.lineal.format.json;
 
+import io.lineal.format.scan.ParseMode;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.BytesColumnBuilder;
 import io.lineal.core.column.Column;
@@ -40,13 +41,18 @@ public final class JsonReader implements TolerantLines.RowSink {
   public static TextReader open(FileRequest request) {
     ReadOptions options = new ReadOptions(request.scan().options());
     JsonReader reader = new JsonReader(request, options);
+    boolean lacksCorruptRecord =
+        options.followsSpark()
+            && options.getMode() == ParseMode.PERMISSIVE
+            && request.requiresAllValues()
+            && request.scan().schema().stream().noneMatch(options::isCorruptRecordField);
     TextInput input = new TextInput(request.file(), options);
     return new TextReader(
         request,
         input,
         options.toleratesMalformedRows()
             ? new JsonRecords(
-                input, new TolerantLines(input, reader, options.hasDeclaredSchema(), false))
+                input, new TolerantLines(input, reader, options.hasDeclaredSchema(), false, lacksCorruptRecord))
             : new JsonRecords(input, reader::readObject),
         reader::buildPage);
   }

@@ -137,12 +137,13 @@ final class JsonRecords implements RecordSource {
   private int findObjectEnd(int start) {
     byte[] bytes = input.getBytes();
     int depth = 0;
-    boolean isInString = false;
+    byte quote = 0;
     for (int i = start; i < input.getLimit(); i++) {
-      if (bytes[i] == '"') {
-        isInString = !isInString;
-      } else if (isInString) {
+      if (quote != 0) {
+        quote = bytes[i] == quote ? 0 : quote;
         i += bytes[i] == '\\' ? 1 : 0;
+      } else if (bytes[i] == '"' || (bytes[i] == '\'' && input.followsSpark())) {
+        quote = bytes[i];
       } else if (bytes[i] == '{') {
         depth++;
       } else if (bytes[i] == '}' && --depth == 0) {

@@ -1,5 +1,6 @@
 package io.lineal.format.json;
 
+import java.util.function.ToLongFunction;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.SchemaGuesses;
@@ -52,9 +53,9 @@ public final class JsonSampler {
   private JsonSampler() {}
 
   public static TableSample sampleFiles(Store store, List<InputFile> files, ReadOptions options) {
-    long byteCount = TextSampling.getBytesPerFile(options, files.size());
+    ToLongFunction<PinnedFile> byteCounts = TextSampling.divideSample(files, options);
     List<FileTypes> samples =
-        ParallelReads.readFiles(store, files, file -> observeFile(file, options, byteCount));
+        ParallelReads.readFiles(store, files, file -> observeFile(file, options, byteCounts.applyAsLong(file)));
     ObservedType merged = new ObservedType("");
     samples.forEach(sample -> merged.mergeType(sample.types()));
     List<Field> schema =
@@ -106,7 +107,7 @@ public final class JsonSampler {
     try (TextInput input = new TextInput(file, options)) {
       JsonRecords records =
           options.toleratesMalformedRows()
-              ? new JsonRecords(input, new TolerantLines(input, observer, false, true))
+              ? new JsonRecords(input, new TolerantLines(input, observer, false, true, false))
               : new JsonRecords(input, observer::readObject);
       return new FileTypes(
           file.getUri(),

@@ -41,12 +41,16 @@ final class JsonScanner {
 
   private static final int MAX_DEPTH = 100;
   private static final ByteSearch STRING_ENDS = ByteSearch.createWithLineFeed('"', '\\');
+  private static final ByteSearch SINGLE_QUOTED_ENDS = ByteSearch.createWithLineFeed('\'', '\\');
   private static final int NULL_WORD = 'n' | 'u' << 8 | 'l' << 16 | 'l' << 24;
   private static final int TRUE_WORD = 't' | 'r' << 8 | 'u' << 16 | 'e' << 24;
   private static final int ALSE_WORD = 'a' | 'l' << 8 | 's' << 16 | 'e' << 24;
 
   /** Python's encoder writes these. */
   private static final List<String> SPECIAL_NUMBERS = List.of("NaN", "Infinity", "-Infinity");
+
+  private static final List<String> SPARK_SPECIAL_NUMBERS =
+      List.of("NaN", "Infinity", "-Infinity", "+Infinity", "+INF", "-INF");
 
   private final TextInput input;
   private final boolean allowsLineFeeds;
@@ -183,10 +187,14 @@ final class JsonScanner {
     return true;
   }
 
+  /** Spark's default option allowSingleQuotes lets them enclose a string. */
+  boolean isSingleQuoteNext() {
+    return bytes[position] == '\'' && input.followsSpark();
+  }
+
   /** Reads a key as the current text, and its colon. */
   void readKey() {
-    if (peekToken() != '"') {
-      throw createSyntaxError("a key in double quotes");
+    if (peekToken() != '"' && !isSingleQuoteNext()) { throw createSyntaxError("a key in double quotes");
     }
     readString();
     if (peekToken() != ':') {
@@ -198,14 +206,18 @@ final class JsonScanner {
   /** Reads the string whose quote is next as the current text. */
   void readString() {
     int start = position + 1;
+    if (bytes[position] == '\'') {
+      position = SINGLE_QUOTED_ENDS.findNext(bytes, start);
+      readEscapedString(start, '\'', SINGLE_QUOTED_ENDS);
+      return;
+    }
     position = STRING_ENDS.findNext(bytes, start);
     if (bytes[position] == '"') {
       text = bytes;
       textStart = start;
       textEnd = position++;
     } else {
-      readEscapedString(start);
-    }
+      readEscapedString(start, '"', STRING_ENDS); }
   }
 
   Scalar readScalar() {
@@ -235,7 +247,13 @@ final class JsonScanner {
           skipValue();
         }
       }
-      default -> readScalar();
+      default -> {
+        if (isSingleQuoteNext()) {
+          readString();
+        } else {
+          readScalar();
+        }
+      }
     }
   }
 
@@ -261,7 +279,7 @@ final class JsonScanner {
     int firstDigit = bytes[position] == '-' ? position + 1 : position;
     int integerEnd = skipDigits(firstDigit);
     if (integerEnd == firstDigit) {
-      if (SPECIAL_NUMBERS.stream()
+      if ((input.followsSpark() ? SPARK_SPECIAL_NUMBERS : SPECIAL_NUMBERS).stream()
           .anyMatch(name -> trySkipBytes(name.getBytes(StandardCharsets.US_ASCII)))) {
         return Scalar.FRACTION;
       }
@@ -299,17 +317,16 @@ final class JsonScanner {
     }
   }
 
-  private void readEscapedString(int start) {
+  private void readEscapedString(int start, char quote, ByteSearch ends) {
     unescaped.setSize(0);
     unescaped.writeBytes(bytes, start, position - start);
     while (bytes[position] == '\\') {
       readEscape();
-      int end = STRING_ENDS.findNext(bytes, position);
+      int end = ends.findNext(bytes, position);
       unescaped.writeBytes(bytes, position, end - position);
       position = end;
     }
-    if (bytes[position] != '"') {
-      throw createSyntaxError("a closing quote");
+    if (bytes[position] != quote) { throw createSyntaxError("a closing quote");
     }
     position++;
     text = unescaped.getBytes();
@@ -321,6 +338,11 @@ final class JsonScanner {
     int index = "\"\\/bfnrt".indexOf(bytes[position + 1]);
     if (index >= 0) {
       unescaped.writeByte("\"\\/\b\f\n\r\t".charAt(index));
+      position += 2;
+      return;
+    }
+    if (bytes[position + 1] == '\'' && input.followsSpark()) {
+      unescaped.writeByte('\'');
       position += 2;
       return;
     }

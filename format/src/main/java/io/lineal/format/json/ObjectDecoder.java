@@ -1,5 +1,6 @@
 package io.lineal.format.json;
 
+import java.util.TreeMap;
 import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.column.StructColumnBuilder;
 import io.lineal.core.type.Field;
@@ -45,6 +46,13 @@ final class ObjectDecoder {
   private final boolean hasDeclaredSchema;
   private final Map<ByteBuffer, Key> keys = new HashMap<>();
   private final List<FallbackValue> fallbackValues = new ArrayList<>();
+  
+  /** Spark keeps the last value of a repeated key. A tolerant mode does so in its second pass. */
+  private final boolean keepsLastValue;
+
+  /** The start of the last value of each field, by field index. */
+  private final Map<Integer, Integer> lastPositions = new TreeMap<>();
+
   private final Key objectStart = new Key(new byte[0], -1);
 
   /** Creates a decoder of {@code fields}; keys of other {@code knownFields} are never rejected. */
@@ -59,6 +67,7 @@ final class ObjectDecoder {
     this.knownFields = knownFields;
     this.rejectsUnknownKeys = rejectsUnknownKeys;
     hasDeclaredSchema = options.hasDeclaredSchema();
+ keepsLastValue = options.followsSpark();
     decoders =
         fields.stream()
             .map(field -> new JsonDecoder(pathPrefix + field.name(), field.type(), options))
@@ -71,6 +80,7 @@ final class ObjectDecoder {
     Key key = objectStart;
     // A malformed object leaves its values behind.
     fallbackValues.clear();
+ lastPositions.clear();
     for (boolean hasItem = scanner.startItems('}'); hasItem; hasItem = scanner.continueItems('}')) {
       int keyStart = scanner.getPosition();
       Key predicted = key.successor;
@@ -80,12 +90,18 @@ final class ObjectDecoder {
               : readKey(scanner, key);
       if (key.fieldIndex < 0) {
         scanner.skipValue();
+      } else if (keepsLastValue && !key.isFallback && scanner.nullsMalformedFields()) {
+        lastPositions.put(key.fieldIndex, scanner.getPosition());
+        scanner.skipValue();
       } else if (key.isFallback) {
         fallbackValues.add(new FallbackValue(key.fieldIndex, scanner.getPosition()));
         scanner.skipValue();
       } else {
         valueCount += readField(scanner, builder, key.fieldIndex, keyStart);
       }
+    }
+    if (!lastPositions.isEmpty()) {
+      valueCount += readLastValues(scanner, builder);
     }
     if (!fallbackValues.isEmpty()) {
       valueCount += readFallbackValues(scanner, builder);
@@ -133,6 +149,17 @@ final class ObjectDecoder {
     decoders[fieldIndex].readValue(scanner, fieldBuilder);
   }
 
+  private int readLastValues(JsonScanner scanner, StructColumnBuilder builder) {
+    int objectEnd = scanner.getPosition();
+    int valueCount = 0;
+    for (Map.Entry<Integer, Integer> value : lastPositions.entrySet()) {
+      scanner.moveTo(value.getValue());
+      valueCount += readField(scanner, builder, value.getKey(), value.getValue());
+    }
+    scanner.moveTo(objectEnd);
+    return valueCount;
+  }
+
   /** Reads the fields for which the object had no exactly spelled key, and returns their count. */
   private int readFallbackValues(JsonScanner scanner, StructColumnBuilder builder) {
     int objectEnd = scanner.getPosition();
@@ -156,8 +183,8 @@ final class ObjectDecoder {
       if (rejectsUnknownKeys && FieldNames.findField(knownFields, name) < 0) {
         throw scanner.createError(
             start,
-            "the key '%s' is not in the schema, which was inferred from a sample. Declare the option schema, or raise sample_bytes or sample_files"
-                .formatted(pathPrefix + name));
+            "the key '%s' is not in the schema, which was inferred from a sample. Declare the option schema, or raise sample_bytes or sample_files%s"
+                .formatted(pathPrefix + name, pathPrefix.isEmpty() ? ". To omit such keys, set check_columns=false" : ""));
       }
       key =
           new Key(

@@ -83,7 +83,13 @@ final class ObservedType {
           getElement().observeValue(scanner);
         }
       }
-      default -> observeScalar(scanner);
+      default -> {
+        if (scanner.isSingleQuoteNext()) {
+          observeString(scanner);
+        } else {
+          observeScalar(scanner);
+        }
+      }
     }
     byteCount += scanner.getPosition() - start;
   }

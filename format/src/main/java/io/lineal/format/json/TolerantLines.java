@@ -33,12 +33,16 @@ final class TolerantLines {
   /** Whether the sink is given only lines of valid syntax, because it cannot discard rows. */
   private final boolean checksSyntaxFirst;
 
+  /** Whether nothing would show that a row of NULLs stands for a malformed line. */
+  private final boolean rejectsMalformedLines;
+
   private int rowCount;
   private int lineStart;
   private int lineEnd;
 
   TolerantLines(
-      TextInput input, RowSink sink, boolean hasDeclaredSchema, boolean checksSyntaxFirst) {
+      TextInput input, RowSink sink, boolean hasDeclaredSchema, boolean checksSyntaxFirst, boolean rejectsMalformedLines) {
+ this.rejectsMalformedLines = rejectsMalformedLines;
     this.input = input;
     this.sink = sink;
     this.checksSyntaxFirst = checksSyntaxFirst;
@@ -61,6 +65,10 @@ final class TolerantLines {
         if (scanner.hasNulledField()) {
           markMalformed(firstRow);
         }
+      } else if (rejectsMalformedLines) {
+        throw input.createError(
+            lineStart,
+            "the line is malformed, and the schema, which was inferred from a sample without such a line, has no column for its text. Declare a schema with the corrupt record column, raise sample_bytes or sample_files, or set mode=DROPMALFORMED");
       } else {
         input.markRecord(rowCount, lineStart);
         sink.appendNullRow();
@@ -86,6 +94,10 @@ final class TolerantLines {
           }
         } else {
           readObject(scanner, reader);
+        }
+        // Spark ignores what follows the first value, such as a comma. Another object is a row here.
+        if (input.followsSpark() && scanner.peekToken() != '{') {
+          break;
         }
       }
       return true;

@@ -34,6 +34,7 @@ public record FileRequest(
    * SELECT *}.
    */
   public boolean requiresAllValues() {
-    return !new ReadOptions(scan.options()).hasDeclaredSchema() && scan.coversSchema();
+    ReadOptions options = new ReadOptions(scan.options());
+    return !options.hasDeclaredSchema() && options.getFlag("check_columns", scan.coversSchema());
   }
 }

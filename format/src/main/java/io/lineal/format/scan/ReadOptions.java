@@ -38,10 +38,13 @@ public record ReadOptions(Map<String, String> values) {
   /** Set by the sampler for a STRING that holds only JSON numbers, or only JSON objects. */
   public static final String EMPTY_AS_NULL_PREFIX = "sample.empty_as_null.";
 
+  /** Set by the sampler for a column whose values come from the names of directories. */
+  public static final String PARTITION_PREFIX = "sample.partition.";
+
   public static final byte NO_CHARACTER = (byte) 0xFF;
 
   private static final List<String> COMMON_NAMES =
-      List.of("schema", "sample_files", "time_zone", "skip_empty_files");
+      List.of("schema", "sample_files", "time_zone", "skip_empty_files", "conventions", "check_columns");
   private static final List<String> TEXT_NAMES =
       List.of("sample_bytes", "encoding", "split", "mode", "max_malformed_rows");
   private static final List<String> TYPED_TEXT_NAMES =
@@ -59,7 +62,7 @@ public record ReadOptions(Map<String, String> values) {
           "decimal_separator",
           "skip_empty_rows",
           "check_rows",
-          "infer_types");
+          "infer_types", "multi_line");
   private static final long MAX_SAMPLE_BYTES = 256 << 20;
 
   /** Throws INVALID_ARGUMENT for an option that {@code format} does not have. */
@@ -77,6 +80,10 @@ public record ReadOptions(Map<String, String> values) {
             "Unknown option '%s'; the options of %s files are %s"
                 .formatted(name, format, String.join(", ", names)));
       }
+    }
+    if (getFlag("multi_line", false) && toleratesMalformedRows()) {
+      throw new LinealException(
+          ErrorCode.SQL_UNSUPPORTED, "multiLine is not supported with the mode " + getMode());
     }
     if (getMaxMalformedRowCount() < Long.MAX_VALUE && !toleratesMalformedRows()) {
       throw new LinealException(
@@ -114,6 +121,25 @@ public record ReadOptions(Map<String, String> values) {
     return values.containsKey("schema");
   }
 
+  /** Returns whether files are selected, and their text is parsed, as by Spark's readers. */
+  public boolean followsSpark() {
+    return Boolean.TRUE.equals(
+        parseOption("conventions", "lineal or spark", Map.of("lineal", false, "spark", true)::get));
+  }
+
+  /** Returns whether a CSV row ends with its line, even within quotes. */
+  public boolean hasSingleLineRows() {
+    return toleratesMalformedRows() || !getFlag("multi_line", !followsSpark());
+  }
+
+  public boolean infersSparkTypes() {
+    return "spark".equals(values.get("infer_types"));
+  }
+
+  public boolean isPartitionField(Field field) {
+    return values.containsKey(PARTITION_PREFIX + field.name().toLowerCase(Locale.ROOT));
+  }
+
   public ParseMode getMode() {
     return Objects.requireNonNullElse(
         parseOption(
@@ -147,12 +173,20 @@ public record ReadOptions(Map<String, String> values) {
         && field.name().equalsIgnoreCase(getCorruptRecordField().name());
   }
 
-  /** Returns the declared columns that files can have, which excludes the corrupt record. */
+  /**
+   * Returns the declared columns that files can have. That excludes the corrupt record, and in Spark
+   * the partition columns.
+   */
   public @Nullable List<Field> findSchema() {
     List<Field> declared = findDeclaredSchema();
     return declared == null
         ? null
-        : declared.stream().filter(field -> !isCorruptRecordField(field)).toList();
+        : declared.stream().filter(field -> !isCorruptRecordField(field) && !isMovedLast(field)).toList();
+  }
+
+  /** Spark returns declared partition columns after all others. */
+  public boolean isMovedLast(Field declared) {
+    return followsSpark() && isPartitionField(declared);
   }
 
   public @Nullable List<Field> findDeclaredSchema() {
@@ -222,11 +256,20 @@ public record ReadOptions(Map<String, String> values) {
 
   /** Returns the declared or detected spelling of a column's values, or null for the default. */
   public @Nullable String findFormat(String columnName, DataType type) {
+    String format = findColumnFormat(columnName);
+    return format != null ? format : findTypeFormat(type);
+  }
+
+  public @Nullable String findColumnFormat(String columnName) {
     for (Map.Entry<String, String> entry : values.entrySet()) {
       if (entry.getKey().equalsIgnoreCase(COLUMN_FORMAT_PREFIX + columnName)) {
         return entry.getValue();
       }
     }
+    return null;
+  }
+
+  public @Nullable String findTypeFormat(DataType type) {
     return switch (type.kind()) {
       case DATE -> values.get("date_format");
       case TIMESTAMP, TIMESTAMP_NTZ -> values.get("timestamp_format");

@@ -1,5 +1,6 @@
 package io.lineal.format.text;
 
+import java.util.function.ToLongFunction;
 import io.lineal.core.column.BytesColumnBuilder;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.Page;
@@ -45,19 +46,19 @@ public final class LineReader implements RecordSource {
   }
 
   public static TableSample sampleFiles(Store store, List<InputFile> files, ReadOptions options) {
-    List<Field> schema = Objects.requireNonNullElse(options.findDeclaredSchema(), DEFAULT_SCHEMA);
+    List<Field> schema = Objects.requireNonNullElse(options.findSchema(), DEFAULT_SCHEMA);
     if (schema.size() != 1 || !schema.getFirst().type().equals(DataType.STRING)) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT,
           "The option schema of the format text must be one STRING column, not '%s'"
               .formatted(options.values().get("schema")));
     }
-    long byteCount = TextSampling.getBytesPerFile(options, files.size());
+    ToLongFunction<PinnedFile> byteCounts = TextSampling.divideSample(files, options);
     return new TableSample(
         schema,
         Map.of(),
         ParallelReads.readFiles(
-            store, files, file -> summarizeFile(file, schema, options, byteCount)));
+            store, files, file -> summarizeFile(file, schema, options, byteCounts.applyAsLong(file))));
   }
 
   private static FileSummary summarizeFile(

@@ -48,11 +48,15 @@ final class PatternParser implements ValueParser {
               .toFormatter(Locale.US)
               .withResolverStyle(ResolverStyle.STRICT);
     } catch (IllegalArgumentException e) {
-      throw new LinealException(
-          ErrorCode.INVALID_ARGUMENT,
-          "Invalid date pattern '%s': %s".formatted(pattern, e.getMessage()),
-          e);
+      throw createPatternError(pattern, e);
     }
+  }
+
+  static LinealException createPatternError(String pattern, RuntimeException cause) {
+    return new LinealException(
+        ErrorCode.INVALID_ARGUMENT,
+        "Invalid date pattern '%s': %s".formatted(pattern, cause.getMessage()),
+        cause);
   }
 
   @Override

@@ -34,7 +34,8 @@ public final class TextInput implements AutoCloseable {
   /** The text of the malformed records of the current group, by record index. */
   private final NavigableMap<Integer, String> malformedRecords = new TreeMap<>();
 
-  private byte[] bytes;
+  private final boolean followsSpark;
+ private byte[] bytes;
   private long[] recordOffsets = new long[16];
   private long windowOffset;
   private int position;
@@ -46,6 +47,7 @@ public final class TextInput implements AutoCloseable {
   public TextInput(PinnedFile input, ReadOptions options) {
     file = new TextFile(input, options.getEncoding());
     toleratesMalformedRows = options.toleratesMalformedRows();
+ followsSpark = options.followsSpark();
     bytes =
         new byte
             [(int) (file.isSeekable() ? Math.min(input.getSize() + 1, WINDOW_BYTES) : WINDOW_BYTES)
@@ -111,7 +113,11 @@ public final class TextInput implements AutoCloseable {
     }
   }
 
-  public boolean toleratesMalformedRows() {
+  public boolean followsSpark() {
+ return followsSpark;
+ }
+
+ public boolean toleratesMalformedRows() {
     return toleratesMalformedRows;
   }
 

@@ -1,5 +1,10 @@
 package io.lineal.format.text;
 
+import io.lineal.format.scan.PinnedFile;
+import io.lineal.core.table.InputFile;
+import java.util.function.ToLongFunction;
+import java.util.Set;
+import java.util.List;
 import io.lineal.format.scan.ReadOptions;
 import java.util.function.IntConsumer;
 
@@ -8,15 +13,32 @@ public final class TextSampling {
   /** The share of each file in the sample is at least this, unless the whole sample is smaller. */
   private static final long MIN_FILE_BYTES = 64 << 10;
 
+  private static final int MAX_WHOLE_FILE_COUNT = 256;
+  private static final Set<String> SAMPLE_OPTIONS = Set.of("sample_files", "sample_bytes");
+
   /** The records of a sample, and the number of stored bytes that they take. */
   public record Extent(long recordCount, long storedBytes) {}
 
   private TextSampling() {}
 
-  public static long getBytesPerFile(ReadOptions options, int fileCount) {
-    return Math.max(
-        options.getSampleBytes() / Math.max(fileCount, 1),
-        Math.min(options.getSampleBytes(), MIN_FILE_BYTES));
+  /** Spark infers types from all rows, which a table that is small enough allows here too. */
+  public static boolean isSampledWhole(List<InputFile> files, ReadOptions options) {
+    return options.followsSpark()
+        && !options.hasDeclaredSchema()
+        && options.values().keySet().stream().noneMatch(SAMPLE_OPTIONS::contains)
+        && !"false".equalsIgnoreCase(options.values().get("infer_types"))
+        && files.size() <= MAX_WHOLE_FILE_COUNT
+        && files.stream().mapToLong(InputFile::size).sum() <= options.getSampleBytes();
+  }
+
+  /** Returns the amount of text to read from each of the sampled {@code files}. */
+  public static ToLongFunction<PinnedFile> divideSample(List<InputFile> files, ReadOptions options) {
+    long share =
+        Math.max(
+            options.getSampleBytes() / Math.max(files.size(), 1),
+            Math.min(options.getSampleBytes(), MIN_FILE_BYTES));
+    boolean isWhole = isSampledWhole(files, options);
+    return file -> isWhole ? Math.max(share, file.getSize()) : share;
   }
 
   /**

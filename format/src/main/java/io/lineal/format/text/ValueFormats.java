@@ -31,8 +31,17 @@ public final class ValueFormats {
   public static ValueParser createColumnParser(
       String columnName, DataType type, ReadOptions options) {
     String format = options.findFormat(columnName, type);
-    ValueParser parser =
-        createParser(type, format, options.getTimeZone(), !options.hasDeclaredSchema());
+    // Only Lineal's options give a column its own format, or numbers a separator.
+    boolean isLinealFormat =
+        format != null && (type.isNumeric() || options.findColumnFormat(columnName) != null);
+    if (options.followsSpark() && type.children().isEmpty() && !isLinealFormat) {
+      if (options.hasDeclaredSchema()) {
+        return SparkValues.createParser(type, options);
+      } else if (options.infersSparkTypes()) {
+        return SparkValues.createInferredParser(type, options);
+      }
+    }
+    ValueParser parser = createParser(type, format, options.getTimeZone(), !options.hasDeclaredSchema());
     if (options.hasUnknownSeparator(columnName)) {
       return (bytes, start, end, builder) ->
           !NumberText.mayBeGroupedInteger(bytes, start, end)
@@ -177,13 +186,16 @@ public final class ValueFormats {
                 && !isTimeSeparator(bytes[last - 2])));
   }
 
-  private static boolean hasZone(byte[] bytes, int start, int end) {
+  static boolean hasZone(byte[] bytes, int start, int end) {
     int index = start;
+    while (index < end && bytes[index] == ' ') {
+      index++;
+    }
     while (index < end && !isTimeSeparator(bytes[index])) {
       index++;
     }
     for (index++; index < end; index++) {
-      if (bytes[index] != '.' && bytes[index] != ':' && !Character.isDigit(bytes[index])) {
+      if (bytes[index] != '.' && bytes[index] != ':' && bytes[index] != ' ' && !Character.isDigit(bytes[index])) {
         return true;
       }
     }

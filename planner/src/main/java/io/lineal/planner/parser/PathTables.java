@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
@@ -20,49 +19,6 @@ public final class PathTables {
       Pattern.compile("(?i)parquet|avro|csv|json|text|iceberg|orc|delta|xml|binaryFile");
   private static final Pattern OPTIONS_START =
       Pattern.compile("\\?(?=(?:[A-Za-z_]+|format\\.[^/=]+)=)");
-
-  /** Lineal would otherwise detect these. */
-  public static final Map<String, String> SPARK_CSV_DEFAULTS =
-      Map.of(
-          "header",
-          "false",
-          "delimiter",
-          ",",
-          "quote",
-          "\"",
-          "escape",
-          "\\",
-          "skip_rows",
-          "0",
-          "trim",
-          "false",
-          "trailing_delimiter",
-          "false",
-          "check_rows",
-          "false",
-          "decimal_separator",
-          ".",
-          "infer_types",
-          "false");
-
-  private static final Map<String, String> NAMES_BY_SPARK_NAME =
-      Map.of(
-          "sep",
-          "delimiter",
-          "charset",
-          "encoding",
-          "nullvalue",
-          "null_value",
-          "dateformat",
-          "date_format",
-          "timestampformat",
-          "timestamp_format",
-          "timezone",
-          "time_zone",
-          "inferschema",
-          "infer_types",
-          "columnnameofcorruptrecord",
-          "corrupt_record_column");
 
   private PathTables() {}
 
@@ -77,14 +33,21 @@ public final class PathTables {
     String[] parts = OPTIONS_START.split(name.names.get(1), 2);
     List<String> options =
         new ArrayList<>(parts.length == 1 ? List.of() : List.of(parts[1].split("&", -1)));
-    Map<String, String> defaults =
-        new TreeMap<>(format.equals("csv") ? SPARK_CSV_DEFAULTS : Map.of());
-    if (!format.equals("iceberg")) {
-      defaults.put("format", format);
+    Map<String, String> given = new TreeMap<>();
+    for (String option : options) {
+      String[] nameAndValue = option.split("=", 2);
+      given.put(nameAndValue[0].toLowerCase(Locale.ROOT), nameAndValue[nameAndValue.length - 1]);
     }
-    options.forEach(option -> defaults.remove(option.split("=", 2)[0].toLowerCase(Locale.ROOT)));
-    defaults.forEach((key, value) -> options.add(formatOption(key, value)));
+    Map<String, String> defaults = new TreeMap<>(given);
+    SparkReadOptions.addDefaults(format, defaults);
+    defaults.keySet().removeAll(given.keySet());
+    defaults.forEach((key, value) -> options.add(key + "=" + value));
     return translatePattern(parts[0]) + (options.isEmpty() ? "" : "?" + String.join("&", options));
+  }
+
+  /** Returns whether a path ends with options, as in {@code /logs?header=true}. */
+  public static boolean hasOptions(String path) {
+    return OPTIONS_START.matcher(path).find();
   }
 
   /** Translates Hadoop's schemes, and escapes the commas that would separate two paths. */
@@ -106,8 +69,7 @@ public final class PathTables {
       throw ScriptParser.createError(
           ErrorCode.SQL_UNSUPPORTED, formatToken, "The format " + format + " is not supported");
     }
-    Map<String, String> options = new TreeMap<>();
-    sparkOptions.forEach((key, value) -> addOption(options, key.toLowerCase(Locale.ROOT), value));
+    Map<String, String> options = SparkReadOptions.translateOptions(format, sparkOptions);
     String path = options.remove("path");
     if (path == null || !path.contains("/")) {
       throw ScriptParser.createError(
@@ -115,24 +77,11 @@ public final class PathTables {
           formatToken,
           "USING " + format + " needs OPTIONS (path '...') with an absolute path or a URI");
     }
-    if (options.remove("multiline") != null
-        && !options.getOrDefault("mode", "FAILFAST").equalsIgnoreCase("FAILFAST")) {
-      throw ScriptParser.createError(
-          ErrorCode.SQL_UNSUPPORTED,
-          formatToken,
-          "multiLine is not supported with the mode " + options.get("mode"));
-    }
     if (schema != null) {
+      SparkReadOptions.addDefaults(format, options);
       options.put("schema", schema);
-      // Spark matches a schema by position, whatever the header says.
-      if ("true".equalsIgnoreCase(options.get("header"))) {
-        options.putAll(Map.of("header", "false", "skip_rows", "1"));
-      }
     }
-    String location =
-        options.entrySet().stream()
-            .map(option -> formatOption(option.getKey(), option.getValue()))
-            .collect(Collectors.joining("&", path + (options.isEmpty() ? "" : "?"), ""));
+    String location = SparkReadOptions.formatDefinition(path, options);
     SqlParserPos position = ScriptParser.getParserPosition(formatToken);
     SqlIdentifier table = new SqlIdentifier(List.of(format, location), position);
     return new Statement.CreateView(
@@ -141,25 +90,5 @@ public final class PathTables {
         replace,
         SqlStdOperatorTable.EXPLICIT_TABLE.createCall(position, table),
         "TABLE " + SqlText.formatName(table.names));
-  }
-
-  /**
-   * Any other name is passed on, so that the table accepts its own options and refuses the rest.
-   */
-  private static void addOption(Map<String, String> options, String key, String value) {
-    boolean isFalse = value.equalsIgnoreCase("false");
-    switch (key) {
-      case "quote" -> options.put(key, value.isEmpty() ? "none" : value);
-      case "mergeschema" -> options.putAll(isFalse ? Map.of() : Map.of("sample_files", "all"));
-      case "recursivefilelookup" ->
-          options.putAll(isFalse ? Map.of() : Map.of("partitions", "ignore"));
-      case "multiline", "ignorecorruptfiles", "ignoremissingfiles", "wholetext" ->
-          options.putAll(isFalse ? Map.of() : Map.of(key, value));
-      default -> options.put(NAMES_BY_SPARK_NAME.getOrDefault(key, key), value);
-    }
-  }
-
-  private static String formatOption(String name, String value) {
-    return name + "=" + value.replace("%", "%25").replace("&", "%26");
   }
 }

@@ -1,5 +1,6 @@
 package io.lineal.table.files;
 
+import java.util.Objects;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
@@ -65,6 +66,9 @@ public final class FileTable implements Catalog.Table {
     this.listing = listing;
     HivePartitions.Mode mode = parsePartitionMode(options.remove("partitions"));
     this.detector = new FormatDetector(options.remove("format"));
+    if (new ReadOptions(options).followsSpark()) {
+      options.remove(SparkListing.BASE_PATH_OPTION);
+    }
     int sampleCount = new ReadOptions(options).getSampleFileCount(0);
     TableListing.Sample sampled = listing.loadSample(Math.max(sampleCount, MIN_SAMPLED_LEAF_COUNT));
     HivePartitions sampledPartitions =
@@ -77,13 +81,16 @@ public final class FileTable implements Catalog.Table {
             store,
             candidates,
             sampleCount,
-            files -> FileSample.read(store, detected, options, files, timeZone));
+            files -> FileSample.read(store, detected, options, files, timeZone, sampledPartitions.getNames()));
     long sampledBytes =
         sampled.groups().stream().mapToLong(group -> group.files().byteCount()).sum();
     this.format = detected;
     this.sample = readable.sample();
     this.scale = sampled.scale() * sampledBytes / Math.max(readable.byteCount(), 1);
-    List<Field> declaredSchema = new ReadOptions(options).selectDeclaredFields(sample.schema());
+    ReadOptions parsed = new ReadOptions(options);
+    List<Field> declaredSchema =
+        Objects.requireNonNullElse(
+            parsed.findDeclaredSchema(), parsed.selectDeclaredFields(sample.schema()));
     this.partitions =
         listing.isComplete()
             ? sampledPartitions

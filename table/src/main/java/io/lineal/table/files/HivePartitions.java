@@ -64,6 +64,10 @@ final class HivePartitions {
     files.forEach(this::addFile);
   }
 
+  List<String> getNames() {
+    return List.copyOf(names);
+  }
+
   /** Throws unless the file's path has the same partition columns as the first file's. */
   void addFile(ListedFile file) {
     if (!textsByDirectory.containsKey(getDirectory(file))) {
@@ -80,10 +84,11 @@ final class HivePartitions {
     List<Field> schema = new ArrayList<>(storedSchema);
     for (int i = 0; i < names.size(); i++) {
       List<String> texts = listTexts(i);
-      DataType type = mode == Mode.STRING ? DataType.STRING : PartitionTypes.inferType(texts);
+      DataType type = mode == Mode.STRING ? DataType.STRING : inferType(texts);
       Field stored = findField(storedSchema, names.get(i));
       if (stored == null) {
-        schema.add(new Field(names.get(i), type));
+        Field declared = findField(declaredFields, names.get(i));
+        schema.add(new Field(names.get(i), declared == null ? type : declared.type()));
       } else if (stored.type().equals(DataType.STRING)
           && !declaredFields.contains(stored)
           && texts.stream().noneMatch(text -> PartitionTypes.changesText(text, type))) {
@@ -91,6 +96,13 @@ final class HivePartitions {
       }
     }
     return List.copyOf(schema);
+  }
+
+  /** Two directories never become one value, as version=1.1 and version=1.10 would in a DOUBLE. */
+  private DataType inferType(List<String> texts) {
+    DataType type = PartitionTypes.inferType(texts);
+    long valueCount = texts.stream().map(text -> parseValue(text, type)).distinct().count();
+    return valueCount < texts.size() ? DataType.STRING : type;
   }
 
   /** Adds the guesses about the partition columns; {@code schema} is from {@link #extendSchema}. */
@@ -102,7 +114,7 @@ final class HivePartitions {
       boolean isInferredText =
           mode == Mode.INFER
               && field.type().equals(DataType.STRING)
-              && !declaredFields.contains(field);
+              && findField(declaredFields, field.name()) == null;
       guesses =
           guesses.withMixedText(
               field.name(),

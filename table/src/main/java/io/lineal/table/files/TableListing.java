@@ -1,5 +1,7 @@
 package io.lineal.table.files;
 
+import io.lineal.format.scan.ReadOptions;
+import io.lineal.table.TableDefinition;
 import io.lineal.format.schema.Samples;
 import io.lineal.storage.Store;
 import java.util.ArrayList;
@@ -40,21 +42,33 @@ public final class TableListing {
    * emptyListener}.
    */
   public static TableListing listPatterns(
-      Store store, List<String> patterns, Consumer<String> emptyListener) {
+      Store store, TableDefinition definition, Consumer<String> emptyListener) {
     FileLister lister = new FileLister(store);
+    List<String> patterns = definition.getUris();
+    SparkListing spark =
+        new ReadOptions(definition.options()).followsSpark()
+            ? new SparkListing(definition.options())
+            : null;
     TableListing large =
-        patterns.size() == 1 ? lister.listLargeDirectory(patterns.getFirst()) : null;
+        patterns.size() == 1 && (spark == null || !spark.hasBasePath())
+            ? lister.listLargeDirectory(patterns.getFirst())
+            : null;
     if (large != null) {
-      return large;
+      return spark == null || large.tree != null
+          ? large
+          : new TableListing(spark.selectGroups(large.groups), null);
     }
     List<FileLister.ListedFile> allFiles = new ArrayList<>();
     for (String pattern : patterns) {
-      if (!allFiles.addAll(lister.listFiles(pattern))) {
+      if (!allFiles.addAll(
+          spark == null ? lister.listFiles(pattern) : SparkListing.listMatches(lister, pattern))) {
         emptyListener.accept(pattern);
       }
     }
     return new TableListing(
-        DirectoryFiles.groupFiles(LinkedFiles.removeDuplicates(allFiles)), null);
+        DirectoryFiles.groupFiles(
+            LinkedFiles.removeDuplicates(spark == null ? allFiles : spark.selectFiles(allFiles))),
+        null);
   }
 
   public boolean isEmpty() {

@@ -1,0 +1,146 @@
+package io.lineal.format.text;
+
+import io.lineal.core.column.LongColumnBuilder;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.text.SparkDateTimeFormat;
+import io.lineal.core.text.ValueParser;
+import io.lineal.core.time.Dates;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.TypeKind;
+import io.lineal.format.scan.ReadOptions;
+import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Creates parsers that accept every value that Spark's CSV and JSON readers accept. */
+public final class SparkValues {
+  private static final Predicate<String> GROUPED_NUMBER =
+      Pattern.compile("[+-]?\\d{1,3}(?:,\\d{3})+(?:\\.\\d*)?").asMatchPredicate();
+  private static final Predicate<String> DIGITS_AND_COMMAS =
+      Pattern.compile("[+-]?[\\d,]+\\.?").asMatchPredicate();
+  private static final Predicate<String> SPECIAL_NUMBER =
+      Pattern.compile("-?Inf|\\s*[+-]?(?:Infinity|NaN)\\s*").asMatchPredicate();
+
+  private SparkValues() {}
+
+  /** Returns the parser of a primitive type. */
+  static ValueParser createParser(DataType type, ReadOptions options) {
+    ValueParser cast = ValueParser.create(type, options.getTimeZone());
+    ValueParser patterned = findPatternParser(type, options);
+    return switch (type.kind()) {
+      case DATE, TIMESTAMP ->
+          patterned != null
+              ? patterned
+              : chainParsers(cast, rewriteText(cast, text -> text.replace("GMT", "")));
+      // Spark applies timestampFormat only to TIMESTAMP, so ISO 8601 comes first.
+      case TIMESTAMP_NTZ -> {
+        ValueParser iso =
+            (bytes, start, end, builder) ->
+                !ValueFormats.hasZone(bytes, start, end)
+                    && cast.appendValue(bytes, start, end, builder);
+        yield patterned == null ? iso : chainParsers(iso, patterned);
+      }
+      // Spark deletes all commas, so that 2,5 is 25. FAILFAST accepts only groups of thousands.
+      case DECIMAL -> {
+        boolean isTolerant = options.toleratesMalformedRows();
+        yield chainParsers(
+            cast,
+            rewriteText(
+                cast, text -> isTolerant || GROUPED_NUMBER.test(text) ? text.replace(",", "") : text));
+      }
+      default -> cast;
+    };
+  }
+
+  /**
+   * Returns the parser of a column for which inferSchema chose {@code type}. It rejects each value
+   * for which Spark would have chosen another type, such as NULL or " 7" in a BIGINT.
+   */
+  static ValueParser createInferredParser(DataType type, ReadOptions options) {
+    ValueParser parser = createParser(type, options);
+    return (bytes, start, end, builder) ->
+        hasInferredShape(bytes, start, end, type.kind(), options)
+            && parser.appendValue(bytes, start, end, builder);
+  }
+
+  /** Returns whether Spark infers a DECIMAL without a scale, unless the text is a BIGINT. */
+  public static boolean isWholeDecimal(String text) {
+    return DIGITS_AND_COMMAS.test(text) && text.chars().anyMatch(Character::isDigit);
+  }
+
+  private static boolean hasInferredShape(
+      byte[] bytes, int start, int end, TypeKind kind, ReadOptions options) {
+    boolean isPadded = start == end || bytes[start] <= ' ' || bytes[end - 1] <= ' ';
+    return switch (kind) {
+      case BIGINT -> !isPadded;
+      case BOOLEAN -> !isPadded && end - start >= "true".length();
+      case DECIMAL -> isWholeDecimal(decodeText(bytes, start, end));
+      case DOUBLE ->
+          (start < end && Character.isDigit(bytes[end - 1]))
+              || decodeText(bytes, start, end).chars().anyMatch(Character::isDigit)
+              || SPECIAL_NUMBER.test(decodeText(bytes, start, end));
+      case DATE ->
+          (end - start == "2024-01-31".length() && bytes[start + 4] == '-' && bytes[start + 7] == '-' && !isPadded)
+              || options.values().containsKey("date_format");
+      default -> true;
+    };
+  }
+
+  private static @Nullable ValueParser findPatternParser(DataType type, ReadOptions options) {
+    String pattern = type.isNumeric() ? null : options.findTypeFormat(type);
+    if (pattern == null) {
+      return null;
+    }
+    SparkDateTimeFormat format = compilePattern(pattern);
+    TypeKind kind = type.kind();
+    ZoneId zone = kind == TypeKind.TIMESTAMP ? options.getTimeZone() : ZoneOffset.UTC;
+    return (bytes, start, end, builder) -> {
+      try {
+        ZonedDateTime time =
+            format.parseText(decodeText(bytes, start, end), zone, kind != TypeKind.TIMESTAMP);
+        ((LongColumnBuilder) builder)
+            .appendLong(
+                kind == TypeKind.DATE
+                    ? Math.toIntExact(time.toLocalDate().toEpochDay())
+                    : Dates.toMicros(time.toInstant()));
+        return true;
+      } catch (DateTimeException | ArithmeticException e) {
+        return false;
+      }
+    };
+  }
+
+  private static SparkDateTimeFormat compilePattern(String pattern) {
+    try {
+      SparkDateTimeFormat format = new SparkDateTimeFormat(pattern, true);
+      var _ = format.getPrinter();
+      return format;
+    } catch (IllegalArgumentException | IllegalStateException e) {
+      throw PatternParser.createPatternError(pattern, e);
+    }
+  }
+
+  private static ValueParser chainParsers(ValueParser first, ValueParser second) {
+    return (bytes, start, end, builder) ->
+        first.appendValue(bytes, start, end, builder)
+            || second.appendValue(bytes, start, end, builder);
+  }
+
+  private static ValueParser rewriteText(ValueParser parser, UnaryOperator<String> rewriter) {
+    return (bytes, start, end, builder) -> {
+      byte[] text = rewriter.apply(decodeText(bytes, start, end)).getBytes(StandardCharsets.UTF_8);
+      return parser.appendValue(text, 0, text.length, builder);
+    };
+  }
+
+  private static String decodeText(byte[] bytes, int start, int end) {
+    return new String(bytes, start, end - start, StandardCharsets.UTF_8);
+  }
+}
