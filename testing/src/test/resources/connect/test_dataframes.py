@@ -200,7 +200,34 @@ class ReaderTest(SessionTest):
     def test_a_json_key_outside_the_sample_is_not_dropped(self):
         for index in range(40):
             self.write_file(f"t/{index:02}.json", '{"z": 1, "a": 2%s}\n' % (', "rare": 3' if index == 1 else ""))
-        self.assertRaisesRegex(errors.PySparkException, "rare", self.spark.read.json(str(self.directory / "t")).collect)
+        root = str(self.directory / "t")
+        self.assertEqual(self.spark.read.json(root).columns, ["a", "rare", "z"])
+        sampled = self.spark.read.option("sample_files", 16)
+        self.assertRaisesRegex(errors.PySparkException, "rare", sampled.json(root).collect)
+        self.assertRaisesRegex(errors.PySparkException, "rare", sampled.json(root).drop("z").collect)
+        self.assertEqual(len(sampled.option("check_columns", False).json(root).collect()), 40)
+
+    def test_a_malformed_json_line_outside_the_sample_is_no_row_of_nulls(self):
+        for index in range(40):
+            self.write_file(f"t/{index:02}.json", '{"a": 1}\n' + ('{"a":\n' if index == 1 else ""))
+        reader = self.spark.read.format("json").option("path", str(self.directory / "t")).option("mode", "PERMISSIVE")
+        self.assertEqual(reader.load().columns, ["_corrupt_record", "a"])
+        self.assertRaisesRegex(errors.PySparkException, "malformed", reader.option("sample_files", 16).load().collect)
+
+    def test_a_csv_value_outside_the_sample_must_have_the_inferred_type(self):
+        for value in ["NULL", " 7"]:
+            for index in range(40):
+                self.write_file(f"t/{index:02}.csv", "1,10000\n" if index != 1 else f"1,{value}\n")
+            frame = self.spark.read.option("sample_files", 16).csv(str(self.directory / "t"), inferSchema=True)
+            self.assertRaisesRegex(errors.PySparkException, "not a valid BIGINT", frame.collect)
+
+    def test_takes_the_options_that_errors_name(self):
+        self.write_file("t/a.json", '{"id": 1}\n')
+        self.write_file("t/b.json.gz", "")
+        reader = self.spark.read.format("json").option("path", str(self.directory / "t"))
+        self.assertRaisesRegex(errors.PySparkException, "skip_empty_files", reader.load().collect)
+        self.assertEqual(read_rows(reader.option("skip_empty_files", True).load()), [(1,)])
+        self.assert_refused("option", self.spark.read.json(f"{self.directory}/t?skip_empty_files=true").collect)
 
     def test_tolerates_malformed_rows_only_on_request(self):
         path = self.write_file("a.csv", "1,a\nx,b\n")

@@ -1,8 +1,5 @@
 package io.lineal.format;
 
-import io.lineal.format.text.TextSampling;
-import java.util.Comparator;
-import java.util.stream.Stream;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.Catalog;
@@ -24,15 +21,18 @@ import io.lineal.format.schema.Samples;
 import io.lineal.format.schema.StatisticsMerger;
 import io.lineal.format.schema.TableSample;
 import io.lineal.format.text.LineReader;
+import io.lineal.format.text.TextSampling;
 import io.lineal.storage.Store;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +64,11 @@ public record FileSample(
 
   /** Samples files that are in no partition directories. */
   public static FileSample read(
-      Store store, FileFormat format, Map<String, String> options, List<InputFile> files, ZoneId timeZone) {
+      Store store,
+      FileFormat format,
+      Map<String, String> options,
+      List<InputFile> files,
+      ZoneId timeZone) {
     return read(store, format, options, files, timeZone, List.of());
   }
 
@@ -77,7 +81,9 @@ public record FileSample(
       Store store,
       FileFormat format,
       Map<String, String> options,
-      List<InputFile> files, ZoneId timeZone, List<String> partitionNames) {
+      List<InputFile> files,
+      ZoneId timeZone,
+      List<String> partitionNames) {
     Map<String, String> values = new TreeMap<>(options);
     ReadOptions parsed = new ReadOptions(values);
     parsed.checkNames(format);
@@ -93,8 +99,7 @@ public record FileSample(
                   Samples.selectEvenly(
                       nonEmptyFiles, parsed.getSampleFileCount(PARQUET_FILE_COUNT)),
                   parsed);
-          case CSV ->
-              CsvSampler.sampleFiles(store, selectCsvFiles(nonEmptyFiles, parsed), parsed);
+          case CSV -> CsvSampler.sampleFiles(store, selectCsvFiles(nonEmptyFiles, parsed), parsed);
           case AVRO ->
               AvroSampler.sampleFiles(
                   store,
@@ -110,7 +115,8 @@ public record FileSample(
                   store,
                   TextSampling.isSampledWhole(nonEmptyFiles, parsed)
                       ? nonEmptyFiles
-                      : Samples.selectEvenly(nonEmptyFiles, parsed.getSampleFileCount(TEXT_FILE_COUNT)),
+                      : Samples.selectEvenly(
+                          nonEmptyFiles, parsed.getSampleFileCount(TEXT_FILE_COUNT)),
                   parsed);
         };
     if (sample.schema().isEmpty() && !parsed.hasDeclaredSchema()) {
@@ -188,7 +194,9 @@ public record FileSample(
   private static List<Field> selectSchema(TableSample sample, ReadOptions options) {
     List<Field> declared = Objects.requireNonNullElse(options.findDeclaredSchema(), List.of());
     List<Field> schema =
-        declared.stream().anyMatch(options::isCorruptRecordField) ? declared.stream().filter(field -> !options.isMovedLast(field)).toList() : sample.schema();
+        declared.stream().anyMatch(options::isCorruptRecordField)
+            ? declared.stream().filter(field -> !options.isMovedLast(field)).toList()
+            : sample.schema();
     for (Field field : schema) {
       if (options.isCorruptRecordField(field) && !field.type().equals(DataType.STRING)) {
         throw new LinealException(

@@ -10,8 +10,10 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.text.TypeParser;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.avro.Schema;
 import org.apache.avro.file.CodecFactory;
+import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
@@ -102,6 +105,61 @@ class AvroReaderTest {
     TableScan scan = planScan(file);
 
     assertFailure(() -> readRows(scan, 5, 2), ErrorCode.CORRUPT_INPUT, "a.avro");
+  }
+
+  @Test
+  void unionMembersMatchByName() throws IOException {
+    String record = "{'type':'record','name':'%s','fields':[{'name':'n','type':'int'}]}";
+    String union =
+        "{'name':'u','type':['null',"
+            + record.formatted("Purchase")
+            + ",%s"
+            + record.formatted("Refund")
+            + "]}";
+    Path older =
+        writeFile("a.avro", "null", union.formatted(""), List.of("{'u':{'Refund':{'n':1}}}"));
+    Path newer =
+        writeFile(
+            "b.avro",
+            "null",
+            union.formatted(record.formatted("Chargeback") + ","),
+            List.of("{'u':{'Refund':{'n':2}}}", "{'u':{'Chargeback':{'n':3}}}"));
+
+    assertThat(readRows(planScan(older, newer)))
+        .hasToString("[[[null, [1], null]], [[null, [2], null]], [[null, null, [3]]]]");
+    assertFailure(
+        () ->
+            readRows(planScan(Map.of("schema", "u STRUCT<member1: STRUCT<n: INT>>"), older, newer)),
+        ErrorCode.CORRUPT_INPUT,
+        "another index");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5, 200})
+  void blockWithoutRecordsIsSkipped(int taskCount) throws IOException {
+    Path file = writeIds("a.avro", "null", 0);
+    appendBlock(file, 0, 0);
+    appendBlock(file, 2, 2, 14);
+    appendBlock(file, 0, 0);
+    appendBlock(file, 0, 0);
+    appendBlock(file, 2, 2, 16);
+    appendBlock(file, 0, 0);
+
+    assertThat(readRows(planScan(file), taskCount, 2)).hasToString("[[7], [8]]");
+    appendBlock(file, 0, 2, 18);
+    assertFailure(() -> readRows(planScan(file), taskCount, 2), ErrorCode.CORRUPT_INPUT, "a.avro");
+  }
+
+  /** {@code bytes} are the record count, the size and the records, in zigzag encoding. */
+  private static void appendBlock(Path file, int... bytes) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    try (OutputStream output = Files.newOutputStream(file, StandardOpenOption.APPEND)) {
+      for (int value : bytes) {
+        output.write(value);
+      }
+      output.write(
+          content, content.length - DataFileConstants.SYNC_SIZE, DataFileConstants.SYNC_SIZE);
+    }
   }
 
   private Path writeIds(String name, String codec, int count) throws IOException {

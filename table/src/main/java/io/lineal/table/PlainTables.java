@@ -85,7 +85,9 @@ final class PlainTables {
 
   private TableListing listFiles(String name, TableDefinition definition) {
     return TableListing.listPatterns(
-        store, definition, uri -> {
+        store,
+        definition,
+        uri -> {
           if (resolver.isDeclared(name)) {
             throw new LinealException(
                 ErrorCode.TABLE_NOT_FOUND,

@@ -1,11 +1,10 @@
 package io.lineal.connect.translation;
 
-import io.lineal.planner.parser.SparkReadOptions;
-import java.util.regex.Pattern;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.PathTables;
+import io.lineal.planner.parser.SparkReadOptions;
 import io.lineal.planner.parser.SqlText;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,19 +13,16 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.StringJoiner;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.spark.connect.proto.Read;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Translates a reader to a table's name or definition.
- */
+/** Translates a reader to a table's name or definition. */
 final class ReadTranslator {
-  /** The names of a table's options, which errors offer as remedies. Spark's others are one word. */
+  /**
+   * The names of a table's options, which errors offer as remedies. Spark's others are one word.
+   */
   private static final Pattern TABLE_OPTION =
       Pattern.compile(
           ".*_.*|format\\..+|schema|conventions|partitions|split|mode|encoding|header|delimiter|quote|escape|trim");
@@ -61,7 +57,8 @@ final class ReadTranslator {
       throw Refusals.createInvalid("The " + format + " reader needs a path");
     }
     Refusals.refuseIf(
-        paths.stream().anyMatch(PathTables::hasOptions), "An option after ? in a reader's path, unlike option(name, value),");
+        paths.stream().anyMatch(PathTables::hasOptions),
+        "An option after ? in a reader's path, unlike option(name, value),");
     if (format.equals("iceberg") && paths.size() == 1 && !paths.getFirst().contains("/")) {
       return readTable(paths.getFirst(), options);
     }
@@ -105,8 +102,11 @@ final class ReadTranslator {
       options.checkAllTaken();
     } else {
       tableOptions.putAll(SparkReadOptions.translateOptions(format, options.takeAll()));
-      List<String> unknownNames = Lists.filter(List.copyOf(tableOptions.keySet()), TABLE_OPTION.asMatchPredicate().negate());
-      Refusals.refuseIf(!unknownNames.isEmpty(), "Option %s of the %s reader".formatted(unknownNames, format));
+      List<String> unknownNames =
+          Lists.filter(
+              List.copyOf(tableOptions.keySet()), TABLE_OPTION.asMatchPredicate().negate());
+      Refusals.refuseIf(
+          !unknownNames.isEmpty(), "Option %s of the %s reader".formatted(unknownNames, format));
       SparkReadOptions.addDefaults(format, tableOptions);
     }
     if (declared != null) {
@@ -144,7 +144,9 @@ final class ReadTranslator {
                         Integer.MIN_VALUE,
                         Integer.MAX_VALUE));
     List<@Nullable Object> fits =
-        tests.isEmpty() ? List.of() : relations.collectRows(new Step("project", filesId).addAll(tests)).getFirst();
+        tests.isEmpty()
+            ? List.of()
+            : relations.collectRows(new Step("project", filesId).addAll(tests)).getFirst();
     for (int i = 0; i < indexes.size(); i++) {
       if (Objects.equals(fits.get(i), true)) {
         fields.set(indexes.get(i), new Field(fields.get(indexes.get(i)).name(), DataType.INT));
@@ -196,8 +198,8 @@ final class ReadTranslator {
   }
 
   private List<Field> describeStep(String stepId) {
-    return Lists.map(relations.describeStep(stepId),
-        column -> new Field(column.name(), column.type()));
+    return Lists.map(
+        relations.describeStep(stepId), column -> new Field(column.name(), column.type()));
   }
 
   private Step createStep(Map<String, String> definitionOptions) {
@@ -205,6 +207,7 @@ final class ReadTranslator {
   }
 
   static Step createFilesStep(String paths, Map<String, String> definitionOptions) {
-    return new Step("files").addStrings(List.of(SparkReadOptions.formatDefinition(paths, definitionOptions)));
+    return new Step("files")
+        .addStrings(List.of(SparkReadOptions.formatDefinition(paths, definitionOptions)));
   }
 }

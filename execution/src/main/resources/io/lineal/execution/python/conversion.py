@@ -5,6 +5,8 @@ import decimal
 import functools
 import itertools
 import math
+from array import array as TypedArray
+from collections import deque
 
 # Arrow converts objects of exactly these classes as Spark does, or fails.
 EXACT_CLASSES = {"string": str, "long": int, "integer": int, "double": float, "float": float, "boolean": bool, "binary": bytes}
@@ -104,7 +106,7 @@ def write_plain_values(values, spark_type, options=None):
         fields = [write_plain_values(column, field.dataType) for column, field in zip(zip(*rows), spark_type)]
         return pa.StructArray.from_arrays(fields, fields=list(arrow_type), mask=pa.array([value is None for value in values]))
     if isinstance(spark_type, T.ArrayType):
-        lists = [value if isinstance(value, (list, tuple)) else None for value in values]
+        lists = [list_elements(value) for value in values]
         elements = write_plain_values([element for value in lists if value for element in value], spark_type.elementType)
         return pa.ListArray.from_arrays(create_offsets(lists), elements, arrow_type)
     if isinstance(spark_type, T.MapType):
@@ -118,6 +120,13 @@ def write_plain_values(values, spark_type, options=None):
         return pa.MapArray.from_arrays(create_offsets(maps), keys, items, arrow_type)
     coerce = create_coercion(spark_type)
     return create_array([None if value is None else coerce(value) for value in values], arrow_type)
+
+
+def list_elements(value):
+    """Spark makes a value of another type NULL, but fails on a collection that its JVM cannot unpickle."""
+    if isinstance(value, (range, deque)):
+        raise TypeError(f"The function must return a list, not {type(value).__name__}")
+    return value if isinstance(value, (list, tuple, TypedArray)) else None
 
 
 def create_offsets(collections):

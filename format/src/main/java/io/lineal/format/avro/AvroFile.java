@@ -16,6 +16,7 @@ import org.apache.avro.file.DataFileReader;
 import org.apache.avro.file.SeekableInput;
 import org.apache.avro.io.DatumReader;
 import org.apache.avro.io.Decoder;
+import org.apache.avro.io.DecoderFactory;
 
 /** The records of an Avro container file. A block belongs to the offset of the marker before it. */
 final class AvroFile {
@@ -84,18 +85,30 @@ final class AvroFile {
     target = builder;
     return translateFailures(
         () -> {
-          if (blocks.pastSync(endOffset)) {
-            return false;
+          while (!blocks.pastSync(endOffset)) {
+            recordIndex = getBlockOffset() == blockOffset ? recordIndex + 1 : 0;
+            blockOffset = getBlockOffset();
+            if (blocks.hasNext()) {
+              return blocks.next(true);
+            }
+            skipEmptyBlock();
           }
-          recordIndex = getBlockOffset() == blockOffset ? recordIndex + 1 : 0;
-          blockOffset = getBlockOffset();
-          // The library takes an incomplete block for the end of the file.
-          if (!blocks.hasNext()) {
-            throw new IOException(
-                "the block at offset %d is truncated or empty".formatted(blockOffset));
-          }
-          return blocks.next(true);
+          return false;
         });
+  }
+
+  /** The library takes both an incomplete block and one of zero records for the end of the file. */
+  private void skipEmptyBlock() throws IOException {
+    StoreInputStream stream = new StoreInputStream(file, blockOffset, () -> blockOffset);
+    Decoder header = DecoderFactory.get().directBinaryDecoder(stream, null);
+    long recordCount = header.readLong();
+    long endOffset = header.readLong() + stream.getOffset() + DataFileConstants.SYNC_SIZE;
+    if (recordCount != 0 || endOffset > file.getSize()) {
+      throw new IOException("the block at offset %d is truncated".formatted(blockOffset));
+    }
+    // This throws if the block has data after all, as when a bit of its count has flipped.
+    var _ = blocks.hasNext();
+    blocks.seek(endOffset);
   }
 
   private <T> T translateFailures(Callable<T> action) {

@@ -36,7 +36,11 @@ public final class AvroReader implements FileReader {
     rowType = DataType.createStruct(columns.stream().map(schema::get).toList());
     boolean hasDeclaredSchema = new ReadOptions(request.scan().options()).hasDeclaredSchema();
     recordReader =
-        new ValueReaders(request.file().getUri(), hasDeclaredSchema, file.hasLegacyCalendar())
+        new ValueReaders(
+                request.file().getUri(),
+                hasDeclaredSchema,
+                file.hasLegacyCalendar(),
+                new UnionMembers(request.scan().options()))
             .createRecordReader(
                 file.getSchema(),
                 rowType.children(),

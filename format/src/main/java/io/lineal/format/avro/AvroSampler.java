@@ -19,60 +19,78 @@ import io.lineal.storage.Store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the schemas of Avro files, and estimates their sizes from their first blocks. */
 public final class AvroSampler {
   private static final long SAMPLE_BYTES_PER_FILE = 64 << 10;
 
+  private record FileSchema(Schema record, FileSummary summary) {}
+
   private AvroSampler() {}
 
   public static TableSample sampleFiles(Store store, List<InputFile> files, ReadOptions options) {
     List<Field> declared = options.findSchema();
-    List<FileSummary> summaries =
+    List<FileSchema> samples =
         ParallelReads.readFiles(store, files, file -> summarizeFile(file, declared));
+    UnionMembers unions = new UnionMembers(Map.of());
+    if (declared != null) {
+      // Compiling a reader numbers the members of the declared columns.
+      samples.forEach(
+          sample -> createReader(sample.summary().uri(), sample.record(), declared, unions));
+    }
+    List<Field> schema = declared != null ? declared : mergeSchemas(samples, unions);
     return new TableSample(
-        declared != null ? declared : mergeSchemas(summaries), Map.of(), summaries);
+        schema, unions.createOptions(), samples.stream().map(FileSchema::summary).toList());
   }
 
-  private static List<Field> mergeSchemas(List<FileSummary> summaries) {
+  private static List<Field> mergeSchemas(List<FileSchema> samples, UnionMembers unions) {
     List<Field> schema = new ArrayList<>();
-    for (FileSummary summary : summaries) {
-      for (Field field : summary.fields()) {
+    for (FileSchema sample : samples) {
+      String uri = sample.summary().uri();
+      for (Field field : new AvroTypes(uri, unions).convertSchema(sample.record(), "").children()) {
         if (!TypeWidening.mergeField(schema, field)) {
           throw new LinealException(
               ErrorCode.CORRUPT_INPUT,
               "The column '%s' has the type %s in %s, which conflicts with its type in other files"
-                  .formatted(field.name(), field.type(), summary.uri()));
+                  .formatted(field.name(), field.type(), uri));
         }
       }
     }
     return schema;
   }
 
-  private static FileSummary summarizeFile(PinnedFile pinned, @Nullable List<Field> declared) {
+  private static ValueReader createReader(
+      String uri, Schema record, List<Field> fields, UnionMembers unions) {
+    return new ValueReaders(uri, true, false, unions).createRecordReader(record, fields, null, "");
+  }
+
+  private static FileSchema summarizeFile(PinnedFile pinned, @Nullable List<Field> declared) {
     AvroFile file = new AvroFile(pinned);
+    UnionMembers unions = new UnionMembers(Map.of());
     List<Field> fields =
         declared != null
             ? declared
-            : AvroTypes.convertSchema(file.getSchema(), pinned.getUri()).children();
-    ValueReader reader =
-        new ValueReaders(pinned.getUri(), true, false)
-            .createRecordReader(file.getSchema(), fields, null, "");
+            : new AvroTypes(pinned.getUri(), unions).convertSchema(file.getSchema(), "").children();
+    ValueReader reader = createReader(pinned.getUri(), file.getSchema(), fields, unions);
     StructColumnBuilder rows =
         (StructColumnBuilder) ColumnBuilder.create(DataType.createStruct(fields));
     long endOffset = file.getBlockOffset() + SAMPLE_BYTES_PER_FILE;
     while (file.readRecord(endOffset, reader, rows)) {
       Cancellation.checkCancelled();
     }
-    return new FileSummary(
-        pinned.getUri(),
-        fields,
-        file.getBlockOffset(),
-        rows.getRowCount(),
-        rows.build().fields().stream()
-            .map(
-                column -> new Catalog.ColumnStatistics(column.getRetainedBytes(), null, null, null))
-            .toList());
+    return new FileSchema(
+        file.getSchema(),
+        new FileSummary(
+            pinned.getUri(),
+            fields,
+            file.getBlockOffset(),
+            rows.getRowCount(),
+            rows.build().fields().stream()
+                .map(
+                    column ->
+                        new Catalog.ColumnStatistics(column.getRetainedBytes(), null, null, null))
+                .toList()));
   }
 }

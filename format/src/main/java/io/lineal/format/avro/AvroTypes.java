@@ -5,22 +5,31 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.TreeMap;
 import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 
 /** The SQL types that Spark gives to Avro schemas. */
 final class AvroTypes {
+  static final String MEMBER_PREFIX = "member";
   private static final int MAX_DEPTH = 100;
 
-  private AvroTypes() {}
+  private final String uri;
+  private final UnionMembers unions;
 
-  static DataType convertSchema(Schema schema, String uri) {
-    return convertSchema(schema, uri, 0);
+  AvroTypes(String uri, UnionMembers unions) {
+    this.uri = uri;
+    this.unions = unions;
   }
 
-  private static DataType convertSchema(Schema schema, String uri, int depth) {
+  /** {@code path} names the column or nested field; it is empty for a file's record. */
+  DataType convertSchema(Schema schema, String path) {
+    return convertSchema(schema, path, 0);
+  }
+
+  private DataType convertSchema(Schema schema, String path, int depth) {
     if (depth > MAX_DEPTH) {
       throw new LinealException(
           ErrorCode.TABLE_UNSUPPORTED,
@@ -50,29 +59,40 @@ final class AvroTypes {
       case DOUBLE -> DataType.DOUBLE;
       case STRING, ENUM -> DataType.STRING;
       case BYTES, FIXED -> DataType.BINARY;
-      case ARRAY -> DataType.createArray(convertSchema(schema.getElementType(), uri, depth + 1));
+      case ARRAY ->
+          DataType.createArray(
+              convertSchema(schema.getElementType(), path + ".element", depth + 1));
       case MAP ->
-          DataType.createMap(DataType.STRING, convertSchema(schema.getValueType(), uri, depth + 1));
+          DataType.createMap(
+              DataType.STRING, convertSchema(schema.getValueType(), path + ".value", depth + 1));
       case RECORD ->
           DataType.createStruct(
               schema.getFields().stream()
                   .map(
                       field ->
-                          new Field(field.name(), convertSchema(field.schema(), uri, depth + 1)))
+                          new Field(
+                              field.name(),
+                              convertSchema(
+                                  field.schema(),
+                                  (path.isEmpty() ? "" : path + ".") + field.name(),
+                                  depth + 1)))
                   .toList());
-      case UNION -> convertUnion(schema, uri, depth);
+      case UNION -> convertUnion(schema, path, depth);
     };
   }
 
-  private static DataType convertUnion(Schema union, String uri, int depth) {
-    List<DataType> types =
-        listMembers(union).stream().map(member -> convertSchema(member, uri, depth + 1)).toList();
+  private DataType convertUnion(Schema union, String path, int depth) {
     if (isStruct(union)) {
-      return DataType.createStruct(
-          IntStream.range(0, types.size())
-              .mapToObj(i -> new Field("member" + i, types.get(i)))
-              .toList());
+      Map<Integer, Field> fields = new TreeMap<>();
+      for (Schema member : listMembers(union)) {
+        int index = unions.assignIndex(path, union, member);
+        String name = MEMBER_PREFIX + index;
+        fields.put(index, new Field(name, convertSchema(member, path + "." + name, depth + 1)));
+      }
+      return DataType.createStruct(List.copyOf(fields.values()));
     }
+    List<DataType> types =
+        listMembers(union).stream().map(member -> convertSchema(member, path, depth + 1)).toList();
     return switch (types.size()) {
       case 0 -> DataType.NULL;
       case 1 -> types.getFirst();

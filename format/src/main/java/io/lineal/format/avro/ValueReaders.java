@@ -39,10 +39,13 @@ final class ValueReaders {
   private final String uri;
   private final boolean hasDeclaredSchema;
   private final boolean hasLegacyCalendar;
+  private final UnionMembers unions;
   private final CharsetDecoder validator = StandardCharsets.UTF_8.newDecoder();
   private ByteBuffer buffer = ByteBuffer.allocate(0);
 
-  ValueReaders(String uri, boolean hasDeclaredSchema, boolean hasLegacyCalendar) {
+  ValueReaders(
+      String uri, boolean hasDeclaredSchema, boolean hasLegacyCalendar, UnionMembers unions) {
+    this.unions = unions;
     this.uri = uri;
     this.hasDeclaredSchema = hasDeclaredSchema;
     this.hasLegacyCalendar = hasLegacyCalendar;
@@ -119,7 +122,7 @@ final class ValueReaders {
             entries.finishRow();
           });
     }
-    DataType source = AvroTypes.convertSchema(schema, uri);
+    DataType source = new AvroTypes(uri, unions).convertSchema(schema, path);
     if (!source.children().isEmpty() || !TypeWidening.canWiden(source, type)) {
       throw createError(
           path,
@@ -133,7 +136,14 @@ final class ValueReaders {
     if (!AvroTypes.isStruct(union) || member.getType() == Schema.Type.NULL) {
       return createReader(member, type, path);
     }
-    String name = "member" + AvroTypes.listMembers(union).indexOf(member);
+    int index = unions.assignIndex(path, union, member);
+    if (hasDeclaredSchema && index != AvroTypes.listMembers(union).indexOf(member)) {
+      throw createError(
+          path,
+          "has the union member %s at another index than the table's other files, so the declared members are ambiguous. Remove the option schema"
+              .formatted(member.getFullName()));
+    }
+    String name = AvroTypes.MEMBER_PREFIX + index;
     return createReader(
         Schema.createRecord(
             "Member", null, "io.lineal", false, List.of(new Schema.Field(name, member))),

@@ -11,7 +11,6 @@ import io.lineal.format.text.TextInput;
 import io.lineal.format.text.ValueFormats;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +42,10 @@ final class CsvColumn {
             : typeParser;
     isText = field.type().getLayout() == Layout.BYTES;
     String nullText = options.values().get("null_value");
-    nullValue = nullText == null || (nullText.isEmpty() && options.followsSpark()) ? null : nullText.getBytes(StandardCharsets.UTF_8);
+    nullValue =
+        nullText == null || (nullText.isEmpty() && options.followsSpark())
+            ? null
+            : nullText.getBytes(StandardCharsets.UTF_8);
   }
 
   static boolean isNullMarker(String text) {
@@ -105,7 +107,10 @@ final class CsvColumn {
   private void handleMismatch(TextInput input, int row, int start, int end) {
     // Such a marker makes the column a STRING in Spark.
     boolean acceptsMarkers = options.hasDeclaredSchema() || !options.infersSparkTypes();
-    if ((acceptsMarkers && isNullMarker(new String(input.getBytes(), start, end - start, StandardCharsets.UTF_8))) || input.getMalformedRecords().containsKey(row)) {
+    if ((acceptsMarkers
+            && isNullMarker(
+                new String(input.getBytes(), start, end - start, StandardCharsets.UTF_8)))
+        || input.getMalformedRecords().containsKey(row)) {
       return;
     }
     if (input.toleratesMalformedRows() && options.hasDeclaredSchema()) {

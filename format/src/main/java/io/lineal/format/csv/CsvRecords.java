@@ -36,7 +36,7 @@ final class CsvRecords implements RecordSource {
   private final boolean isSingleLine;
   private final boolean followsSpark;
   private final boolean skipsBlankLines;
- private boolean hasInvalidText;
+  private boolean hasInvalidText;
 
   CsvRecords(TextInput input, FileLayout layout, ReadOptions options) {
     isSingleLine = options.hasSingleLineRows();
@@ -46,7 +46,7 @@ final class CsvRecords implements RecordSource {
     tokenizer = new CsvTokenizer(layout.dialect());
     columnCount = layout.names().size();
     Boolean option = options.findFlag("skip_empty_rows");
- skipsBlankLines = followsSpark && option == null;
+    skipsBlankLines = followsSpark && option == null;
     // Spark skips blank lines, and reads bare delimiters as NULLs.
     skipsEmptyRows =
         (option == null && (followsSpark || input.toleratesMalformedRows()))
@@ -117,7 +117,9 @@ final class CsvRecords implements RecordSource {
     }
     input.seekTo(offset - 1);
     input.skipLine(TextInput.LINE_ENDS);
-    if (isSingleLine) { return; }
+    if (isSingleLine) {
+      return;
+    }
     while (input.getLimit() - input.getPosition() < LOOKAHEAD_BYTES && !input.isAtEnd()) {
       input.readMore();
     }
@@ -163,13 +165,15 @@ final class CsvRecords implements RecordSource {
     int position = input.getPosition();
     int rowCount = 0;
     boolean isTolerant = input.toleratesMalformedRows();
- hasInvalidText = false;
+    hasInvalidText = false;
     tokenizer.truncateFields(0);
     while (position < end
         && rowCount < Page.TARGET_ROW_COUNT
         && tokenizer.getFieldCount() < MAX_GROUP_FIELDS) {
       int first = tokenizer.getFieldCount();
-      int next = isSingleLine ? tokenizer.parseLine(bytes, position, input.getLimit())
+      int next =
+          isSingleLine
+              ? tokenizer.parseLine(bytes, position, input.getLimit())
               : tokenizer.parseRecord(bytes, position, input.getLimit());
       if (next == CsvTokenizer.INCOMPLETE) {
         break;
@@ -218,7 +222,8 @@ final class CsvRecords implements RecordSource {
   }
 
   private boolean isSkipped(byte[] bytes, int firstField) {
-    return !(skipsBlankLines && tokenizer.getFieldCount() - firstField > 1) && tokenizer.areBlank(bytes, firstField)
+    return !(skipsBlankLines && tokenizer.getFieldCount() - firstField > 1)
+        && tokenizer.areBlank(bytes, firstField)
         && !(Boolean.FALSE.equals(skipsEmptyRows) && mayBeNullRow(bytes, firstField));
   }
 

@@ -1,7 +1,5 @@
 package io.lineal.format.csv;
 
-import java.util.Objects;
-import java.util.function.ToLongFunction;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.BytesColumnBuilder;
 import io.lineal.core.error.ErrorCode;
@@ -28,7 +26,9 @@ import io.lineal.storage.Store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,14 +54,17 @@ public final class CsvSampler {
     this.options = options;
     ToLongFunction<PinnedFile> byteCounts = TextSampling.divideSample(files, options);
     samples =
-        ParallelReads.readFiles(store, files, file -> readRows(file, layout, options, byteCounts.applyAsLong(file))).stream()
+        ParallelReads.readFiles(
+                store, files, file -> readRows(file, layout, options, byteCounts.applyAsLong(file)))
+            .stream()
             .filter(sample -> !sample.names().isEmpty())
             .toList();
   }
 
   public static TableSample sampleFiles(Store store, List<InputFile> files, ReadOptions options) {
     if (options.followsSpark()) {
-      return new CsvSampler(store, files, SparkLayout.createLayout(store, files, options), options).inferSchema(null);
+      return new CsvSampler(store, files, SparkLayout.createLayout(store, files, options), options)
+          .inferSchema(null);
     }
     LayoutDetector detector = new LayoutDetector(store, files, options);
     try {
@@ -125,7 +128,8 @@ public final class CsvSampler {
     }
   }
 
-  private static FileLayout readHeader(TextInput input, CsvLayout tableLayout, ReadOptions options) {
+  private static FileLayout readHeader(
+      TextInput input, CsvLayout tableLayout, ReadOptions options) {
     if (options.followsSpark()) {
       return new SparkLayout(input, tableLayout, options).readHeader();
     }
@@ -151,7 +155,8 @@ public final class CsvSampler {
           detected.put(ReadOptions.UNKNOWN_TYPE_PREFIX + name, "true");
         }
         continue;
-      } else if (declared == null ? !options.getFlag("infer_types", true)
+      } else if (declared == null
+          ? !options.getFlag("infer_types", true)
           : options.toleratesMalformedRows()) {
         // The sample must not decide which values are malformed, so only options give a spelling.
         schema.add(field);
@@ -189,7 +194,9 @@ public final class CsvSampler {
   /** Returns the columns of all files, except an empty one after the header's last delimiter. */
   private List<Field> listColumns() {
     if (options.followsSpark()) {
-      return Objects.requireNonNull(layout.positionalHeader()).stream().map(name -> new Field(name, DataType.STRING)).toList();
+      return Objects.requireNonNull(layout.positionalHeader()).stream()
+          .map(name -> new Field(name, DataType.STRING))
+          .toList();
     }
     List<Field> fields = new ArrayList<>();
     for (FileRows sample : samples) {

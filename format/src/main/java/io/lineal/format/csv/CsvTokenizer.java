@@ -34,7 +34,7 @@ final class CsvTokenizer {
   private byte[] kinds = new byte[128];
   private int fieldCount;
   private int errorPosition;
-  
+
   /** {@link #MALFORMED} or {@link #UNCLOSED} for the first such field of the last line, or 0. */
   private int quoteError;
 
@@ -112,14 +112,14 @@ final class CsvTokenizer {
     // As in Spark, an unclosed quote takes the rest of the line, and a value with text after its
     // closing quote is read as it is, up to the next delimiter.
     while (result == MALFORMED) {
- quoteError = MALFORMED;
+      quoteError = MALFORMED;
       int end = fieldEnds.findNext(bytes, errorPosition);
       int openingQuote = getStart(--fieldCount) - 1;
       addField(openingQuote, end, UNQUOTED);
       result = end == lineEnd ? next : parseRecord(bytes, end + 1, next);
     }
     if (result == INCOMPLETE) {
- quoteError = quoteError == 0 ? UNCLOSED : quoteError;
+      quoteError = quoteError == 0 ? UNCLOSED : quoteError;
       addField(errorPosition + 1, lineEnd, ESCAPED);
       return next;
     }

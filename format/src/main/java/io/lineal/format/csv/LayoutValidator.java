@@ -1,15 +1,15 @@
 package io.lineal.format.csv;
 
-import io.lineal.core.type.Field;
-import java.util.Objects;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CsvDialect;
 import io.lineal.core.table.CsvLayout;
+import io.lineal.core.type.Field;
 import io.lineal.format.csv.HeaderRule.RowKind;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.schema.FieldNames;
 import io.lineal.format.text.TextInput;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** Fails if the first rows of a CSV file contradict a detected part of its table's layout. */
@@ -139,8 +139,10 @@ final class LayoutValidator {
    */
   private int countColumns(CsvPreview.Row first) {
     List<Field> declared = Objects.requireNonNullElse(options.findSchema(), List.of());
-    long lastPartitionCount = declared.reversed().stream().takeWhile(options::isPartitionField).count();
-    if (first.fieldCount() == declared.size() - lastPartitionCount && !layout.hasTrailingDelimiter()) {
+    long lastPartitionCount =
+        declared.reversed().stream().takeWhile(options::isPartitionField).count();
+    if (first.fieldCount() == declared.size() - lastPartitionCount
+        && !layout.hasTrailingDelimiter()) {
       // The directories supply the values of the other columns.
       return first.fieldCount();
     }

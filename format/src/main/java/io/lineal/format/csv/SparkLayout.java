@@ -44,19 +44,31 @@ final class SparkLayout {
         declared != null
             ? declared.stream().map(Field::name).toList()
             : files.stream()
-                .map(file -> ParallelReads.readFiles(store, List.of(file), pinned -> readNames(pinned, stated, options)).getFirst())
+                .map(
+                    file ->
+                        ParallelReads.readFiles(
+                                store, List.of(file), pinned -> readNames(pinned, stated, options))
+                            .getFirst())
                 .filter(candidate -> !candidate.isEmpty())
                 .findFirst()
                 .orElse(List.of());
     return new CsvLayout(
-        stated.dialect(), false, stated.hasHeader(), stated.hasTrailingDelimiter(), names.size(), null, names);
+        stated.dialect(),
+        false,
+        stated.hasHeader(),
+        stated.hasTrailingDelimiter(),
+        names.size(),
+        null,
+        names);
   }
 
   private static List<String> readNames(PinnedFile file, CsvLayout layout, ReadOptions options) {
     try (TextInput input = new TextInput(file, options)) {
       SparkLayout reader = new SparkLayout(input, layout, options);
       List<String> cells = reader.peekRow().cells();
-      return layout.hasHeader() ? reader.createNames(cells) : FileLayout.createDefaultNames(cells.size());
+      return layout.hasHeader()
+          ? reader.createNames(cells)
+          : FileLayout.createDefaultNames(cells.size());
     }
   }
 
@@ -75,7 +87,12 @@ final class SparkLayout {
       names = selectNames(names, peekRow().cells().size());
     }
     return new FileLayout(
-        layout.dialect(), layout.hasHeader(), names, layout.hasTrailingDelimiter(), false, dataOffset);
+        layout.dialect(),
+        layout.hasHeader(),
+        names,
+        layout.hasTrailingDelimiter(),
+        false,
+        dataOffset);
   }
 
   /**
@@ -90,7 +107,9 @@ final class SparkLayout {
                     .filter(options::isMovedLast)
                     .map(Field::name))
             .toList();
-    return fieldCount > 1 && fieldCount <= allNames.size() ? allNames.subList(0, fieldCount) : names;
+    return fieldCount > 1 && fieldCount <= allNames.size()
+        ? allNames.subList(0, fieldCount)
+        : names;
   }
 
   /** Spark would mix the values of two columns, with only a warning in its log. */
@@ -112,7 +131,8 @@ final class SparkLayout {
   /** A name keeps its spaces. An empty one is {@code _cN}, and a repeated one gets its index. */
   private List<String> createNames(List<String> cells) {
     String nullValue = options.values().get("null_value");
-    boolean omitsLast = layout.hasTrailingDelimiter() && !cells.isEmpty() && cells.getLast().isEmpty();
+    boolean omitsLast =
+        layout.hasTrailingDelimiter() && !cells.isEmpty() && cells.getLast().isEmpty();
     Map<String, Integer> counts = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     cells.forEach(cell -> counts.merge(cell, 1, Integer::sum));
     return IntStream.range(0, cells.size() - (omitsLast ? 1 : 0))
@@ -144,7 +164,9 @@ final class SparkLayout {
         continue;
       } else if (start >= input.getLimit()) {
         return new Row(List.of(), start);
-      } else if (end < 0 || (tokenizer.hasQuoteError() && !input.toleratesMalformedRows())) { throw CsvRecords.createQuoteError(input, tokenizer, end < 0 ? end : tokenizer.getQuoteError());
+      } else if (end < 0 || (tokenizer.hasQuoteError() && !input.toleratesMalformedRows())) {
+        throw CsvRecords.createQuoteError(
+            input, tokenizer, end < 0 ? end : tokenizer.getQuoteError());
       } else if (!CsvRecords.isBlankLine(bytes, start, end)) {
         return new Row(
             IntStream.range(0, tokenizer.getFieldCount())

@@ -22,7 +22,11 @@ final class SparkTypes {
   static @Nullable DataType inferType(String name, List<BytesColumn> parts, ReadOptions options) {
     List<String> values =
         parts.stream()
-            .flatMap(part -> IntStream.range(0, part.rowCount()).filter(row -> !part.isNull(row)).mapToObj(part::getString))
+            .flatMap(
+                part ->
+                    IntStream.range(0, part.rowCount())
+                        .filter(row -> !part.isNull(row))
+                        .mapToObj(part::getString))
             .filter(text -> !text.isEmpty())
             .toList();
     if (values.isEmpty()) {
@@ -48,9 +52,9 @@ final class SparkTypes {
     int precision = 1;
     boolean isIntegral = true;
     for (String text : values) {
-      BigDecimal value = new BigDecimal(text.replace(",", ""));
+      BigDecimal value = new BigDecimal(text);
       int bitCount = value.unscaledValue().bitLength();
-      isIntegral &= !text.contains(",") && !text.contains(".") && bitCount < Long.SIZE;
+      isIntegral &= !text.contains(".") && bitCount < Long.SIZE;
       int integralPrecision = bitCount < Integer.SIZE ? INT_PRECISION : BIGINT_PRECISION;
       precision = Math.max(precision, isIntegral ? integralPrecision : value.precision());
     }
@@ -62,6 +66,8 @@ final class SparkTypes {
     String format = options.findColumnFormat(name);
     return (format == null || type.isNumeric() == ValueFormats.isNumberFormat(format))
         && values.stream()
-            .allMatch(TypeDetector.createMatcher(type, ValueFormats.createColumnParser(name, type, options)));
+            .allMatch(
+                TypeDetector.createMatcher(
+                    type, ValueFormats.createColumnParser(name, type, options)));
   }
 }

@@ -85,7 +85,8 @@ final class TypeDetector {
 
   /** Returns whether a scan would accept all sampled values without a detected format. */
   boolean fitsColumnParser(DataType type) {
-    return streamValues().allMatch(createMatcher(type, ValueFormats.createColumnParser(name, type, options)));
+    return streamValues()
+        .allMatch(createMatcher(type, ValueFormats.createColumnParser(name, type, options)));
   }
 
   /** Returns whether 1.234 would be ambiguous in the rows outside the sample. */
@@ -137,7 +138,9 @@ final class TypeDetector {
   }
 
   private Predicate<String> createMatcher(Spelling spelling) {
-    return createMatcher(spelling.type(), ValueFormats.createParser(spelling.type(), spelling.format(), options.getTimeZone(), true));
+    return createMatcher(
+        spelling.type(),
+        ValueFormats.createParser(spelling.type(), spelling.format(), options.getTimeZone(), true));
   }
 
   static Predicate<String> createMatcher(DataType type, ValueParser parser) {
@@ -251,7 +254,9 @@ final class TypeDetector {
   }
 
   private boolean mayGroupWithPoints() {
-    return options.findFormat(name, DataType.DOUBLE) == null && delimiter != ',' && !options.followsSpark();
+    return options.findFormat(name, DataType.DOUBLE) == null
+        && delimiter != ','
+        && !options.followsSpark();
   }
 
   private LinealException createNumberError() {

@@ -1,21 +1,21 @@
 package io.lineal.format.json;
 
-import io.lineal.core.column.LongColumnBuilder;
-import io.lineal.core.time.Dates;
-import java.nio.charset.StandardCharsets;
 import io.lineal.core.column.ArrayColumnBuilder;
 import io.lineal.core.column.BytesColumnBuilder;
 import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.column.FlatColumn;
+import io.lineal.core.column.LongColumnBuilder;
 import io.lineal.core.column.StructColumnBuilder;
 import io.lineal.core.column.ValueOrder;
 import io.lineal.core.text.ValueParser;
+import io.lineal.core.time.Dates;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Layout;
 import io.lineal.core.type.TypeKind;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.text.TextInput;
 import io.lineal.format.text.ValueFormats;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -78,7 +78,10 @@ final class JsonDecoder {
         switch (first) {
           case '"' -> readString(scanner, builder);
           case '{', '[' -> readContainer(scanner, builder, first);
-          default -> scanner.isSingleQuoteNext() ? readString(scanner, builder) : readScalar(scanner, builder);
+          default ->
+              scanner.isSingleQuoteNext()
+                  ? readString(scanner, builder)
+                  : readScalar(scanner, builder);
         };
     if (!isAccepted) {
       throw scanner.createError(
@@ -184,10 +187,13 @@ final class JsonDecoder {
     map.finishRow();
   }
 
-  private static boolean appendEpochSeconds(byte[] bytes, int start, int end, ColumnBuilder builder) {
+  private static boolean appendEpochSeconds(
+      byte[] bytes, int start, int end, ColumnBuilder builder) {
     try {
-      long seconds = Long.parseLong(new String(bytes, start, end - start, StandardCharsets.US_ASCII));
-      ((LongColumnBuilder) builder).appendLong(Math.multiplyExact(seconds, Dates.MICROS_PER_SECOND));
+      long seconds =
+          Long.parseLong(new String(bytes, start, end - start, StandardCharsets.US_ASCII));
+      ((LongColumnBuilder) builder)
+          .appendLong(Math.multiplyExact(seconds, Dates.MICROS_PER_SECOND));
       return true;
     } catch (NumberFormatException | ArithmeticException e) {
       return false;

@@ -1,6 +1,5 @@
 package io.lineal.format.json;
 
-import io.lineal.format.scan.ParseMode;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.BytesColumnBuilder;
 import io.lineal.core.column.Column;
@@ -9,6 +8,7 @@ import io.lineal.core.column.Page;
 import io.lineal.core.column.StructColumnBuilder;
 import io.lineal.core.type.DataType;
 import io.lineal.format.scan.FileRequest;
+import io.lineal.format.scan.ParseMode;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.text.TextInput;
 import io.lineal.format.text.TextReader;
@@ -52,7 +52,9 @@ public final class JsonReader implements TolerantLines.RowSink {
         input,
         options.toleratesMalformedRows()
             ? new JsonRecords(
-                input, new TolerantLines(input, reader, options.hasDeclaredSchema(), false, lacksCorruptRecord))
+                input,
+                new TolerantLines(
+                    input, reader, options.hasDeclaredSchema(), false, lacksCorruptRecord))
             : new JsonRecords(input, reader::readObject),
         reader::buildPage);
   }

@@ -1,6 +1,5 @@
 package io.lineal.format.json;
 
-import java.util.function.ToLongFunction;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.SchemaGuesses;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /** Infers the schema of JSON files from samples of their objects. */
 public final class JsonSampler {
@@ -55,7 +55,8 @@ public final class JsonSampler {
   public static TableSample sampleFiles(Store store, List<InputFile> files, ReadOptions options) {
     ToLongFunction<PinnedFile> byteCounts = TextSampling.divideSample(files, options);
     List<FileTypes> samples =
-        ParallelReads.readFiles(store, files, file -> observeFile(file, options, byteCounts.applyAsLong(file)));
+        ParallelReads.readFiles(
+            store, files, file -> observeFile(file, options, byteCounts.applyAsLong(file)));
     ObservedType merged = new ObservedType("");
     samples.forEach(sample -> merged.mergeType(sample.types()));
     List<Field> schema =

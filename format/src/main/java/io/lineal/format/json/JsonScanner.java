@@ -194,7 +194,8 @@ final class JsonScanner {
 
   /** Reads a key as the current text, and its colon. */
   void readKey() {
-    if (peekToken() != '"' && !isSingleQuoteNext()) { throw createSyntaxError("a key in double quotes");
+    if (peekToken() != '"' && !isSingleQuoteNext()) {
+      throw createSyntaxError("a key in double quotes");
     }
     readString();
     if (peekToken() != ':') {
@@ -217,7 +218,8 @@ final class JsonScanner {
       textStart = start;
       textEnd = position++;
     } else {
-      readEscapedString(start, '"', STRING_ENDS); }
+      readEscapedString(start, '"', STRING_ENDS);
+    }
   }
 
   Scalar readScalar() {
@@ -279,8 +281,8 @@ final class JsonScanner {
     int firstDigit = bytes[position] == '-' ? position + 1 : position;
     int integerEnd = skipDigits(firstDigit);
     if (integerEnd == firstDigit) {
-      if ((input.followsSpark() ? SPARK_SPECIAL_NUMBERS : SPECIAL_NUMBERS).stream()
-          .anyMatch(name -> trySkipBytes(name.getBytes(StandardCharsets.US_ASCII)))) {
+      if ((input.followsSpark() ? SPARK_SPECIAL_NUMBERS : SPECIAL_NUMBERS)
+          .stream().anyMatch(name -> trySkipBytes(name.getBytes(StandardCharsets.US_ASCII)))) {
         return Scalar.FRACTION;
       }
       throw createSyntaxError("a JSON value");
@@ -326,7 +328,8 @@ final class JsonScanner {
       unescaped.writeBytes(bytes, position, end - position);
       position = end;
     }
-    if (bytes[position] != quote) { throw createSyntaxError("a closing quote");
+    if (bytes[position] != quote) {
+      throw createSyntaxError("a closing quote");
     }
     position++;
     text = unescaped.getBytes();

@@ -1,6 +1,5 @@
 package io.lineal.format.json;
 
-import java.util.TreeMap;
 import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.column.StructColumnBuilder;
 import io.lineal.core.type.Field;
@@ -12,6 +11,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Appends JSON objects to a struct builder. Each key predicts the next, which saves its lookup. */
@@ -46,7 +46,7 @@ final class ObjectDecoder {
   private final boolean hasDeclaredSchema;
   private final Map<ByteBuffer, Key> keys = new HashMap<>();
   private final List<FallbackValue> fallbackValues = new ArrayList<>();
-  
+
   /** Spark keeps the last value of a repeated key. A tolerant mode does so in its second pass. */
   private final boolean keepsLastValue;
 
@@ -67,7 +67,7 @@ final class ObjectDecoder {
     this.knownFields = knownFields;
     this.rejectsUnknownKeys = rejectsUnknownKeys;
     hasDeclaredSchema = options.hasDeclaredSchema();
- keepsLastValue = options.followsSpark();
+    keepsLastValue = options.followsSpark();
     decoders =
         fields.stream()
             .map(field -> new JsonDecoder(pathPrefix + field.name(), field.type(), options))
@@ -80,7 +80,7 @@ final class ObjectDecoder {
     Key key = objectStart;
     // A malformed object leaves its values behind.
     fallbackValues.clear();
- lastPositions.clear();
+    lastPositions.clear();
     for (boolean hasItem = scanner.startItems('}'); hasItem; hasItem = scanner.continueItems('}')) {
       int keyStart = scanner.getPosition();
       Key predicted = key.successor;
@@ -184,7 +184,9 @@ final class ObjectDecoder {
         throw scanner.createError(
             start,
             "the key '%s' is not in the schema, which was inferred from a sample. Declare the option schema, or raise sample_bytes or sample_files%s"
-                .formatted(pathPrefix + name, pathPrefix.isEmpty() ? ". To omit such keys, set check_columns=false" : ""));
+                .formatted(
+                    pathPrefix + name,
+                    pathPrefix.isEmpty() ? ". To omit such keys, set check_columns=false" : ""));
       }
       key =
           new Key(

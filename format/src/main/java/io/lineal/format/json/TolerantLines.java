@@ -41,8 +41,12 @@ final class TolerantLines {
   private int lineEnd;
 
   TolerantLines(
-      TextInput input, RowSink sink, boolean hasDeclaredSchema, boolean checksSyntaxFirst, boolean rejectsMalformedLines) {
- this.rejectsMalformedLines = rejectsMalformedLines;
+      TextInput input,
+      RowSink sink,
+      boolean hasDeclaredSchema,
+      boolean checksSyntaxFirst,
+      boolean rejectsMalformedLines) {
+    this.rejectsMalformedLines = rejectsMalformedLines;
     this.input = input;
     this.sink = sink;
     this.checksSyntaxFirst = checksSyntaxFirst;
@@ -95,7 +99,8 @@ final class TolerantLines {
         } else {
           readObject(scanner, reader);
         }
-        // Spark ignores what follows the first value, such as a comma. Another object is a row here.
+        // Spark ignores what follows the first value, such as a comma. Another object is a row
+        // here.
         if (input.followsSpark() && scanner.peekToken() != '{') {
           break;
         }

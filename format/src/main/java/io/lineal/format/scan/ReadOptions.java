@@ -44,7 +44,13 @@ public record ReadOptions(Map<String, String> values) {
   public static final byte NO_CHARACTER = (byte) 0xFF;
 
   private static final List<String> COMMON_NAMES =
-      List.of("schema", "sample_files", "time_zone", "skip_empty_files", "conventions", "check_columns");
+      List.of(
+          "schema",
+          "sample_files",
+          "time_zone",
+          "skip_empty_files",
+          "conventions",
+          "check_columns");
   private static final List<String> TEXT_NAMES =
       List.of("sample_bytes", "encoding", "split", "mode", "max_malformed_rows");
   private static final List<String> TYPED_TEXT_NAMES =
@@ -62,7 +68,8 @@ public record ReadOptions(Map<String, String> values) {
           "decimal_separator",
           "skip_empty_rows",
           "check_rows",
-          "infer_types", "multi_line");
+          "infer_types",
+          "multi_line");
   private static final long MAX_SAMPLE_BYTES = 256 << 20;
 
   /** Throws INVALID_ARGUMENT for an option that {@code format} does not have. */
@@ -174,14 +181,16 @@ public record ReadOptions(Map<String, String> values) {
   }
 
   /**
-   * Returns the declared columns that files can have. That excludes the corrupt record, and in Spark
-   * the partition columns.
+   * Returns the declared columns that files can have. That excludes the corrupt record, and in
+   * Spark the partition columns.
    */
   public @Nullable List<Field> findSchema() {
     List<Field> declared = findDeclaredSchema();
     return declared == null
         ? null
-        : declared.stream().filter(field -> !isCorruptRecordField(field) && !isMovedLast(field)).toList();
+        : declared.stream()
+            .filter(field -> !isCorruptRecordField(field) && !isMovedLast(field))
+            .toList();
   }
 
   /** Spark returns declared partition columns after all others. */

@@ -1,6 +1,5 @@
 package io.lineal.format.text;
 
-import java.util.function.ToLongFunction;
 import io.lineal.core.column.BytesColumnBuilder;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.Page;
@@ -22,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 
 /** Reads the format text: each line, blank ones included, is a row of one STRING. */
 public final class LineReader implements RecordSource {
@@ -58,7 +58,9 @@ public final class LineReader implements RecordSource {
         schema,
         Map.of(),
         ParallelReads.readFiles(
-            store, files, file -> summarizeFile(file, schema, options, byteCounts.applyAsLong(file))));
+            store,
+            files,
+            file -> summarizeFile(file, schema, options, byteCounts.applyAsLong(file))));
   }
 
   private static FileSummary summarizeFile(

@@ -1,8 +1,6 @@
 package io.lineal.format.text;
 
 import io.lineal.core.column.LongColumnBuilder;
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.error.LinealException;
 import io.lineal.core.text.SparkDateTimeFormat;
 import io.lineal.core.text.ValueParser;
 import io.lineal.core.time.Dates;
@@ -23,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class SparkValues {
   private static final Predicate<String> GROUPED_NUMBER =
       Pattern.compile("[+-]?\\d{1,3}(?:,\\d{3})+(?:\\.\\d*)?").asMatchPredicate();
-  private static final Predicate<String> DIGITS_AND_COMMAS =
-      Pattern.compile("[+-]?[\\d,]+\\.?").asMatchPredicate();
+  private static final Predicate<String> WHOLE_NUMBER =
+      Pattern.compile("[+-]?\\d+\\.?").asMatchPredicate();
   private static final Predicate<String> SPECIAL_NUMBER =
       Pattern.compile("-?Inf|\\s*[+-]?(?:Infinity|NaN)\\s*").asMatchPredicate();
 
@@ -53,7 +51,8 @@ public final class SparkValues {
         yield chainParsers(
             cast,
             rewriteText(
-                cast, text -> isTolerant || GROUPED_NUMBER.test(text) ? text.replace(",", "") : text));
+                cast,
+                text -> isTolerant || GROUPED_NUMBER.test(text) ? text.replace(",", "") : text));
       }
       default -> cast;
     };
@@ -72,7 +71,7 @@ public final class SparkValues {
 
   /** Returns whether Spark infers a DECIMAL without a scale, unless the text is a BIGINT. */
   public static boolean isWholeDecimal(String text) {
-    return DIGITS_AND_COMMAS.test(text) && text.chars().anyMatch(Character::isDigit);
+    return WHOLE_NUMBER.test(text);
   }
 
   private static boolean hasInferredShape(
@@ -87,7 +86,10 @@ public final class SparkValues {
               || decodeText(bytes, start, end).chars().anyMatch(Character::isDigit)
               || SPECIAL_NUMBER.test(decodeText(bytes, start, end));
       case DATE ->
-          (end - start == "2024-01-31".length() && bytes[start + 4] == '-' && bytes[start + 7] == '-' && !isPadded)
+          (end - start == "2024-01-31".length()
+                  && bytes[start + 4] == '-'
+                  && bytes[start + 7] == '-'
+                  && !isPadded)
               || options.values().containsKey("date_format");
       default -> true;
     };

@@ -35,7 +35,7 @@ public final class TextInput implements AutoCloseable {
   private final NavigableMap<Integer, String> malformedRecords = new TreeMap<>();
 
   private final boolean followsSpark;
- private byte[] bytes;
+  private byte[] bytes;
   private long[] recordOffsets = new long[16];
   private long windowOffset;
   private int position;
@@ -47,7 +47,7 @@ public final class TextInput implements AutoCloseable {
   public TextInput(PinnedFile input, ReadOptions options) {
     file = new TextFile(input, options.getEncoding());
     toleratesMalformedRows = options.toleratesMalformedRows();
- followsSpark = options.followsSpark();
+    followsSpark = options.followsSpark();
     bytes =
         new byte
             [(int) (file.isSeekable() ? Math.min(input.getSize() + 1, WINDOW_BYTES) : WINDOW_BYTES)
@@ -114,10 +114,10 @@ public final class TextInput implements AutoCloseable {
   }
 
   public boolean followsSpark() {
- return followsSpark;
- }
+    return followsSpark;
+  }
 
- public boolean toleratesMalformedRows() {
+  public boolean toleratesMalformedRows() {
     return toleratesMalformedRows;
   }
 

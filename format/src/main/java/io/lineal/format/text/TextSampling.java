@@ -1,12 +1,12 @@
 package io.lineal.format.text;
 
-import io.lineal.format.scan.PinnedFile;
 import io.lineal.core.table.InputFile;
-import java.util.function.ToLongFunction;
-import java.util.Set;
-import java.util.List;
+import io.lineal.format.scan.PinnedFile;
 import io.lineal.format.scan.ReadOptions;
+import java.util.List;
+import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.ToLongFunction;
 
 /** Reads the parts of a text file from which its schema and size are estimated. */
 public final class TextSampling {
@@ -32,7 +32,8 @@ public final class TextSampling {
   }
 
   /** Returns the amount of text to read from each of the sampled {@code files}. */
-  public static ToLongFunction<PinnedFile> divideSample(List<InputFile> files, ReadOptions options) {
+  public static ToLongFunction<PinnedFile> divideSample(
+      List<InputFile> files, ReadOptions options) {
     long share =
         Math.max(
             options.getSampleBytes() / Math.max(files.size(), 1),

@@ -41,7 +41,8 @@ public final class ValueFormats {
         return SparkValues.createInferredParser(type, options);
       }
     }
-    ValueParser parser = createParser(type, format, options.getTimeZone(), !options.hasDeclaredSchema());
+    ValueParser parser =
+        createParser(type, format, options.getTimeZone(), !options.hasDeclaredSchema());
     if (options.hasUnknownSeparator(columnName)) {
       return (bytes, start, end, builder) ->
           !NumberText.mayBeGroupedInteger(bytes, start, end)
@@ -195,7 +196,10 @@ public final class ValueFormats {
       index++;
     }
     for (index++; index < end; index++) {
-      if (bytes[index] != '.' && bytes[index] != ':' && bytes[index] != ' ' && !Character.isDigit(bytes[index])) {
+      if (bytes[index] != '.'
+          && bytes[index] != ':'
+          && bytes[index] != ' '
+          && !Character.isDigit(bytes[index])) {
         return true;
       }
     }

@@ -28,7 +28,8 @@ final class DateTimePattern {
 
   void writeInstant(long micros, ZoneConverter zone, TextBuffer output) {
     if (fixedWidth == null || !fixedWidth.writeTime(zone.toLocal(micros), output)) {
-      output.appendString(format.getPrinter().format(Dates.toInstant(micros).atZone(zone.getZone())));
+      output.appendString(
+          format.getPrinter().format(Dates.toInstant(micros).atZone(zone.getZone())));
     }
   }
 
@@ -37,6 +38,7 @@ final class DateTimePattern {
     if (fixedWidth != null && fixedWidth.scanText(text)) {
       return fixedWidth.getScannedInstant(zone, ignoresOffset);
     }
-    return Dates.toMicros(format.parseText(text.toString(), zone.getZone(), ignoresOffset).toInstant());
+    return Dates.toMicros(
+        format.parseText(text.toString(), zone.getZone(), ignoresOffset).toInstant());
   }
 }

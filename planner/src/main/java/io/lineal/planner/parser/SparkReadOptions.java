@@ -66,7 +66,9 @@ public final class SparkReadOptions {
           if (fixedValue == null) {
             options.put(NAMES_BY_SPARK_NAME.getOrDefault(key, key), value);
           } else if (!fixedValue.equalsIgnoreCase(value)) {
-            throw createUnsupported("Option %s=%s of the %s reader, unlike %s,".formatted(name, value, format, fixedValue));
+            throw createUnsupported(
+                "Option %s=%s of the %s reader, unlike %s,"
+                    .formatted(name, value, format, fixedValue));
           }
         });
     return options;
@@ -78,7 +80,8 @@ public final class SparkReadOptions {
       return;
     }
     // The option schema, unlike a column list, matches a CSV header by name.
-    boolean matchesByName = options.containsKey("schema") && Boolean.parseBoolean(options.get("header"));
+    boolean matchesByName =
+        options.containsKey("schema") && Boolean.parseBoolean(options.get("header"));
     options.putIfAbsent("conventions", matchesByName ? "lineal" : "spark");
     options.putIfAbsent("format", format);
     if (format.equals("csv")) {
@@ -89,11 +92,14 @@ public final class SparkReadOptions {
   /** Returns {@code PATH?NAME=VALUE&...}. */
   public static String formatDefinition(String path, Map<String, String> options) {
     return options.entrySet().stream()
-        .map(option -> option.getKey() + "=" + option.getValue().replace("%", "%25").replace("&", "%26"))
+        .map(
+            option ->
+                option.getKey() + "=" + option.getValue().replace("%", "%25").replace("&", "%26"))
         .collect(Collectors.joining("&", path + (options.isEmpty() ? "" : "?"), ""));
   }
 
-  private static void translateCsvOptions(Map<String, String> remaining, Map<String, String> options) {
+  private static void translateCsvOptions(
+      Map<String, String> remaining, Map<String, String> options) {
     if (takeFlag(remaining, "multiLine")) {
       options.put("multi_line", "true");
     }
@@ -104,7 +110,8 @@ public final class SparkReadOptions {
       options.put("trim", "true");
     }
     for (String name : new String[] {"quote", "escape"}) {
-      remaining.computeIfPresent(name, (_, value) -> value.isEmpty() || value.equals("\0") ? "none" : value);
+      remaining.computeIfPresent(
+          name, (_, value) -> value.isEmpty() || value.equals("\0") ? "none" : value);
     }
     if (remaining.getOrDefault("quote", "\"").equals(remaining.get("escape"))) {
       remaining.put("escape", "none");
@@ -115,7 +122,8 @@ public final class SparkReadOptions {
     String value = options.remove(name);
     if (value != null && !value.matches("(?i)true|false")) {
       throw new LinealException(
-          ErrorCode.SQL_INVALID, "Option %s must be true or false, not '%s'".formatted(name, value));
+          ErrorCode.SQL_INVALID,
+          "Option %s must be true or false, not '%s'".formatted(name, value));
     }
     return Boolean.parseBoolean(value);
   }

@@ -1,6 +1,5 @@
 package io.lineal.table.files;
 
-import java.util.Objects;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
@@ -26,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -81,7 +81,9 @@ public final class FileTable implements Catalog.Table {
             store,
             candidates,
             sampleCount,
-            files -> FileSample.read(store, detected, options, files, timeZone, sampledPartitions.getNames()));
+            files ->
+                FileSample.read(
+                    store, detected, options, files, timeZone, sampledPartitions.getNames()));
     long sampledBytes =
         sampled.groups().stream().mapToLong(group -> group.files().byteCount()).sum();
     this.format = detected;

@@ -1,9 +1,9 @@
 package io.lineal.table.files;
 
 import io.lineal.format.scan.ReadOptions;
-import io.lineal.table.TableDefinition;
 import io.lineal.format.schema.Samples;
 import io.lineal.storage.Store;
+import io.lineal.table.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

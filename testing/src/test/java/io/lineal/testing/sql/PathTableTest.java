@@ -25,9 +25,26 @@ class PathTableTest {
     Files.writeString(inputDirectory.resolve("a,b.log"), "n,s\n08,x\n");
     Files.writeString(inputDirectory.resolve("bad.csv"), "p;q\n1;x\ntwo;y\n");
     Files.writeString(inputDirectory.resolve("bad.json"), "{\"n\":1.5}\n{\"n\":\n");
+    writeFile("inbox/today.csv", "1\n\n");
+    writeFile("inbox/processed/yesterday.csv", "2\n");
+    writeFile("nested/hour/a.csv", "3\n");
+    writeFile("days/day=1/a.csv", "1,x\n");
+    writeFile("days/day=2/a.csv", "2,y\n");
+    writeFile("versions/version=1.1/a.csv", "1\n");
+    writeFile("versions/version=1.10/a.csv", "2\n");
+    writeFile("swapped/a.csv", "id,name\n1,longer\n");
+    writeFile("swapped/b.csv", "name,id\ny,2\n");
+    writeFile("quotes.csv", "1,\"Best deal\n2,plain\n3,TV 55\"\n");
+    writeFile("commas.csv", "1;12,500\n");
     warehouse.runJob(
         "INSERT OVERWRITE DIRECTORY '%s/export' USING parquet SELECT 7 n"
             .formatted(inputDirectory));
+  }
+
+  private static void writeFile(String name, String text) throws IOException {
+    Path file = inputDirectory.resolve(name);
+    Files.createDirectories(file.getParent());
+    Files.writeString(file, text);
   }
 
   @AfterAll
@@ -50,6 +67,15 @@ class PathTableTest {
       CREATE TEMP VIEW v (n DECIMAL(3,1), _corrupt_record STRING) USING json OPTIONS (path '$D/bad.json', mode 'PERMISSIVE'); TABLE v ==> [1.5|null, null|{"n":]
       CREATE TEMP VIEW v (a INT, bad STRING, b STRING) USING csv OPTIONS (path '$D/bad.csv', header true, sep ';', mode = 'PERMISSIVE', columnNameOfCorruptRecord 'bad'); TABLE v ==> [1|null|x, null|two;y|y]
       CREATE OR REPLACE TEMP VIEW v (a INT, b STRING) USING csv OPTIONS (path '$D/bad.csv', header true, sep ';', mode 'DROPMALFORMED'); SELECT b FROM v ==> [x]
+      TABLE csv.`$D/inbox` ==> [1]
+      TABLE csv.`$D/inbox?partitions=ignore` ==> [1, 2]
+      TABLE csv.`$D/days/day=*` ==> [1|x, 2|y]
+      TABLE csv.`$D/days/day=*?base_path=$D/days` ==> [1|x|1, 2|y|2]
+      TABLE csv.`$D/versions` ==> [1|1.1, 2|1.10]
+      TABLE csv.`$D/swapped?header=true&conventions=lineal` ==> [1|longer, 2|y]
+      SELECT _c0 FROM csv.`$D/quotes.csv?multi_line=true` ==> [1]
+      TABLE csv.`$D/days?conventions=lineal&mode=DROPMALFORMED&schema=id INT, name STRING, day INT` ==> [1|x|1, 2|y|2]
+      CREATE TEMP VIEW v (day INT, id INT, name STRING) USING csv OPTIONS (path '$D/days', mode 'DROPMALFORMED'); TABLE v ==> [1|x|1, 2|y|2]
       CREATE TEMP VIEW v (a, b) AS SELECT 1, 2; SELECT b FROM v ==> [2]
       """)
   void filesAreReadWithSparksDefaults(String script, String expected) {
@@ -67,6 +93,11 @@ class PathTableTest {
       TABLE json.`$D/missing` ==> no data file
       TABLE json.`input/bad.json` ==> is relative
       TABLE orc.`$D/export` ==> unsupported format
+      TABLE csv.`$D/nested` ==> subdirectories that are no partitions
+      TABLE csv.`$D/inbox/**/*.csv` ==> matches one level
+      TABLE csv.`$D/swapped?header=true` ==> at another index
+      TABLE csv.`$D/quotes.csv` ==> multi_line=true
+      CREATE TEMP VIEW v (id INT, weight DOUBLE) USING csv OPTIONS (path '$D/commas.csv', sep ';'); TABLE v ==> more than one reading
       CREATE TEMP VIEW v USING json; TABLE v ==> needs OPTIONS (path
       CREATE TEMP VIEW v USING jdbc OPTIONS (url 'x'); TABLE v ==> jdbc is not supported
       CREATE TEMP VIEW v USING csv OPTIONS (path '$D/bad.csv', heder true); TABLE v ==> Unknown option 'heder'
