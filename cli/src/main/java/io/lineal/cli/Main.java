@@ -1,5 +1,7 @@
 package io.lineal.cli;
 
+import io.lineal.cli.launch.StateMounts;
+import io.lineal.storage.MountRecords;
 import io.lineal.cli.command.BackupCommand;
 import io.lineal.cli.command.ClusterCommand;
 import io.lineal.cli.command.CompletionCommand;
@@ -102,6 +104,7 @@ public final class Main {
       BlockedSignals.unblockSignals(Termination::catchSignals);
     }
     ClientOptions.preloadClient(arguments);
+    MountRecords.setProcessDirectory(StateMounts.getRecordDirectory());
     Termination.exitProcess(executeCommand(arguments));
   }
 

@@ -129,6 +129,7 @@ public interface Store extends RangeReader {
 
   /**
    * Returns the next objects of {@link #listObjects}, about 1,000 where the store can divide them.
+   * Only the last page can be empty.
    *
    * @param token null for the first page, and then the previous page's {@code nextToken}
    */

@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import io.lineal.storage.MountRecords;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableTarget;
@@ -45,6 +46,7 @@ public final class OutputVolumes {
       outputs.pinDirectory(target, target.location() + "/metadata");
       outputs.pinDirectory(target, target.dataLocation());
     }
+    outputs.volumesByRootUri.values().forEach(MountRecords.openForProcess()::recordVolume);
     return List.copyOf(outputs.volumesByRootUri.values());
   }
 
@@ -52,9 +54,13 @@ public final class OutputVolumes {
   public static List<Volume> pinWarehouse(Store store, String warehouse) {
     String uri = TableDefinition.normalizeWarehouse(warehouse);
     KnownMounts.PROCESS_MOUNTS.checkMounted(uri);
-    return uri.startsWith(Uris.FILE_PREFIX) && Volumes.canPinVolume(uri)
-        ? List.of(new Volumes(store).tryPinVolume(uri))
-        : List.of();
+    MountRecords.openForProcess().checkMounted(uri);
+    if (!uri.startsWith(Uris.FILE_PREFIX) || !Volumes.canPinVolume(uri)) {
+      return List.of();
+    }
+    Volume volume = new Volumes(store).tryPinVolume(uri);
+    MountRecords.openForProcess().recordVolume(volume);
+    return List.of(volume);
   }
 
   private void pinDirectory(TableTarget target, String directoryUri) {
@@ -62,6 +68,7 @@ public final class OutputVolumes {
       return;
     }
     KnownMounts.PROCESS_MOUNTS.checkMounted(directoryUri);
+    MountRecords.openForProcess().checkMounted(directoryUri);
     checkTableVisible(target, directoryUri);
     volumesByRootUri.computeIfAbsent(
         volumes.selectRoot(selectAncestor(target, directoryUri), directoryUri),

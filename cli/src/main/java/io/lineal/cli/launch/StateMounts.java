@@ -19,7 +19,11 @@ public final class StateMounts {
 
   /** Refuses a directory without a log that was on another file system at the previous start. */
   public static void checkMount(String stateUri) {
-    checkMount(stateUri, UserSecrets.getDirectory().resolve("mounts"));
+    checkMount(stateUri, getRecordDirectory());
+  }
+
+  public static Path getRecordDirectory() {
+    return UserSecrets.getDirectory().resolve("mounts");
   }
 
   public static void checkMount(String stateUri, Path recordDirectory) {

@@ -40,18 +40,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries out the scheduler's commands for what follows a job's last commit. Every call blocks. */
 record CatalogTasks(
-    Store store, StateLayout layout, CommitTimeouts timeouts, Runnable leadershipCheck) {
+    Store store, StateLayout layout, CommitTimeouts timeouts, CatalogProgress progress, Runnable leadershipCheck) {
   private static final long RESULT_BUFFER_BYTES = 1 << 20;
 
   Event updateCatalog(Command.UpdateCatalog command) {
     String jobId = command.job().jobId();
     CatalogUpdate update = getUpdate(command);
     try {
+      Runnable progressListener = progress.startAttempt(jobId);
       Store jobStore = MountedStore.guardVolumes(store, command.job().plan().volumes());
       command.job().listTargets().stream()
           .filter(target -> update.exportUris().contains(target.name()))
-          .forEach(target -> new ExportPublisher(jobStore, target).publishExportSerially());
-      Map<String, DeletedFiles> deletions = deleteExpiredFiles(jobStore, command);
+          .forEach(target -> new ExportPublisher(jobStore, target, progressListener).publishExportSerially());
+      Map<String, DeletedFiles> deletions = deleteExpiredFiles(jobStore, command, progressListener);
       if (update.warehouse() != null) {
         CatalogClient client = Warehouse.open(jobStore, update.warehouse()).getClient();
         new CatalogUpdater(
@@ -61,7 +62,7 @@ record CatalogTasks(
                 jobId,
                 command.commits(),
                 leadershipCheck)
-            .applyChanges(update.changes());
+            .applyChanges(update.changes(), progressListener);
       }
       Map.Entry<Integer, String> lastTransaction = command.job().listTransactionUris().lastEntry();
       if (lastTransaction != null && !update.describeChanges().isEmpty()) {
@@ -107,13 +108,13 @@ record CatalogTasks(
   }
 
   private static Map<String, DeletedFiles> deleteExpiredFiles(
-      Store jobStore, Command.UpdateCatalog command) {
+      Store jobStore, Command.UpdateCatalog command, Runnable progressListener) {
     Map<String, DeletedFiles> deletions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     for (TableTarget target : command.job().listTargets()) {
       if (getUpdate(command).expiredTableNames().stream()
           .anyMatch(target.name()::equalsIgnoreCase)) {
         deletions.computeIfAbsent(
-            target.name(), _ -> new TableMaintenance(jobStore, target).deleteExpiredFiles());
+            target.name(), _ -> new TableMaintenance(jobStore, target).deleteExpiredFiles(progressListener));
       }
     }
     return deletions;

@@ -1,5 +1,8 @@
 package io.lineal.coordinator.leader;
 
+import io.lineal.table.maintenance.ExportPublisher;
+import io.lineal.table.files.ExportDirectory;
+import io.lineal.core.table.TableTarget;
 import com.google.common.cache.CacheBuilder;
 import io.lineal.client.JobState;
 import io.lineal.coordinator.common.StateLayout;
@@ -66,11 +69,22 @@ final class CleanupTasks {
       originalState.checkInactive(attachment, command.job().rootUri());
       deleteJobFiles(command.job(), command.deleteResult(), false);
       timeouts.removeJob(jobId);
-      return new Event.CleanupFinished(jobId, true);
+      return new Event.CleanupFinished(jobId, !repairExports(command.job()));
     } catch (RuntimeException e) {
       JobLogger.logFailure(jobId, "cleanup", e);
       return new Event.CleanupFinished(jobId, false);
     }
+  }
+
+  /** Returns whether a delayed deletion of _SUCCESS can still arrive, which needs more passes. */
+  private boolean repairExports(EndedJob job) {
+    boolean needsRepetition = false;
+    for (TableTarget target : job.targets()) {
+      if (target.location().equals(new ExportDirectory(store, target.name()).getStagingUri())) {
+        needsRepetition |= new ExportPublisher(store, target).repairSuccess();
+      }
+    }
+    return needsRepetition;
   }
 
   void deleteJobFiles(EndedJob job, boolean deleteResult, boolean areEarlierLeadersDead) {

@@ -83,7 +83,15 @@ final class ProcedureArguments {
         && (Boolean) context.evaluateConstant(getNode(name), DataType.BOOLEAN, name);
   }
 
+  /** A cast would read a number as seconds, whereas Iceberg's times are milliseconds. */
   long getTimeMillis(String name) {
+    DataType type = ExpressionAnalyzer.analyzeConstant(context, getNode(name), name).type();
+    if (type.isNumeric()) {
+      throw SqlErrors.createInvalid(
+          getNode(name),
+          "%s needs a TIMESTAMP, not a %s; use timestamp_millis or timestamp_seconds"
+              .formatted(name, type));
+    }
     return ((Instant) context.evaluateConstant(getNode(name), DataType.TIMESTAMP, name))
         .toEpochMilli();
   }

@@ -32,6 +32,9 @@ public sealed interface Event {
 
   record ConnectionClosed(long connectionId) implements Event {}
 
+  /** A catalog update has come further than in any earlier attempt of this leader. */
+  record CatalogUpdateAdvanced(String jobId) implements Event {}
+
   /**
    * Answers {@link Command.UpdateCatalog}; {@code code} is null if the update is applied. {@code
    * resultFiles} have a procedure's result.

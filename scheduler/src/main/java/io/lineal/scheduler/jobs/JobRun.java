@@ -180,7 +180,7 @@ public final class JobRun {
     markNewRows();
   }
 
-  void markNewRows() {
+  public void markNewRows() {
     progressTimeout.restartTimeout();
     lastError = null;
     repairs.clear();

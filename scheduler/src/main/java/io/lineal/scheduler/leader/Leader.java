@@ -200,6 +200,7 @@ public final class Leader {
         }
       }
       case Event.CatalogUpdateFinished finished -> commits.handleCatalogUpdate(finished);
+      case Event.CatalogUpdateAdvanced advanced -> commits.handleCatalogProgress(advanced);
       case Event.VolumesChecked checked -> commits.handleVolumesChecked(checked);
       case Event.PrepareFailed failed -> commits.handlePrepareFailure(failed);
       case Event.TransactionCommitted committed -> commits.handleCommit(committed);

@@ -229,6 +229,13 @@ public final class Commits {
             job.state.getSubmission(), job.getCommitRequestId(), JobLifecycle.getCommits(job)));
   }
 
+  public void handleCatalogProgress(Event.CatalogUpdateAdvanced event) {
+    JobRun job = jobs.findJob(event.jobId());
+    if (job != null) {
+      job.markNewRows();
+    }
+  }
+
   public void handleCatalogUpdate(Event.CatalogUpdateFinished event) {
     JobRun job = jobs.findJob(event.jobId());
     if (job == null || job.getCommitRequestId() != event.requestId()) {

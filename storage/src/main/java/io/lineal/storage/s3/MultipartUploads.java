@@ -1,5 +1,12 @@
 package io.lineal.storage.s3;
 
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import io.lineal.storage.Store;
+import io.lineal.storage.RangeReader;
+import java.util.concurrent.Semaphore;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store.PendingWrite;
 import io.lineal.storage.StoreMetrics.Operation;
@@ -13,13 +20,15 @@ import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /**
- * Pending writes as uploads of one part, since a store either completes or aborts an upload. The id
- * of a write is the part's ETag, a space, and the upload id.
+ * Pending writes as uploads, since a store either completes or aborts an upload. The id of a write
+ * is the comma-separated ETags of its parts, a space, and the upload id.
  */
 final class MultipartUploads {
-  private interface PartRequest {
-    @Nullable String sendPart(S3Client client, String uploadId);
-  }
+  /** S3 accepts 10,000 parts of at least 5 MiB each. */
+  private static final int PART_BYTES = 8 << 20;
+
+  /** Limits the parts that all transfers of the process hold in the heap. */
+  private static final Semaphore PART_PERMITS = new Semaphore(8, true);
 
   private final Function<S3Location, S3Client> clientFinder;
   private final S3Retrier retrier;
@@ -30,28 +39,62 @@ final class MultipartUploads {
   }
 
   PendingWrite prepareWrite(S3Location target, byte[] content) {
+    return prepareUpload(target, uploadId -> List.of(uploadPart(target, uploadId, 1, content)));
+  }
+
+  /** Copies {@code source} through this process, one part at a time. */
+  PendingWrite prepareTransfer(RangeReader reader, Store.ObjectInfo source, S3Location target) {
     return prepareUpload(
         target,
-        (client, uploadId) ->
-            client
-                .uploadPart(
-                    request ->
-                        request
-                            .bucket(target.bucket())
-                            .key(target.key())
-                            .uploadId(uploadId)
-                            .partNumber(1)
-                            .contentMD5(Md5Utils.md5AsBase64(content)),
-                    RequestBody.fromBytes(content))
-                .eTag());
+        uploadId -> {
+          List<String> tags = new ArrayList<>();
+          for (long offset = 0; offset < source.size() || tags.isEmpty(); offset += PART_BYTES) {
+            PART_PERMITS.acquireUninterruptibly();
+            try {
+              byte[] part = new byte[(int) Math.min(PART_BYTES, source.size() - offset)];
+              reader.readRange(source.uri(), source.version(), offset, ByteBuffer.wrap(part));
+              tags.add(uploadPart(target, uploadId, tags.size() + 1, part));
+            } finally {
+              PART_PERMITS.release();
+            }
+          }
+          return tags;
+        });
+  }
+
+  private String uploadPart(S3Location target, String uploadId, int partNumber, byte[] content) {
+    return retrier.runRequest(
+        Operation.WRITE,
+        target,
+        () ->
+            requireField(
+                "ETag",
+                clientFinder
+                    .apply(target)
+                    .uploadPart(
+                        request ->
+                            request
+                                .bucket(target.bucket())
+                                .key(target.key())
+                                .uploadId(uploadId)
+                                .partNumber(partNumber)
+                                .contentMD5(Md5Utils.md5AsBase64(content)),
+                        RequestBody.fromBytes(content))
+                    .eTag()));
   }
 
   PendingWrite prepareCopy(S3Location source, S3Location target) {
-    return prepareUpload(
+    return prepareUpload(target, uploadId -> List.of(copyPart(source, target, uploadId)));
+  }
+
+  private String copyPart(S3Location source, S3Location target, String uploadId) {
+    return retrier.runRequest(
+        Operation.WRITE,
         target,
-        (client, uploadId) -> {
+        () -> {
           CopyPartResult result =
-              client
+              clientFinder
+                  .apply(target)
                   .uploadPartCopy(
                       request ->
                           request
@@ -62,13 +105,16 @@ final class MultipartUploads {
                               .uploadId(uploadId)
                               .partNumber(1))
                   .copyPartResult();
-          return result == null ? null : result.eTag();
+          return requireField("ETag", result == null ? null : result.eTag());
         });
   }
 
   void completeWrite(S3Location target, String writeId) {
     String[] fields = writeId.split(" ", 2);
-    CompletedPart part = CompletedPart.builder().partNumber(1).eTag(fields[0]).build();
+    List<CompletedPart> parts = new ArrayList<>();
+    for (String tag : fields[0].split(",", -1)) {
+      parts.add(CompletedPart.builder().partNumber(parts.size() + 1).eTag(tag).build());
+    }
     var _ =
         retrier.runRequest(
             Operation.WRITE,
@@ -85,10 +131,16 @@ final class MultipartUploads {
                                     .bucket(target.bucket())
                                     .key(target.key())
                                     .uploadId(fields[1])
-                                    .multipartUpload(upload -> upload.parts(part)))
+                                    .multipartUpload(upload -> upload.parts(parts)))
                         .eTag());
               } catch (NoSuchUploadException _) {
                 throw ObjectChangedException.createForMissingObject("The upload of " + target);
+              } catch (S3Exception e) {
+                // With KMS, a delayed copy of a part's request gives the part another ETag.
+                if (S3Retrier.getErrorCode(e).equals("InvalidPart")) {
+                  throw ObjectChangedException.createForMissingObject("A part of " + target);
+                }
+                throw e;
               }
             });
   }
@@ -97,7 +149,8 @@ final class MultipartUploads {
     abortUpload(target, writeId.split(" ", 2)[1]);
   }
 
-  private PendingWrite prepareUpload(S3Location target, PartRequest partRequest) {
+  /** {@code partWriter} gets the upload id, and returns the ETags of the parts. */
+  private PendingWrite prepareUpload(S3Location target, Function<String, List<String>> partWriter) {
     S3Client client = clientFinder.apply(target);
     String uploadId =
         retrier.runRequest(
@@ -111,12 +164,8 @@ final class MultipartUploads {
                             request -> request.bucket(target.bucket()).key(target.key()))
                         .uploadId()));
     try {
-      String tag =
-          retrier.runRequest(
-              Operation.WRITE,
-              target,
-              () -> requireField("ETag", partRequest.sendPart(client, uploadId)));
-      return new PendingWrite(target.toString(), tag + " " + uploadId);
+      return new PendingWrite(
+          target.toString(), String.join(",", partWriter.apply(uploadId)) + " " + uploadId);
     } catch (RuntimeException e) {
       try {
         abortUpload(target, uploadId);

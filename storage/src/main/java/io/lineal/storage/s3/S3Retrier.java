@@ -1,5 +1,6 @@
 package io.lineal.storage.s3;
 
+import io.lineal.storage.RepeatedRequests;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.DelegatedAccess;
@@ -139,6 +140,7 @@ final class S3Retrier {
         }
       }
       metrics.recordRetry();
+      RepeatedRequests.recordRepetition();
     }
   }
 

@@ -130,11 +130,11 @@ public final class S3Store implements Store, AutoCloseable {
       return uploads.prepareCopy(locateObject(sourceUri), locateObject(targetUri));
     }
     // The servers of a sharded bucket cannot copy between each other.
-    byte[] content = readObject(sourceUri);
-    if (content == null) {
+    ObjectInfo source = findObject(sourceUri);
+    if (source == null) {
       throw ObjectChangedException.createForMissingObject(sourceUri);
     }
-    return prepareWrite(targetUri, content);
+    return uploads.prepareTransfer(this, source, locateObject(targetUri));
   }
 
   @Override
@@ -224,10 +224,15 @@ public final class S3Store implements Store, AutoCloseable {
     if (endpoints.getEndpoints(prefix.bucket()).size() > 1) {
       return new ObjectPage(listObjects(directoryUri), null);
     }
-    ListObjectsV2Response page = requestPage(0, prefix, null, token);
-    return new ObjectPage(
-        convertPages(prefix, List.of(page)).objects(),
-        page.isTruncated() ? Objects.requireNonNull(page.nextContinuationToken()) : null);
+    // S3 can return an empty page before further keys, as it does before many delete markers.
+    String nextToken = token;
+    List<ObjectInfo> objects;
+    do {
+      ListObjectsV2Response page = requestPage(0, prefix, null, nextToken);
+      objects = convertPages(prefix, List.of(page)).objects();
+      nextToken = page.isTruncated() ? Objects.requireNonNull(page.nextContinuationToken()) : null;
+    } while (objects.isEmpty() && nextToken != null);
+    return new ObjectPage(objects, nextToken);
   }
 
   @Override
@@ -237,6 +242,11 @@ public final class S3Store implements Store, AutoCloseable {
 
   @Override
   public void deleteObjects(List<String> uris) {
+    if (uris.size() == 1) {
+      // RepeatedRequests observes only the caller's thread.
+      var _ = deleteBatch(List.of(locateObject(uris.getFirst())));
+      return;
+    }
     uris.stream()
         .map(this::locateObject)
         .collect(

@@ -38,7 +38,7 @@ public final class CatalogUpdater {
     this.leadershipCheck = leadershipCheck;
   }
 
-  public void applyChanges(List<CatalogChange> changes) {
+  public void applyChanges(List<CatalogChange> changes, Runnable progressListener) {
     for (int i = 0; i < changes.size(); i++) {
       try {
         leadershipCheck.run();
@@ -46,6 +46,7 @@ public final class CatalogUpdater {
             changes.get(i),
             changes.subList(i + 1, changes.size()),
             new ChangeContext(store, requestDirectory, jobId, i, leadershipCheck));
+ progressListener.run();
       } catch (LinealException e) {
         List<String> applied =
             changes.subList(0, i).stream().map(CatalogChange::describeChange).toList();

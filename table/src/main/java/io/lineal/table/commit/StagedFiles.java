@@ -38,6 +38,7 @@ final class StagedFiles {
     } else {
       checkListing(store, target, prefix, sizesByName);
     }
+    ExportPaths.checkPaths(store, request);
   }
 
   private static Map<String, Long> readSizes(Store store, CommitRequest request, String prefix) {

@@ -1,5 +1,8 @@
 package io.lineal.table.iceberg;
 
+import org.apache.iceberg.SnapshotParser;
+import java.util.function.BiConsumer;
+import java.util.HashSet;
 import io.lineal.core.table.FileList;
 import io.lineal.core.table.InputFile;
 import io.lineal.format.scan.ParallelTasks;
@@ -48,6 +51,10 @@ public final class Manifests {
 
   private static final int MAX_CONCURRENT_READ_COUNT = 64;
   private static final int MAX_FORMAT_VERSION = 3;
+
+  /** An estimate of the heap that the URI of one file takes. */
+  private static final int LOCATION_BYTES = 256;
+
   private static final List<String> FILE_COLUMNS =
       List.of(
           "content",
@@ -244,41 +251,28 @@ public final class Manifests {
   /** Omits the manifests that {@code filter} rejects, and their files. */
   public Set<String> collectReachableUris(
       Collection<Snapshot> snapshots, Predicate<ManifestFile> filter) {
-    return collectFiles(snapshots, filter, false).stream()
-        .flatMap(Set::stream)
-        .collect(Collectors.toSet());
+    List<ManifestFile> manifests = collectManifests(snapshots, filter, false);
+    Set<String> uris = new HashSet<>();
+    visitFiles(manifests, false, () -> {}, (uri, _) -> uris.add(uri));
+    Stream.concat(
+            manifests.stream().map(ManifestFile::path),
+            snapshots.stream().map(Snapshot::manifestListLocation).filter(Objects::nonNull))
+        .map(Uris::normalizeUri)
+        .forEach(uris::add);
+    return uris;
   }
 
-  /**
-   * Returns the URIs that expired snapshots still lead to: those of data and delete files, of
-   * manifests, and of manifest lists. Deleting them in this order can be resumed at any point.
-   */
-  public List<Set<String>> collectRemainingUris(Collection<Snapshot> snapshots) {
-    return collectFiles(snapshots, _ -> true, true);
-  }
-
-  /**
-   * Returns the kind of each delete file among the {@link #collectRemainingUris remaining URIs}.
-   */
-  public Map<String, FileContent> collectRemainingDeletes(Collection<Snapshot> snapshots) {
-    Map<String, FileContent> contentsByUri = new HashMap<>();
-    snapshots.stream()
-        .flatMap(snapshot -> readUnlessMissing(true, () -> listManifests(snapshot)).stream())
-        .filter(
-            manifest ->
-                manifest.content() == ManifestContent.DELETES
-                    && specsById.containsKey(manifest.partitionSpecId()))
-        .distinct()
-        .flatMap(
-            manifest -> readUnlessMissing(true, () -> readDeleteFiles(List.of(manifest))).stream())
-        .forEach(file -> contentsByUri.put(Uris.normalizeUri(file.location()), file.content()));
-    return contentsByUri;
-  }
-
-  private List<Set<String>> collectFiles(
+  /** Returns each manifest of {@code snapshots} that {@code filter} accepts, once. */
+  public List<ManifestFile> collectManifests(
       Collection<Snapshot> snapshots, Predicate<ManifestFile> filter, boolean skipsMissing) {
     Map<String, ManifestFile> manifestsByPath = new HashMap<>();
     snapshots.stream()
+        // A snapshot caches its list, and the lists of all snapshots can exceed the heap.
+        .map(
+            snapshot ->
+                snapshot.manifestListLocation() == null
+                    ? snapshot
+                    : SnapshotParser.fromJson(SnapshotParser.toJson(snapshot)))
         .gather(
             Gatherers.mapConcurrent(
                 CONCURRENT_READ_COUNT,
@@ -286,20 +280,42 @@ public final class Manifests {
         .flatMap(List::stream)
         .filter(filter)
         .forEach(manifest -> manifestsByPath.putIfAbsent(manifest.path(), manifest));
-    List<String> fileLocations =
-        mapManifests(
-            List.copyOf(manifestsByPath.values()),
-            manifest ->
-                readUnlessMissing(
-                    skipsMissing,
-                    () ->
-                        IcebergErrors.translateErrors(
-                            manifest.path(), () -> readLocations(manifest))));
-    List<String> listLocations =
-        snapshots.stream().map(Snapshot::manifestListLocation).filter(Objects::nonNull).toList();
-    return Stream.of(fileLocations, manifestsByPath.keySet(), listLocations)
-        .map(locations -> locations.stream().map(Uris::normalizeUri).collect(Collectors.toSet()))
-        .toList();
+    return List.copyOf(manifestsByPath.values());
+  }
+
+  /**
+   * Passes the URI and the kind of each live file to {@code visitor}, on the caller's thread. Only
+   * the manifests that are read ahead are in the heap.
+   */
+  public void visitFiles(
+      List<ManifestFile> manifests,
+      boolean skipsMissing,
+      Runnable manifestListener,
+      BiConsumer<String, FileContent> visitor) {
+    long maxFileCount =
+        manifests.stream()
+            .mapToLong(
+                manifest ->
+                    (long) Objects.requireNonNullElse(manifest.addedFilesCount(), 0)
+                        + Objects.requireNonNullElse(manifest.existingFilesCount(), 0))
+            .reduce(1, Math::max);
+    long maxLength = manifests.stream().mapToLong(ManifestFile::length).reduce(1, Math::max);
+    long manifestBytes = maxLength + maxFileCount * LOCATION_BYTES;
+    manifests.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                Math.clamp(CONCURRENT_READ_BYTES / manifestBytes, 2, MAX_CONCURRENT_READ_COUNT),
+                manifest ->
+                    readUnlessMissing(
+                        skipsMissing,
+                        () ->
+                            IcebergErrors.translateErrors(
+                                manifest.path(), () -> readLocations(manifest)))))
+        .forEachOrdered(
+            files -> {
+              files.forEach(file -> visitor.accept(file.getKey(), file.getValue()));
+              manifestListener.run();
+            });
   }
 
   private static <T> List<T> readUnlessMissing(boolean skipsMissing, Supplier<List<T>> read) {
@@ -313,19 +329,22 @@ public final class Manifests {
     }
   }
 
-  private List<String> readLocations(ManifestFile manifest) throws IOException {
+  private List<Map.Entry<String, FileContent>> readLocations(ManifestFile manifest) throws IOException {
     // An expiry or DROP TABLE can have removed the manifest's spec, and paths do not depend on it.
     Map<Integer, PartitionSpec> specs =
         Map.of(
             manifest.partitionSpecId(),
             specsById.getOrDefault(manifest.partitionSpecId(), PartitionSpec.unpartitioned()));
-    List<String> locations = new ArrayList<>();
-    try (CloseableIterable<String> paths =
+    List<Map.Entry<String, FileContent>> locations = new ArrayList<>();
+    try (CloseableIterable<Map.Entry<String, FileContent>> files =
         manifest.content() == ManifestContent.DATA
-            ? ManifestFiles.readPaths(manifest, io, specs)
+            ? CloseableIterable.transform(
+                ManifestFiles.readPaths(manifest, io, specs),
+                path -> Map.entry(Uris.normalizeUri(path), FileContent.DATA))
             : CloseableIterable.transform(
-                ManifestFiles.readDeleteManifest(manifest, io, specs), file -> file.location())) {
-      paths.forEach(locations::add);
+                ManifestFiles.readDeleteManifest(manifest, io, specs),
+                file -> Map.entry(Uris.normalizeUri(file.location()), file.content()))) {
+      files.forEach(locations::add);
     }
     return locations;
   }

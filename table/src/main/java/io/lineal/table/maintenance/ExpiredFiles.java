@@ -1,5 +1,9 @@
 package io.lineal.table.maintenance;
 
+import org.apache.iceberg.ManifestFile;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.EnumMap;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
@@ -26,15 +30,44 @@ import org.apache.iceberg.FileContent;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 
-/** Deletes the files that only expired snapshots name. A running job's files are in no snapshot. */
+/**
+ * Deletes the files that only expired snapshots name. A running job's files are in no snapshot.
+ *
+ * <p>The heap holds the manifests' names, but of data and delete files only hashes. If those exceed
+ * the budget, the manifests are read in several passes, each for one range of the hashes.
+ */
 final class ExpiredFiles {
-  private ExpiredFiles() {}
+  /** The hashes of one pass take at most a sixteenth of the heap. */
+  private static final long MAX_PASS_FILE_COUNT = Runtime.getRuntime().maxMemory() / 16 / 32;
+
+  private static final int DELETION_BATCH_SIZE = 10_000;
+
+  private final Store store;
+  private final TableMetadata table;
+  private final Manifests manifests;
+  private final Runnable progressListener;
+  private final Map<FileContent, Integer> countsByContent = new EnumMap<>(FileContent.class);
+  private final Set<String> retainedDirectoryUris = new HashSet<>();
+  private final Set<String> emptiedDirectoryUris = new HashSet<>();
+  private int totalCount;
+
+  private ExpiredFiles(Store store, TableMetadata table, Runnable progressListener) {
+    this.store = store;
+    this.table = table;
+    this.manifests = new Manifests(store, table);
+    this.progressListener = progressListener;
+  }
 
   /**
    * Completes the {@link ExpiryIntents}. {@code table} must be loaded after the commit, which a
    * REST catalog may have applied to a newer version.
    */
-  static DeletedFiles deleteFiles(Store store, TableMetadata table) {
+  static DeletedFiles deleteFiles(Store store, TableMetadata table, Runnable progressListener) {
+    return deleteFiles(store, table, progressListener, MAX_PASS_FILE_COUNT);
+  }
+
+  static DeletedFiles deleteFiles(
+      Store store, TableMetadata table, Runnable progressListener, long maxPassFileCount) {
     Map<String, ExpiryIntents.Removal> intents = ExpiryIntents.readIntents(store, table);
     Map<Long, Snapshot> expired = new HashMap<>();
     intents.values().stream()
@@ -44,18 +77,10 @@ final class ExpiredFiles {
     if (expired.isEmpty()) {
       return DeletedFiles.NONE;
     }
-    List<List<String>> batches = findExpiredUris(store, table, expired.values());
-    batches.addFirst(findExpiredStatistics(table, intents.values()));
     DeletedFiles counts =
-        countFiles(batches, new Manifests(store, table).collectRemainingDeletes(expired.values()));
-    batches.forEach(store::deleteObjects);
-    batches.stream()
-        .flatMap(List::stream)
-        .map(uri -> RecordCopies.isCopyUri(uri) ? JobRecords.getDirectoryUri(uri) : uri)
-        .filter(JobRecords::isJobFile)
-        .map(JobRecords::getDirectoryUri)
-        .distinct()
-        .forEach(store::deleteEmptyDirectories);
+        new ExpiredFiles(store, table, progressListener)
+            .deleteSnapshots(
+                expired.values(), findExpiredStatistics(table, intents.values()), maxPassFileCount);
     intents
         .values()
         .removeIf(
@@ -65,26 +90,6 @@ final class ExpiredFiles {
                     .allMatch(expired::containsKey));
     store.deleteObjects(List.copyOf(intents.keySet()));
     return counts;
-  }
-
-  /**
-   * The batches start with statistics and with data and delete files, and end with manifests and
-   * their lists.
-   */
-  private static DeletedFiles countFiles(
-      List<List<String>> batches, Map<String, FileContent> deleteContents) {
-    List<FileContent> contents =
-        batches.get(1).stream()
-            .map(uri -> deleteContents.getOrDefault(uri, FileContent.DATA))
-            .toList();
-    return new DeletedFiles(
-        Collections.frequency(contents, FileContent.DATA),
-        Collections.frequency(contents, FileContent.POSITION_DELETES),
-        Collections.frequency(contents, FileContent.EQUALITY_DELETES),
-        batches.get(batches.size() - 2).size(),
-        batches.getLast().size(),
-        batches.getFirst().size(),
-        batches.stream().mapToInt(List::size).sum());
   }
 
   private static List<String> findExpiredStatistics(
@@ -101,128 +106,164 @@ final class ExpiredFiles {
         .toList();
   }
 
-  /** Returns batches of URIs, each of which is found through later batches only. */
-  private static List<List<String>> findExpiredUris(
-      Store store, TableMetadata table, Collection<Snapshot> expired) {
-    Manifests manifests = new Manifests(store, table);
-    Set<String> retainedUris = manifests.collectReachableUris(table.snapshots());
-    checkMounted(retainedUris);
-    // Compared by name, so that another spelling of a retained file's directory is safe (F34).
+  /** Each file is found only through files that are deleted after it, so this can be resumed. */
+  private DeletedFiles deleteSnapshots(
+      Collection<Snapshot> expired, List<String> statisticsUris, long maxPassFileCount) {
+    List<ManifestFile> retainedManifests =
+        manifests.collectManifests(table.snapshots(), _ -> true, false);
+    List<String> retainedUris =
+        Stream.concat(streamUris(retainedManifests), streamListUris(table.snapshots())).toList();
     Set<String> retainedNames =
         retainedUris.stream().map(ExpiredFiles::getShortName).collect(Collectors.toSet());
-    Set<String> retainedGroupNames =
-        groupFiles(retainedUris).keySet().stream()
-            .map(FileGroup::getShortName)
-            .collect(Collectors.toSet());
-    List<Set<String>> levels = manifests.collectRemainingUris(expired);
-    Set<String> expiredUris =
-        levels.stream()
-            .flatMap(Set::stream)
-            .filter(uri -> !retainedNames.contains(getShortName(uri)))
-            .collect(Collectors.toSet());
-    // A file that was imported from elsewhere, even from another Lineal table, is not this table's.
-    String tablePrefix = Uris.normalizeUri(table.location()) + "/";
-    Map<String, String> ownUrisByNamedUri = new HashMap<>();
-    expiredUris.stream()
-        .filter(uri -> uri.startsWith(tablePrefix))
-        .forEach(uri -> ownUrisByNamedUri.put(uri, uri));
-    Map<FileGroup, List<String>> expiredUrisByGroup = groupFiles(expiredUris);
-    Set<String> recordUris = new LinkedHashSet<>();
-    Map<String, ConsistencyRecord> records = JobRecords.readRecords(store, table, expiredUris);
-    records.forEach(
-        (recordUri, record) -> {
-          FileGroup group = FileGroup.findForRecord(record);
-          List<String> recordedUris =
-              Stream.concat(
-                      record.listUris().stream().filter(expiredUris::contains),
-                      expiredUrisByGroup.getOrDefault(group, List.of()).stream())
-                  .toList();
-          // An earlier release named files by a link, which may now lead to a backup.
-          String listUri = record.metadataUris().getFirst();
-          String writtenPrefix = listUri.substring(0, listUri.lastIndexOf("/metadata/") + 1);
-          boolean isAtWrittenLocation = recordUri.startsWith(writtenPrefix + "metadata/");
-          Relocation relocation =
-              new Relocation(writtenPrefix, isAtWrittenLocation ? writtenPrefix : tablePrefix);
-          recordedUris.forEach(
-              uri -> ownUrisByNamedUri.putIfAbsent(uri, relocation.resolveUri(uri)));
-          // A record that names no expired file may belong to a commit in progress.
-          if (!recordedUris.isEmpty()
-              && (group == null
-                  || (!retainedGroupNames.contains(group.getShortName())
-                      && isDecided(table, record)))
-              && record.listUris().stream()
-                  .map(ExpiredFiles::getShortName)
-                  .noneMatch(retainedNames::contains)) {
-            // A copy in a data directory is not found once the job's data files have expired.
-            ConsistencyRecord.Publication publication = record.publication();
-            if (publication != null
-                && publication.tableUuid().equals(table.uuid())
-                && !publication.copyUri().startsWith(writtenPrefix)
-                && store.findObject(publication.copyUri()) != null) {
-              recordUris.add(publication.copyUri());
-            }
-            recordUris.add(recordUri);
+    Predicate<String> isExpired = uri -> !retainedNames.contains(getShortName(uri));
+    List<ManifestFile> expiredManifests =
+        manifests.collectManifests(
+            expired, manifest -> isExpired.test(Uris.normalizeUri(manifest.path())), true);
+    List<String> manifestUris = streamUris(expiredManifests).distinct().toList();
+    List<String> listUris = streamListUris(expired).filter(isExpired).distinct().toList();
+
+    Set<String> sampleUris = new HashSet<>(manifestUris);
+    sampleUris.addAll(listUris);
+    sampleUris.addAll(sampleJobDirectories(expiredManifests));
+    ExpiredRecords records = new ExpiredRecords(store, table, sampleUris);
+    retainedUris.forEach(uri -> retainFile(records, uri));
+    long fileCount = countFiles(retainedManifests) + countFiles(expiredManifests);
+    long passCount = Math.max(1, Math.ceilDiv(fileCount, maxPassFileCount));
+    for (long index = 0; index < passCount; index++) {
+      long passIndex = index;
+      deleteContentFiles(
+          records,
+          retainedManifests,
+          expiredManifests,
+          hash -> (hash >>> Integer.SIZE) % passCount == passIndex);
+    }
+
+    List<String> ownManifestUris = selectOwnUris(records, manifestUris);
+    List<String> ownListUris = selectOwnUris(records, listUris);
+    deleteBatch(statisticsUris);
+    records.listExpiredUris().forEach(this::deleteBatch);
+    deleteBatch(ownManifestUris);
+    deleteBatch(ownListUris);
+    emptiedDirectoryUris.forEach(store::deleteEmptyDirectories);
+    return new DeletedFiles(
+        countsByContent.getOrDefault(FileContent.DATA, 0),
+        countsByContent.getOrDefault(FileContent.POSITION_DELETES, 0),
+        countsByContent.getOrDefault(FileContent.EQUALITY_DELETES, 0),
+        ownManifestUris.size(),
+        ownListUris.size(),
+        statisticsUris.size(),
+        totalCount);
+  }
+
+  /** Returns one file of each job directory that the manifests name. */
+  private Collection<String> sampleJobDirectories(List<ManifestFile> expiredManifests) {
+    Map<String, String> urisByDirectory = new HashMap<>();
+    manifests.visitFiles(
+        expiredManifests,
+        true,
+        progressListener,
+        (uri, _) -> {
+          if (JobRecords.isJobFile(uri)) {
+            urisByDirectory.putIfAbsent(JobRecords.getDirectoryUri(uri), uri);
           }
         });
-    List<List<String>> batches = new ArrayList<>();
-    levels.forEach(
-        uris ->
-            batches.add(
-                uris.stream().map(ownUrisByNamedUri::get).filter(Objects::nonNull).toList()));
-    batches.add(1, findExpiredInputLists(records, recordUris));
-    batches.add(2, List.copyOf(recordUris));
-    return batches;
+    return urisByDirectory.values();
   }
 
-  /** A list is beside its record, and a job's commits to one table can share it. */
-  private static List<String> findExpiredInputLists(
-      Map<String, ConsistencyRecord> records, Set<String> expiredRecordUris) {
-    Set<String> expiredUris = new HashSet<>();
-    Set<String> retainedUris = new HashSet<>();
-    records.forEach(
-        (recordUri, record) ->
-            record
-                .streamInputListUris()
-                .map(
-                    uri ->
-                        Uris.resolveUri(
-                            JobRecords.getDirectoryUri(recordUri), Uris.getFileName(uri)))
-                .forEach(
-                    expiredRecordUris.contains(recordUri) ? expiredUris::add : retainedUris::add));
-    expiredUris.removeAll(retainedUris);
-    return List.copyOf(expiredUris);
-  }
-
-  /** A job's later commit to the table shares the file group of its earlier one. */
-  private static boolean isDecided(TableMetadata table, ConsistencyRecord record) {
-    return Objects.requireNonNull(record.publication()).sequenceNumber()
-        <= table.lastSequenceNumber();
-  }
-
-  private static Map<FileGroup, List<String>> groupFiles(Set<String> uris) {
-    Map<FileGroup, List<String>> urisByGroup = new HashMap<>();
-    for (String uri : uris) {
-      FileGroup group = FileGroup.findForFile(uri);
-      if (group != null) {
-        urisByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(uri);
-      }
-    }
-    return urisByGroup;
+  private void deleteContentFiles(
+      ExpiredRecords records,
+      List<ManifestFile> retainedManifests,
+      List<ManifestFile> expiredManifests,
+      LongPredicate isInPass) {
+    NameHashes seen = new NameHashes();
+    manifests.visitFiles(
+        retainedManifests,
+        false,
+        progressListener,
+        (uri, _) -> {
+          retainFile(records, uri);
+          long hash = NameHashes.hashName(getShortName(uri));
+          if (isInPass.test(hash)) {
+            var _ = seen.addHash(hash);
+          }
+        });
+    List<String> batch = new ArrayList<>();
+    manifests.visitFiles(
+        expiredManifests,
+        true,
+        progressListener,
+        (uri, content) -> {
+          long hash = NameHashes.hashName(getShortName(uri));
+          // Expired files with one short name can differ, so each is added by its whole URI.
+          String ownUri =
+              isInPass.test(hash) && !seen.hasHash(hash) && seen.addHash(NameHashes.hashName(uri))
+                  ? records.addExpiredFile(uri)
+                  : null;
+          if (ownUri != null) {
+            countsByContent.merge(content, 1, Integer::sum);
+            batch.add(ownUri);
+          }
+          if (batch.size() == DELETION_BATCH_SIZE) {
+            deleteBatch(List.copyOf(batch));
+            batch.clear();
+          }
+        });
+    deleteBatch(batch);
   }
 
   /** A deletion below an empty mount point succeeds, after which nothing would name the file. */
-  private static void checkMounted(Set<String> retainedUris) {
-    for (String uri : retainedUris.stream().map(JobRecords::getDirectoryUri).distinct().toList()) {
-      if (Volumes.resemblesMountPoint(uri)) {
-        throw new LinealException(
-            ErrorCode.STORE_UNAVAILABLE,
-            "No expired file was deleted, because the table's directory %s is empty or missing. Mount it and repeat the command; if its files are lost, create any file there"
-                .formatted(uri));
-      }
+  private void retainFile(ExpiredRecords records, String uri) {
+    records.addRetainedFile(uri);
+    String directoryUri = JobRecords.getDirectoryUri(uri);
+    if (uri.startsWith(Uris.FILE_PREFIX)
+        && retainedDirectoryUris.add(directoryUri)
+        && Volumes.resemblesMountPoint(directoryUri)) {
+      throw new LinealException(
+          ErrorCode.STORE_UNAVAILABLE,
+          "No expired file was deleted, because the table's directory %s is empty or missing. Mount it and repeat the command; if its files are lost, create any file there"
+              .formatted(directoryUri));
     }
   }
 
-  private static String getShortName(String uri) {
+  private void deleteBatch(List<String> uris) {
+    store.deleteObjects(uris);
+    totalCount += uris.size();
+    uris.stream()
+        .map(uri -> RecordCopies.isCopyUri(uri) ? JobRecords.getDirectoryUri(uri) : uri)
+        .filter(JobRecords::isJobFile)
+        .map(JobRecords::getDirectoryUri)
+        .forEach(emptiedDirectoryUris::add);
+    progressListener.run();
+  }
+
+  private static List<String> selectOwnUris(ExpiredRecords records, List<String> expiredUris) {
+    return expiredUris.stream().flatMap(uri -> Stream.ofNullable(records.addExpiredFile(uri))).toList();
+  }
+
+  /** Format version 1 may omit the counts. An entry takes at least about 10 compressed bytes. */
+  private static long countFiles(List<ManifestFile> manifests) {
+    return manifests.stream()
+        .mapToLong(
+            manifest ->
+                manifest.addedFilesCount() == null || manifest.existingFilesCount() == null
+                    ? manifest.length() / 10
+                    : manifest.addedFilesCount() + manifest.existingFilesCount())
+        .sum();
+  }
+
+  private static Stream<String> streamUris(List<ManifestFile> manifests) {
+    return manifests.stream().map(manifest -> Uris.normalizeUri(manifest.path()));
+  }
+
+  private static Stream<String> streamListUris(Collection<Snapshot> snapshots) {
+    return snapshots.stream()
+        .map(Snapshot::manifestListLocation)
+        .filter(Objects::nonNull)
+        .map(Uris::normalizeUri);
+  }
+
+  /** Files are compared by this, so that another spelling of a directory is safe (F34). */
+  static String getShortName(String uri) {
     return Uris.getFileName(JobRecords.getDirectoryUri(uri)) + "/" + Uris.getFileName(uri);
   }
 }

@@ -1,5 +1,8 @@
 package io.lineal.table.maintenance;
 
+import java.util.stream.Collectors;
+import java.util.Set;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Striped;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -32,6 +35,7 @@ import org.apache.iceberg.TableMetadata;
  */
 public final class ExportPublisher {
   private static final int MAX_REVOCATION_COUNT = 10;
+  private static final int DELETION_STEP_COUNT = 10_000;
   private static final Striped<Lock> DIRECTORY_LOCKS = Striped.lazyWeakLock(1 << 16);
 
   private final Store store;
@@ -49,10 +53,16 @@ public final class ExportPublisher {
 
   private final String markersUri;
 
-  /** A deletion that a pause has delayed can hit the object of another publisher. */
-  private boolean hasDeletedSuccess;
+  private final SuccessDeletions deletions;
+  private final Runnable progressListener;
 
   public ExportPublisher(Store store, TableTarget target) {
+    this(store, target, () -> {});
+  }
+
+  /** {@code progressListener} is called after each step, from any thread. */
+  public ExportPublisher(Store store, TableTarget target, Runnable progressListener) {
+    this.progressListener = progressListener;
     this.store = store;
     this.destination = new ExportDirectory(store, target.name());
     this.catalog = new DirectoryCatalog(store, target.location());
@@ -61,6 +71,7 @@ public final class ExportPublisher {
     this.writesUri = target.location() + "/_writes";
     this.successUri = destination.uri() + "/" + ExportDirectory.SUCCESS_NAME;
     this.markersUri = destination.getMarkersUri();
+ this.deletions = new SuccessDeletions(store, target.location(), successUri);
   }
 
   /** Keeps one job from deleting _SUCCESS for a moment after a later one has ended. */
@@ -81,11 +92,12 @@ public final class ExportPublisher {
       boolean isPublishedBefore = isPublished(table);
       try {
         if (isPublishedBefore) {
-          if (!hasDeletedSuccess) {
+          if (!deletions.needsRestoration()) {
+            deletions.deleteAnsweredRecords();
             deleteStagedFiles(table);
             return;
           }
-          restoreSuccess(table);
+          var _ = tryWriteSuccess(table);
         } else if (tryPublish(table)) {
           store.putObject(markersUri + "/" + getNumber(table), List.of());
         }
@@ -98,6 +110,32 @@ public final class ExportPublisher {
         }
       }
     }
+  }
+
+  /**
+   * Writes _SUCCESS again if a delayed deletion may have removed it. Returns whether one may still
+   * arrive, so that the call must be repeated.
+   */
+  public boolean repairSuccess() {
+    List<Store.ObjectInfo> records = deletions.listRecords();
+    if (!records.isEmpty() && store.findObject(successUri) == null) {
+      TableMetadata table = loadTable();
+      if (isPublished(table) && hasAllFiles(table)) {
+        var _ = tryWriteSuccess(table);
+      }
+    }
+    return !records.isEmpty() && deletions.expireRecords(records);
+  }
+
+  /** A consumer may have moved the export away. */
+  private boolean hasAllFiles(TableMetadata table) {
+    Set<String> uris =
+        store.listObjects(destination.uri()).stream()
+            .map(Store.ObjectInfo::uri)
+            .collect(Collectors.toSet());
+    return new ExportedFiles(store, table)
+        .listFiles().stream()
+            .allMatch(file -> uris.contains(destination.uri() + "/" + file.relativePath()));
   }
 
   private void deleteStagedFiles(TableMetadata table) {
@@ -153,6 +191,7 @@ public final class ExportPublisher {
                 } else {
                   store.copyObject(file.stagedUri(), uri);
                 }
+                progressListener.run();
                 return file;
               });
       store.putObject(attemptUri + "/" + ExportDirectory.SUCCESS_NAME, List.of());
@@ -201,30 +240,44 @@ public final class ExportPublisher {
                             : store.prepareCopy(file.stagedUri(), prefix + file.relativePath()))
             .toList();
     try (FencedWrites writes = openWrites(table)) {
-      writes.prepareWrites(fileWrites, successUri);
+      writes.prepareWrites(fileWrites);
+      String deletionUri = deletions.writeRecord();
       if (!isPending(table)) {
         return false;
       }
-      hasDeletedSuccess = true;
-      store.deleteObjects(List.of(successUri));
-      store.deleteObjects(otherUris);
-      if (!otherUris.isEmpty() || export.getFormat().mode() == ExportFormat.Mode.REPLACE) {
-        store.deleteEmptyDirectories(destination.uri());
+      deletions.deleteSuccess(deletionUri);
+      for (List<String> uris : Lists.partition(otherUris, DELETION_STEP_COUNT)) {
+        store.deleteObjects(uris);
+        progressListener.run();
       }
       writes.completeWrites();
-      hasDeletedSuccess = false;
-      return true;
     }
+    if (!tryWriteSuccess(table)) {
+      return false;
+    }
+    if (!otherUris.isEmpty() || export.getFormat().mode() == ExportFormat.Mode.REPLACE) {
+      store.deleteEmptyDirectories(destination.uri());
+    }
+    return true;
   }
 
-  private void restoreSuccess(TableMetadata table) {
+  /**
+   * Returns false if a later export was committed. Amazon S3 may confirm and discard an upload that
+   * was initiated before a deletion of its key, so this one is initiated last, and is checked.
+   */
+  private boolean tryWriteSuccess(TableMetadata table) {
     try (FencedWrites writes = openWrites(table)) {
-      writes.prepareWrites(List.of(), successUri);
-      if (isCurrent(table)) {
-        writes.completeWrites();
-        hasDeletedSuccess = false;
+      writes.prepareWrites(List.of(() -> store.prepareWrite(successUri, new byte[0])));
+      if (!isCurrent(table)) {
+        return false;
       }
+      writes.completeWrites();
     }
+    if (store.findObject(successUri) == null) {
+      throw ObjectChangedException.createForMissingObject(successUri);
+    }
+    deletions.recordRestoration();
+    return true;
   }
 
   /** A temporary file's name has no number, so only whole records are read. */
@@ -234,7 +287,7 @@ public final class ExportPublisher {
   }
 
   private FencedWrites openWrites(TableMetadata table) {
-    return new FencedWrites(store, createEntryUri(writesUri, table), destination.uri());
+    return new FencedWrites(store, createEntryUri(writesUri, table), destination.uri(), progressListener);
   }
 
   private static String createEntryUri(String directoryUri, TableMetadata table) {

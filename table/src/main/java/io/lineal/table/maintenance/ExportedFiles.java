@@ -1,5 +1,6 @@
 package io.lineal.table.maintenance;
 
+import io.lineal.table.commit.ExportPaths;
 import com.google.common.base.CharMatcher;
 import io.lineal.core.table.ExportFormat;
 import io.lineal.format.export.ExportFiles;
@@ -25,12 +26,6 @@ final class ExportedFiles {
   /** {@code stagedUri} is null for the file of an export without rows. */
   record File(@Nullable String stagedUri, String relativePath) {}
 
-  private static final String NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__";
-
-  /** The characters that Hive and Spark escape in the name of a partition directory. */
-  private static final CharMatcher ESCAPED =
-      CharMatcher.inRange('\0', '\u001f').or(CharMatcher.anyOf("\"#%'*/:=?\\\u007f{[]^"));
-
   private final Store store;
   private final TableMetadata table;
   private final ExportFormat format;
@@ -54,7 +49,7 @@ final class ExportedFiles {
         manifests.mapDataFiles(
             manifests.listLiveManifests(table.currentSnapshot(), ManifestContent.DATA),
             file ->
-                new File(Uris.normalizeUri(file.location()), formatDirectory(file.partition())));
+                new File(Uris.normalizeUri(file.location()), ExportPaths.formatDirectory(format, file.partition())));
     List<File> files =
         staged.isEmpty() && format.partitionNames().isEmpty()
             ? List.of(new File(null, ""))
@@ -104,28 +99,4 @@ final class ExportedFiles {
     return content.array();
   }
 
-  private String formatDirectory(StructLike partition) {
-    StringBuilder path = new StringBuilder();
-    for (int index = 0; index < format.partitionNames().size(); index++) {
-      String value = Objects.toString(partition.get(index, CharSequence.class), "");
-      path.append(escapeText(format.partitionNames().get(index)))
-          .append('=')
-          .append(value.isEmpty() ? NULL_PARTITION : escapeText(value))
-          .append('/');
-    }
-    return path.toString();
-  }
-
-  private static String escapeText(String text) {
-    StringBuilder escaped = new StringBuilder();
-    for (int index = 0; index < text.length(); index++) {
-      char character = text.charAt(index);
-      if (ESCAPED.matches(character)) {
-        escaped.append("%%%02X".formatted((int) character));
-      } else {
-        escaped.append(character);
-      }
-    }
-    return escaped.toString();
-  }
 }

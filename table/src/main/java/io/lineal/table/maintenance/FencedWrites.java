@@ -24,9 +24,11 @@ final class FencedWrites implements AutoCloseable {
   private final String recordUri;
   private final String directoryUri;
   private final Queue<PendingWrite> writes = new ConcurrentLinkedQueue<>();
+  private final Runnable progressListener;
   private boolean isComplete;
 
-  FencedWrites(Store store, String recordUri, String directoryUri) {
+  FencedWrites(Store store, String recordUri, String directoryUri, Runnable progressListener) {
+ this.progressListener = progressListener;
     this.store = store;
     this.directoryUri = directoryUri;
     this.recordUri = recordUri;
@@ -47,10 +49,13 @@ final class FencedWrites implements AutoCloseable {
     }
   }
 
-  /** {@code fileWrites} prepare the writes that precede the one of {@code successUri}. */
-  void prepareWrites(List<Supplier<PendingWrite>> fileWrites, String successUri) {
-    runConcurrently(fileWrites, write -> writes.add(write.get()));
-    writes.add(store.prepareWrite(successUri, new byte[0]));
+  void prepareWrites(List<Supplier<PendingWrite>> preparations) {
+    runConcurrently(
+        preparations,
+        preparation -> {
+          writes.add(preparation.get());
+          progressListener.run();
+        });
     String content =
         writes.stream()
             .map(
@@ -61,9 +66,12 @@ final class FencedWrites implements AutoCloseable {
   }
 
   void completeWrites() {
-    List<PendingWrite> orderedWrites = List.copyOf(writes);
-    runConcurrently(orderedWrites.subList(0, writes.size() - 1), store::completeWrite);
-    store.completeWrite(orderedWrites.getLast());
+    runConcurrently(
+        List.copyOf(writes),
+        write -> {
+          store.completeWrite(write);
+          progressListener.run();
+        });
     isComplete = true;
   }
 

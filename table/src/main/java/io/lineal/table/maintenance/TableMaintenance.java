@@ -125,16 +125,16 @@ public final class TableMaintenance {
               .formatted(name));
     }
     List<Long> snapshotIds = commitExpiry(cutoff, retainedCount);
-    return new Expiry(snapshotIds, deleteExpiredFiles().totalCount());
+    return new Expiry(snapshotIds, deleteExpiredFiles(() -> {}).totalCount());
   }
 
   /** Deletes the files of the snapshots that any expiry has removed so far. */
-  public DeletedFiles deleteExpiredFiles() {
+  public DeletedFiles deleteExpiredFiles(Runnable progressListener) {
     TableMetadata table = loadTable();
     while (true) {
       checkOwnsFiles(table);
       try {
-        DeletedFiles files = ExpiredFiles.deleteFiles(store, table);
+        DeletedFiles files = ExpiredFiles.deleteFiles(store, table, progressListener);
         if (catalog instanceof DirectoryCatalog directory) {
           VersionExpiry.emptyOldVersions(store, directory, table);
         }

@@ -1,0 +1,78 @@
+package io.lineal.table.maintenance;
+
+import io.lineal.storage.RepeatedRequests;
+import io.lineal.storage.Store;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * One publisher's deletions of _SUCCESS. No store can revoke a deletion, so a pause or a gateway
+ * can delay it beyond a publication. Each has a record until its effect is known to be undone.
+ */
+final class SuccessDeletions {
+  /** As long as cleanup repeats its passes for a paused process. */
+  private static final Duration MAX_DELAY = Duration.ofHours(1);
+
+  private final Store store;
+  private final String recordsUri;
+  private final String successUri;
+  private final List<String> answeredRecordUris = new ArrayList<>();
+  private boolean hasDeleted;
+
+  SuccessDeletions(Store store, String stagingUri, String successUri) {
+    this.store = store;
+    this.recordsUri = stagingUri + "/_deletions";
+    this.successUri = successUri;
+  }
+
+  /** Returns the record for {@link #deleteSuccess}. It must precede the publisher's last check. */
+  String writeRecord() {
+    String recordUri = recordsUri + "/" + UUID.randomUUID();
+    store.putObject(recordUri, List.of());
+    answeredRecordUris.add(recordUri);
+    return recordUri;
+  }
+
+  void deleteSuccess(String recordUri) {
+    hasDeleted = true;
+    answeredRecordUris.remove(recordUri);
+    if (!RepeatedRequests.detectRepetition(() -> store.deleteObjects(List.of(successUri)))) {
+      answeredRecordUris.add(recordUri);
+    }
+  }
+
+  /** Returns whether this publisher may have removed the object of the current export. */
+  boolean needsRestoration() {
+    return hasDeleted;
+  }
+
+  void recordRestoration() {
+    hasDeleted = false;
+  }
+
+  /** Called once the current export is published, and no restoration is needed. */
+  void deleteAnsweredRecords() {
+    if (!answeredRecordUris.isEmpty()) {
+      store.deleteObjects(List.copyOf(answeredRecordUris));
+      answeredRecordUris.clear();
+    }
+  }
+
+  List<Store.ObjectInfo> listRecords() {
+    return store.listDirectory(recordsUri).objects();
+  }
+
+  /** Deletes those of {@code records} that are too old, and returns whether any remains. */
+  boolean expireRecords(List<Store.ObjectInfo> records) {
+    long cutoffMillis = System.currentTimeMillis() - MAX_DELAY.toMillis();
+    List<String> expiredUris =
+        records.stream()
+            .filter(record -> record.modifiedTimeMillis() < cutoffMillis)
+            .map(Store.ObjectInfo::uri)
+            .toList();
+    store.deleteObjects(expiredUris);
+    return expiredUris.size() < records.size();
+  }
+}
