@@ -1,7 +1,5 @@
 package io.lineal.cli;
 
-import io.lineal.cli.launch.StateMounts;
-import io.lineal.storage.MountRecords;
 import io.lineal.cli.command.BackupCommand;
 import io.lineal.cli.command.ClusterCommand;
 import io.lineal.cli.command.CompletionCommand;
@@ -19,6 +17,7 @@ import io.lineal.cli.command.TableCommand;
 import io.lineal.cli.command.TransactionCommand;
 import io.lineal.cli.command.VerifyCommand;
 import io.lineal.cli.command.WorkerCommand;
+import io.lineal.cli.launch.StateMounts;
 import io.lineal.cli.option.ClientOptions;
 import io.lineal.cli.option.ConfigurationFile;
 import io.lineal.cli.option.Converters;
@@ -27,6 +26,7 @@ import io.lineal.cli.output.TerminalText;
 import io.lineal.core.Release;
 import io.lineal.core.error.LinealException;
 import io.lineal.protocol.Addresses;
+import io.lineal.storage.MountRecords;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.UUID;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -287,6 +288,46 @@ class S3StoreTest extends StoreContract {
 
       assertThat(restrictedStore.readObject(uri)).asString().isEqualTo("abc");
       assertThat(proxy.countPendingFaults() + secondProxy.countPendingFaults()).isZero();
+    }
+  }
+
+  @Test
+  void copyBetweenServersIsTransferredInParts() {
+    try (S3Store shardedStore = createProxiedShardedStore()) {
+      String sourceUri = ObjectPlacement.selectUri(shardedStore, 0, "s3://moved/copy/source", "");
+      String targetUri = ObjectPlacement.selectUri(shardedStore, 1, "s3://moved/copy/target", "");
+      byte[] content = new byte[(8 << 20) + 5];
+      new Random(1).nextBytes(content);
+      shardedStore.putObject(sourceUri, List.of(ByteBuffer.wrap(content)));
+
+      Store.PendingWrite write = shardedStore.prepareCopy(sourceUri, targetUri);
+      shardedStore.completeWrite(write);
+
+      assertThat(write.id()).containsOnlyOnce(",");
+      assertThat(shardedStore.readObject(targetUri)).isEqualTo(content);
+    }
+  }
+
+  @Test
+  void emptyPageBeforeFurtherKeysIsSkipped() {
+    try (S3Store proxiedStore = createStore("AWS_ENDPOINT_URL", proxy.getUrl(), NO_TIMEOUT)) {
+      proxiedStore.putObject("s3://test/paged/a", wrapText("a"));
+
+      String page = "<ListBucketResult><IsTruncated>%s</IsTruncated>%s</ListBucketResult>";
+      proxy.setInterceptor(
+          (header, _, _) ->
+              FaultyProxy.createErrorReply(
+                  200,
+                  header.contains("continuation-token=next")
+                      ? page.formatted(
+                          false,
+                          "<Contents><Key>paged/a</Key><Size>1</Size><ETag>1</ETag><LastModified>2027-01-01T00:00:00Z</LastModified></Contents>")
+                      : page.formatted(
+                          true, "<NextContinuationToken>next</NextContinuationToken>")));
+
+      assertThat(proxiedStore.listPage("s3://test/paged", null).objects()).hasSize(1);
+    } finally {
+      proxy.setInterceptor((_, _, _) -> null);
     }
   }
 

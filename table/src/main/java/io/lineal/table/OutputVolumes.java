@@ -1,11 +1,11 @@
 package io.lineal.table;
 
-import io.lineal.storage.MountRecords;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.Volume;
 import io.lineal.storage.KnownMounts;
+import io.lineal.storage.MountRecords;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.Volumes;

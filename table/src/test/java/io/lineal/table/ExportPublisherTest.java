@@ -7,12 +7,12 @@ import io.lineal.core.table.ExportFormat;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.ObjectChangedException;
+import io.lineal.storage.RepeatedRequests;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.FileStore;
 import io.lineal.table.maintenance.ExportPublisher;
-import io.lineal.testsupport.KnownIssue;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -22,13 +22,13 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A publisher of the files 10 and 11 is interrupted before each of its requests in turn. */
 class ExportPublisherTest {
@@ -179,19 +179,84 @@ class ExportPublisherTest {
     assertThat(store.findObject(uri + "/_SUCCESS")).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void cleanupRestoresTheSuccessFileAfterADelayedDeletion(boolean hasFiles) {
+    AtomicReference<TableTarget> later = new AtomicReference<>();
+    delayRequest(
+        "deleteObjects",
+        "_SUCCESS",
+        () -> {
+          later.set(commitExport(20));
+          publishExport(later.get());
+          assertThat(new ExportPublisher(store, later.get()).repairSuccess()).isTrue();
+        });
+    if (!hasFiles) {
+      store.deleteObjects(List.of(store.listObjects(uri).getFirst().uri()));
+    }
+
+    assertThat(new ExportPublisher(store, later.get()).repairSuccess()).isTrue();
+
+    assertThat(store.findObject(uri + "/_SUCCESS") != null).isEqualTo(hasFiles);
+  }
+
+  /** Without a deletion in flight, it is a consumer that has removed the object. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void cleanupRestoresTheSuccessFileOnlyAfterARepeatedDeletion(boolean isRepeated) {
+    store = new MemoryStore();
+    uri = "s3://bucket/out";
+    TableTarget target = commitExport(10);
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (isRepeated && method.getName().equals("deleteObjects")) {
+            RepeatedRequests.recordRepetition();
+          }
+          return method.invoke(store, arguments);
+        };
+    new ExportPublisher(createProxy(handler), target).publishExport();
+    store.deleteObjects(List.of(uri + "/_SUCCESS"));
+
+    assertThat(new ExportPublisher(store, target).repairSuccess()).isEqualTo(isRepeated);
+
+    assertThat(store.findObject(uri + "/_SUCCESS") != null).isEqualTo(isRepeated);
+  }
+
+  /** As in Amazon S3, a deletion wins against an earlier upload. The first write is lost too. */
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.FAILURE,
-      trigger =
-          "A process that [exports](exports.md#publication) with `atomic 'false'` pauses while another exports to that directory, and is then killed",
-      effect = "The directory has the complete later export, but no `_SUCCESS` until the next one")
-  @ExpectedToFail(
-      value = "An object store cannot revoke a deletion that is in flight",
-      withExceptions = AssertionError.class)
-  void delayedDeletionKeepsTheSuccessFileOfALaterExport() {
-    delayRequest("deleteObjects", "_SUCCESS", () -> publishExport(commitExport(20)));
+  void successFileIsWrittenAfterItsDeletionAndChecked() {
+    store = new MemoryStore();
+    uri = "s3://bucket/out";
+    AtomicBoolean isSuperseded = new AtomicBoolean();
+    AtomicBoolean isFirstWrite = new AtomicBoolean(true);
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (arguments[0].toString().contains("/_SUCCESS")) {
+            if (method.getName().matches("prepareWrite|deleteObjects")) {
+              isSuperseded.set(method.getName().equals("deleteObjects"));
+            } else if (method.getName().equals("completeWrite")
+                && (isFirstWrite.getAndSet(false) || isSuperseded.get())) {
+              return null;
+            }
+          }
+          return method.invoke(store, arguments);
+        };
+
+    new ExportPublisher(createProxy(handler), commitExport(10)).publishExport();
 
     assertThat(store.findObject(uri + "/_SUCCESS")).isNotNull();
+  }
+
+  @Test
+  void eachFileIsAStepOfProgress() {
+    store = new MemoryStore();
+    uri = "s3://bucket/out";
+    AtomicInteger stepCount = new AtomicInteger();
+
+    new ExportPublisher(store, commitExport(10, 7), stepCount::incrementAndGet).publishExport();
+
+    // Each file and _SUCCESS is prepared and completed.
+    assertThat(stepCount).hasValue(2 * 8);
   }
 
   /** Otherwise the delayed deletion would remove _SUCCESS after the later export has returned. */

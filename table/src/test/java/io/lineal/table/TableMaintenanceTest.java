@@ -20,7 +20,11 @@ import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.FileStore;
+import io.lineal.table.iceberg.ExpiryIntents;
 import io.lineal.table.iceberg.Manifests;
+import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.table.maintenance.DeletedFiles;
+import io.lineal.table.maintenance.ExpiredFiles;
 import io.lineal.table.maintenance.SnapshotInfo;
 import io.lineal.table.maintenance.TableMaintenance;
 import io.lineal.table.maintenance.Verification;
@@ -36,9 +40,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -251,6 +257,29 @@ class TableMaintenanceTest {
     maintenance.expireSnapshots(FUTURE, 1);
 
     assertThat(warehouse.store.findObject(uri)).isNull();
+  }
+
+  @Test
+  void expiryBeyondItsBudgetDeletesEachExpiredFileOnce() {
+    warehouse.commitRow(CREATE, "a", 0);
+    LongStream.range(1, 6).forEach(id -> warehouse.commitRow(APPEND, "a" + id, id));
+    warehouse.commitRow(OVERWRITE, "b", 10);
+    LongStream.range(11, 15).forEach(id -> warehouse.commitRow(APPEND, "b" + id, id));
+    MetadataCatalog catalog =
+        new TableResolver(warehouse.store, Map.of(), warehouse.location).getCatalog("t");
+    TableMetadata base = catalog.loadMetadata();
+    List<Snapshot> expired = base.snapshots().subList(0, 10);
+    ExpiryIntents.writeIntent(warehouse.store, base, expired);
+    warehouse.changeMetadata(builder -> builder.removeSnapshots(expired));
+
+    DeletedFiles files =
+        ExpiredFiles.deleteFiles(warehouse.store, catalog.loadMetadata(), () -> {}, 2);
+
+    assertThat(files.dataCount()).isEqualTo(6);
+    assertThat(warehouse.listFiles(base.location() + "/data"))
+        .filteredOn(uri -> uri.endsWith(".parquet"))
+        .hasSize(5);
+    assertThat(maintenance.verifySnapshot(null).problems()).isEmpty();
   }
 
   @Test

@@ -40,7 +40,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries out the scheduler's commands for what follows a job's last commit. Every call blocks. */
 record CatalogTasks(
-    Store store, StateLayout layout, CommitTimeouts timeouts, CatalogProgress progress, Runnable leadershipCheck) {
+    Store store,
+    StateLayout layout,
+    CommitTimeouts timeouts,
+    CatalogProgress progress,
+    Runnable leadershipCheck) {
   private static final long RESULT_BUFFER_BYTES = 1 << 20;
 
   Event updateCatalog(Command.UpdateCatalog command) {
@@ -51,7 +55,9 @@ record CatalogTasks(
       Store jobStore = MountedStore.guardVolumes(store, command.job().plan().volumes());
       command.job().listTargets().stream()
           .filter(target -> update.exportUris().contains(target.name()))
-          .forEach(target -> new ExportPublisher(jobStore, target, progressListener).publishExportSerially());
+          .forEach(
+              target ->
+                  new ExportPublisher(jobStore, target, progressListener).publishExportSerially());
       Map<String, DeletedFiles> deletions = deleteExpiredFiles(jobStore, command, progressListener);
       if (update.warehouse() != null) {
         CatalogClient client = Warehouse.open(jobStore, update.warehouse()).getClient();
@@ -114,7 +120,8 @@ record CatalogTasks(
       if (getUpdate(command).expiredTableNames().stream()
           .anyMatch(target.name()::equalsIgnoreCase)) {
         deletions.computeIfAbsent(
-            target.name(), _ -> new TableMaintenance(jobStore, target).deleteExpiredFiles(progressListener));
+            target.name(),
+            _ -> new TableMaintenance(jobStore, target).deleteExpiredFiles(progressListener));
       }
     }
     return deletions;

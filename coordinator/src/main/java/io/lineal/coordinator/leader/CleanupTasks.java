@@ -1,8 +1,5 @@
 package io.lineal.coordinator.leader;
 
-import io.lineal.table.maintenance.ExportPublisher;
-import io.lineal.table.files.ExportDirectory;
-import io.lineal.core.table.TableTarget;
 import com.google.common.cache.CacheBuilder;
 import io.lineal.client.JobState;
 import io.lineal.coordinator.common.StateLayout;
@@ -12,6 +9,7 @@ import io.lineal.coordinator.history.JobRecord;
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.Volume;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.EndedJob;
@@ -21,6 +19,8 @@ import io.lineal.storage.ObjectPlacement;
 import io.lineal.storage.Store;
 import io.lineal.storage.Volumes;
 import io.lineal.table.JobCleaner;
+import io.lineal.table.files.ExportDirectory;
+import io.lineal.table.maintenance.ExportPublisher;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

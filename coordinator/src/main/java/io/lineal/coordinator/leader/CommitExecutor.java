@@ -53,7 +53,12 @@ final class CommitExecutor {
     this.events = events;
     this.transactionTasks = transactionTasks;
     this.catalogTasks =
-        new CatalogTasks(context.store(), context.layout(), timeouts, new CatalogProgress(events::postEvent), leadershipCheck);
+        new CatalogTasks(
+            context.store(),
+            context.layout(),
+            timeouts,
+            new CatalogProgress(events::postEvent),
+            leadershipCheck);
     this.volumeTasks = new VolumeTasks(context.store(), context.layout().rootUri(), timeouts);
   }
 

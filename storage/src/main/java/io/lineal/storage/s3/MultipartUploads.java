@@ -1,15 +1,14 @@
 package io.lineal.storage.s3;
 
-import software.amazon.awssdk.services.s3.model.S3Exception;
-import io.lineal.storage.Store;
+import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.RangeReader;
-import java.util.concurrent.Semaphore;
+import io.lineal.storage.Store;
+import io.lineal.storage.Store.PendingWrite;
+import io.lineal.storage.StoreMetrics.Operation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import io.lineal.storage.ObjectChangedException;
-import io.lineal.storage.Store.PendingWrite;
-import io.lineal.storage.StoreMetrics.Operation;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -17,6 +16,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.CopyPartResult;
 import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /**

@@ -1,10 +1,10 @@
 package io.lineal.storage.s3;
 
-import io.lineal.storage.RepeatedRequests;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.DelegatedAccess;
 import io.lineal.storage.ObjectArchivedException;
+import io.lineal.storage.RepeatedRequests;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.StoreMetrics.Operation;
 import java.io.IOException;

@@ -46,7 +46,7 @@ public final class CatalogUpdater {
             changes.get(i),
             changes.subList(i + 1, changes.size()),
             new ChangeContext(store, requestDirectory, jobId, i, leadershipCheck));
- progressListener.run();
+        progressListener.run();
       } catch (LinealException e) {
         List<String> applied =
             changes.subList(0, i).stream().map(CatalogChange::describeChange).toList();

@@ -84,7 +84,11 @@ public final class ExportPaths {
   }
 
   private static int measureLongestName(String directory) {
-    return Splitter.on('/').splitToStream(directory).mapToInt(ExportPaths::countBytes).max().orElse(0);
+    return Splitter.on('/')
+        .splitToStream(directory)
+        .mapToInt(ExportPaths::countBytes)
+        .max()
+        .orElse(0);
   }
 
   private static int countBytes(String text) {

@@ -44,7 +44,8 @@ public record ExportDirectory(Store store, String uri) {
     }
     for (String childUri : store.listDirectory(uri).directoryUris()) {
       // An export to one partition leaves its staging table in this directory.
-      if (!Uris.getFileName(childUri).matches("(?s)[^=]+=.*|_temporary|" + STAGING_PREFIX + ".*%3D.*")) {
+      if (!Uris.getFileName(childUri)
+          .matches("(?s)[^=]+=.*|_temporary|" + STAGING_PREFIX + ".*%3D.*")) {
         throw createRefusal(
             "it has the subdirectory %s, which is no partition"
                 .formatted(Uris.getFileName(childUri)));

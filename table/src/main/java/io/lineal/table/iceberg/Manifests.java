@@ -1,8 +1,5 @@
 package io.lineal.table.iceberg;
 
-import org.apache.iceberg.SnapshotParser;
-import java.util.function.BiConsumer;
-import java.util.HashSet;
 import io.lineal.core.table.FileList;
 import io.lineal.core.table.InputFile;
 import io.lineal.format.scan.ParallelTasks;
@@ -13,14 +10,15 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -35,6 +33,7 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.CloseableIterable;
@@ -329,7 +328,8 @@ public final class Manifests {
     }
   }
 
-  private List<Map.Entry<String, FileContent>> readLocations(ManifestFile manifest) throws IOException {
+  private List<Map.Entry<String, FileContent>> readLocations(ManifestFile manifest)
+      throws IOException {
     // An expiry or DROP TABLE can have removed the manifest's spec, and paths do not depend on it.
     Map<Integer, PartitionSpec> specs =
         Map.of(

@@ -1,32 +1,28 @@
 package io.lineal.table.maintenance;
 
-import org.apache.iceberg.ManifestFile;
-import java.util.function.LongPredicate;
-import java.util.function.Predicate;
-import java.util.EnumMap;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.Volumes;
-import io.lineal.table.commit.ConsistencyRecord;
 import io.lineal.table.commit.RecordCopies;
 import io.lineal.table.iceberg.ExpiryIntents;
 import io.lineal.table.iceberg.Manifests;
-import io.lineal.table.iceberg.Relocation;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.FileContent;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 
@@ -36,7 +32,7 @@ import org.apache.iceberg.TableMetadata;
  * <p>The heap holds the manifests' names, but of data and delete files only hashes. If those exceed
  * the budget, the manifests are read in several passes, each for one range of the hashes.
  */
-final class ExpiredFiles {
+public final class ExpiredFiles {
   /** The hashes of one pass take at most a sixteenth of the heap. */
   private static final long MAX_PASS_FILE_COUNT = Runtime.getRuntime().maxMemory() / 16 / 32;
 
@@ -66,7 +62,8 @@ final class ExpiredFiles {
     return deleteFiles(store, table, progressListener, MAX_PASS_FILE_COUNT);
   }
 
-  static DeletedFiles deleteFiles(
+  /** {@code maxPassFileCount} is the number of manifest entries whose hashes fit the budget. */
+  public static DeletedFiles deleteFiles(
       Store store, TableMetadata table, Runnable progressListener, long maxPassFileCount) {
     Map<String, ExpiryIntents.Removal> intents = ExpiryIntents.readIntents(store, table);
     Map<Long, Snapshot> expired = new HashMap<>();
@@ -237,7 +234,9 @@ final class ExpiredFiles {
   }
 
   private static List<String> selectOwnUris(ExpiredRecords records, List<String> expiredUris) {
-    return expiredUris.stream().flatMap(uri -> Stream.ofNullable(records.addExpiredFile(uri))).toList();
+    return expiredUris.stream()
+        .flatMap(uri -> Stream.ofNullable(records.addExpiredFile(uri)))
+        .toList();
   }
 
   /** Format version 1 may omit the counts. An entry takes at least about 10 compressed bytes. */

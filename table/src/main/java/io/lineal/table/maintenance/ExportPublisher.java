@@ -1,7 +1,5 @@
 package io.lineal.table.maintenance;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Striped;
 import io.lineal.core.error.ErrorCode;
@@ -20,11 +18,13 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.Lock;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 
@@ -71,7 +71,7 @@ public final class ExportPublisher {
     this.writesUri = target.location() + "/_writes";
     this.successUri = destination.uri() + "/" + ExportDirectory.SUCCESS_NAME;
     this.markersUri = destination.getMarkersUri();
- this.deletions = new SuccessDeletions(store, target.location(), successUri);
+    this.deletions = new SuccessDeletions(store, target.location(), successUri);
   }
 
   /** Keeps one job from deleting _SUCCESS for a moment after a later one has ended. */
@@ -117,7 +117,7 @@ public final class ExportPublisher {
    * arrive, so that the call must be repeated.
    */
   public boolean repairSuccess() {
-    List<Store.ObjectInfo> records = deletions.listRecords();
+    List<String> records = deletions.listRecords();
     if (!records.isEmpty() && store.findObject(successUri) == null) {
       TableMetadata table = loadTable();
       if (isPublished(table) && hasAllFiles(table)) {
@@ -287,7 +287,8 @@ public final class ExportPublisher {
   }
 
   private FencedWrites openWrites(TableMetadata table) {
-    return new FencedWrites(store, createEntryUri(writesUri, table), destination.uri(), progressListener);
+    return new FencedWrites(
+        store, createEntryUri(writesUri, table), destination.uri(), progressListener);
   }
 
   private static String createEntryUri(String directoryUri, TableMetadata table) {

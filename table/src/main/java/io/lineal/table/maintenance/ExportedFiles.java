@@ -1,11 +1,10 @@
 package io.lineal.table.maintenance;
 
-import io.lineal.table.commit.ExportPaths;
-import com.google.common.base.CharMatcher;
 import io.lineal.core.table.ExportFormat;
 import io.lineal.format.export.ExportFiles;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.table.commit.ExportPaths;
 import io.lineal.table.iceberg.IcebergSchemas;
 import io.lineal.table.iceberg.Manifests;
 import java.nio.ByteBuffer;
@@ -17,7 +16,6 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.ManifestContent;
-import org.apache.iceberg.StructLike;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +47,9 @@ final class ExportedFiles {
         manifests.mapDataFiles(
             manifests.listLiveManifests(table.currentSnapshot(), ManifestContent.DATA),
             file ->
-                new File(Uris.normalizeUri(file.location()), ExportPaths.formatDirectory(format, file.partition())));
+                new File(
+                    Uris.normalizeUri(file.location()),
+                    ExportPaths.formatDirectory(format, file.partition())));
     List<File> files =
         staged.isEmpty() && format.partitionNames().isEmpty()
             ? List.of(new File(null, ""))
@@ -98,5 +98,4 @@ final class ExportedFiles {
     buffers.forEach(content::put);
     return content.array();
   }
-
 }

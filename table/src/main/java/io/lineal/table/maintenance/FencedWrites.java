@@ -28,7 +28,7 @@ final class FencedWrites implements AutoCloseable {
   private boolean isComplete;
 
   FencedWrites(Store store, String recordUri, String directoryUri, Runnable progressListener) {
- this.progressListener = progressListener;
+    this.progressListener = progressListener;
     this.store = store;
     this.directoryUri = directoryUri;
     this.recordUri = recordUri;

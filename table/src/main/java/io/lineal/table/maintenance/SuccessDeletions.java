@@ -2,6 +2,7 @@ package io.lineal.table.maintenance;
 
 import io.lineal.storage.RepeatedRequests;
 import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +30,8 @@ final class SuccessDeletions {
 
   /** Returns the record for {@link #deleteSuccess}. It must precede the publisher's last check. */
   String writeRecord() {
-    String recordUri = recordsUri + "/" + UUID.randomUUID();
+    String recordUri =
+        "%s/%d-%s".formatted(recordsUri, System.currentTimeMillis(), UUID.randomUUID());
     store.putObject(recordUri, List.of());
     answeredRecordUris.add(recordUri);
     return recordUri;
@@ -60,17 +62,20 @@ final class SuccessDeletions {
     }
   }
 
-  List<Store.ObjectInfo> listRecords() {
-    return store.listDirectory(recordsUri).objects();
+  /** A temporary file's name starts with a period. */
+  List<String> listRecords() {
+    return store.listDirectory(recordsUri).objects().stream()
+        .map(Store.ObjectInfo::uri)
+        .filter(uri -> Uris.getFileName(uri).matches("\\d{1,18}-.*"))
+        .toList();
   }
 
   /** Deletes those of {@code records} that are too old, and returns whether any remains. */
-  boolean expireRecords(List<Store.ObjectInfo> records) {
+  boolean expireRecords(List<String> records) {
     long cutoffMillis = System.currentTimeMillis() - MAX_DELAY.toMillis();
     List<String> expiredUris =
         records.stream()
-            .filter(record -> record.modifiedTimeMillis() < cutoffMillis)
-            .map(Store.ObjectInfo::uri)
+            .filter(uri -> Long.parseLong(Uris.getFileName(uri).split("-", 2)[0]) < cutoffMillis)
             .toList();
     store.deleteObjects(expiredUris);
     return expiredUris.size() < records.size();

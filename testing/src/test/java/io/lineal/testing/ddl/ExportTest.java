@@ -192,16 +192,45 @@ class ExportTest extends CatalogFixture {
     assertThat(readFiles("")).containsExactly("1|a\u2028b", "2|c");
   }
 
-  /** The name of the partition directory exceeds the file system's limit. */
   @Test
-  void failedPublicationIsNotReportedAsPublished() {
+  void overlongPartitionValueIsRefusedBeforeTheDecision() {
     String append = "parquet OPTIONS (if_exists 'append', atomic false) PARTITIONED BY (p)";
     runExport(append, "SELECT 1 v, 'a' p");
 
-    assertThatThrownBy(
-            () -> runExport(append, "SELECT 2 v, repeat('x', 300) p; CREATE TABLE t AS SELECT 1 a"))
+    // Each slash takes three bytes in the directory's name.
+    assertThatThrownBy(() -> runExport(append, "SELECT 2 v, repeat('/', 85) p"))
+        .hasMessageContainingAll("over 255 bytes", "changed nothing");
+    runExport(append, "SELECT 3 v, repeat('x', 253) p");
+
+    assertThat(readFiles("")).containsExactly("1|a", "3|" + "x".repeat(253));
+  }
+
+  @Test
+  void exportToAPartitionDoesNotBlockItsParent() {
+    String format = "parquet PARTITIONED BY (p)";
+    String partitionExport =
+        "INSERT OVERWRITE DIRECTORY '%s/p=a' USING parquet SELECT 9 v".formatted(destination);
+    runExport(format, "SELECT 1 v, 'a' p");
+    runJob(partitionExport);
+
+    runExport(format, "SELECT 2 v, 'a' p");
+    assertThat(readFiles("")).containsExactly("2|a");
+    runJob(partitionExport);
+    assertThat(readFiles("")).containsExactly("9|a");
+  }
+
+  /** A file has the name of the partition directory. */
+  @Test
+  void failedPublicationIsNotReportedAsPublished() throws IOException {
+    String append = "parquet OPTIONS (if_exists 'append', atomic false) PARTITIONED BY (p)";
+    runExport(append, "SELECT 1 v, 'a' p");
+    Path obstacle = Files.createFile(destination.resolve("p=b"));
+
+    assertThatThrownBy(() -> runExport(append, "SELECT 2 v, 'b' p; CREATE TABLE t AS SELECT 1 a"))
         .hasMessageMatching(
             ".* Tables already published: [\\w.]*t \\(snapshot \\d+\\)\\. Exports that may be unpublished or incomplete: file:\\S+/out\\.");
+
+    Files.delete(obstacle);
 
     assertThat(readFiles("")).containsExactly("1|a");
   }

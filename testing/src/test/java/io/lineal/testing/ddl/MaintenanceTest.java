@@ -49,6 +49,17 @@ class MaintenanceTest extends CatalogFixture {
   }
 
   @Test
+  void numberIsNoCutoff() {
+    assertFailure(
+        "CALL system.expire_snapshots('t', 1500000000000)", ErrorCode.SQL_INVALID, "not a BIGINT");
+    assertFailure(
+        "CALL system.rollback_to_timestamp('t', 1.5e12)", ErrorCode.SQL_INVALID, "not a DOUBLE");
+    runJob("CALL system.expire_snapshots('t', timestamp_millis(1500000000000))");
+
+    assertThat(listSnapshotIds()).hasSize(3);
+  }
+
+  @Test
   void metadataTablesListTheFilesThatACompactionHasRemoved() {
     runJob(COMPACTION.formatted(""));
 

@@ -53,6 +53,12 @@ final class HostedCatalog implements AutoCloseable {
   /** Makes the next POST to the catalog fail with 429. */
   final AtomicBoolean throttlesNextPost = new AtomicBoolean();
 
+  /** Makes the next request for a token fail with 503. */
+  final AtomicBoolean failsNextToken = new AtomicBoolean();
+
+  /** Revokes all tokens before the next DELETE. */
+  final AtomicBoolean revokesAtNextDeletion = new AtomicBoolean();
+
   /** Makes the next vended credentials invalid. */
   final AtomicBoolean vendsInvalidSecret = new AtomicBoolean();
 
@@ -103,6 +109,10 @@ final class HostedCatalog implements AutoCloseable {
           "{\"error\":\"invalid_client\",\"error_description\":\"%s\"}".formatted(form));
       return;
     }
+    if (failsNextToken.getAndSet(false)) {
+      sendError(exchange, 503, "Unavailable");
+      return;
+    }
     String token = UUID.randomUUID().toString();
     validTokens.add("Bearer " + token);
     issuedSecrets.add(token);
@@ -116,6 +126,9 @@ final class HostedCatalog implements AutoCloseable {
     String path = exchange.getRequestURI().getPath();
     String authorization =
         Objects.toString(exchange.getRequestHeaders().getFirst("Authorization"), "");
+    if (exchange.getRequestMethod().equals("DELETE") && revokesAtNextDeletion.getAndSet(false)) {
+      validTokens.clear();
+    }
     if (!validTokens.contains(authorization) && !hasValidSignature(exchange, authorization, body)) {
       sendError(exchange, 401, "Not authorized");
       return;

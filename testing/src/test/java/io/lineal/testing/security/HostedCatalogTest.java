@@ -105,6 +105,27 @@ class HostedCatalogTest {
     }
   }
 
+  /** After the drop, the catalog vends no credentials for the table's directory. */
+  @Test
+  void dropOutlastsAnOutageAndARevocationOfTokens() throws Exception {
+    LinealCommand oauth =
+        createCommand(Map.of("LINEAL_CATALOG_CREDENTIAL", "lineal:" + HostedCatalog.CLIENT_SECRET));
+    gateway.failsNextToken.set(true);
+    for (String sql :
+        List.of(
+            "CREATE NAMESPACE scratch; CREATE TABLE scratch.t AS SELECT 1 a",
+            "DROP NAMESPACE scratch CASCADE")) {
+      gateway.revokesAtNextDeletion.set(true);
+      Path script = Files.writeString(directory.resolve("drop.sql"), sql);
+      oauth
+          .runCommand("run", script.toString(), "--worker-cores=1", "--warehouse", getWarehouse())
+          .getCheckedOutput();
+    }
+
+    assertThat(gateway.failsNextToken).isFalse();
+    assertThat(gateway.revokesAtNextDeletion).isFalse();
+  }
+
   @Test
   void refusedClientSecretIsNotShown() {
     LinealCommand.Result result =

@@ -1,0 +1,213 @@
+package io.lineal.testing.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.fixtures.FaultyProxy;
+import io.lineal.fixtures.RestCatalogServer;
+import io.lineal.storage.Uris;
+import io.lineal.testing.tables.LinealWarehouse;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiPredicate;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A gateway stands before the REST catalog. A second engine bypasses it. */
+class CatalogReplyTest extends CatalogFixture {
+  private FaultyProxy gateway;
+  private LinealWarehouse otherEngine;
+
+  @Override
+  @BeforeAll
+  void startEngine(@TempDir Path classDirectory) throws Exception {
+    directory = classDirectory;
+    server = new RestCatalogServer(Uris.convertToUri(directory.resolve("rest")));
+    gateway = new FaultyProxy(server.getUrl());
+    String query = "?namespace=" + RestCatalogServer.NAMESPACE;
+    warehouse = new LinealWarehouse(directory, gateway.getUrl() + query);
+    otherEngine = new LinealWarehouse(directory.resolve("other"), server.getUrl() + query);
+  }
+
+  @AfterAll
+  void stopGateway() throws IOException {
+    otherEngine.close();
+    gateway.close();
+  }
+
+  @Override
+  @BeforeEach
+  void createNamespace() {
+    gateway.setInterceptor((_, _, _) -> null);
+    super.createNamespace();
+  }
+
+  /** The gateway replaces the reply to one of the rename's two requests, and may forward it. */
+  @ParameterizedTest
+  @CsvSource({"1, 400, true", "2, 400, true", "1, 404, false", "2, 401, false", "2, 200, false"})
+  void replyOfAGatewayDoesNotDecideARename(int requestIndex, int status, boolean isForwarded) {
+    runJob("CREATE TABLE t AS SELECT 1 a");
+    AtomicInteger requestCount = new AtomicInteger();
+    gateway.setInterceptor(
+        (header, _, forwarder) -> {
+          if (!header.contains("/tables/rename")
+              || requestCount.incrementAndGet() != requestIndex) {
+            return null;
+          }
+          if (isForwarded) {
+            forwardRequest(forwarder);
+          }
+          return FaultyProxy.createErrorReply(status, "<html>Gateway</html>");
+        });
+
+    runJob("ALTER TABLE t RENAME TO u");
+
+    assertThat(requestCount).hasValueGreaterThanOrEqualTo(2);
+    assertThat(readRows("SHOW TABLES")).containsExactly("$N|u|false");
+  }
+
+  @Test
+  void notFoundOfAGatewayIsNoMissingView() {
+    runJob("CREATE VIEW v AS SELECT 1 a; CREATE VIEW a AS SELECT 1 a");
+    AtomicInteger remainingCount = new AtomicInteger();
+    server.setGate(
+        request -> {
+          if (request.method().equals("DELETE") && remainingCount.get() == 0) {
+            remainingCount.set(3);
+          }
+          return request.path().endsWith("/views/v")
+                  && remainingCount.get() > 1
+                  && remainingCount.getAndDecrement() > 1
+              ? 404
+              : 0;
+        });
+
+    runJob("DROP VIEW a; DROP VIEW v");
+
+    assertThat(remainingCount).hasValue(1);
+    assertThat(readRows("SHOW VIEWS")).isEmpty();
+  }
+
+  @Test
+  void missingMetadataFileIsNoMissingTable() {
+    runJob("CREATE TABLE t AS SELECT 1 a");
+    gateway.setInterceptor(
+        (header, _, _) ->
+            header.contains("/tables/t ")
+                ? FaultyProxy.createErrorReply(
+                    404, "{\"error\": {\"message\": \"no file\", \"type\": \"NotFoundException\"}}")
+                : null);
+
+    assertFailure("DROP TABLE IF EXISTS t", ErrorCode.TABLE_NOT_FOUND, "no file");
+  }
+
+  @Test
+  void endpointThatIsNotAdvertisedGetsNoRequest() {
+    String config =
+        """
+        {"defaults": {}, "overrides": {}, "endpoints": ["GET /v1/{prefix}/namespaces", "GET /v1/{prefix}/namespaces/{namespace}/tables"]}""";
+    gateway.setInterceptor(
+        (header, _, _) ->
+            header.contains("/v1/config")
+                ? FaultyProxy.createErrorReply(200, config)
+                : header.contains("/views") ? FaultyProxy.createErrorReply(403, "") : null);
+
+    assertFailure("TABLE missing", ErrorCode.TABLE_NOT_FOUND, "missing");
+  }
+
+  /** The reference server advertises a separator of its own. */
+  @Test
+  void transactionInANestedNamespaceIsOneRequest() {
+    runJob("CREATE NAMESPACE $N.sub");
+    runJob("CREATE TABLE $N.sub.a AS SELECT 1 x; CREATE TABLE $N.sub.b AS SELECT 1 x");
+    List<String> replies = new CopyOnWriteArrayList<>();
+    gateway.setInterceptor(
+        (header, _, forwarder) -> {
+          if (!header.contains("/transactions/commit")) {
+            return null;
+          }
+          byte[] reply = forwardRequest(forwarder);
+          replies.add(new String(reply, StandardCharsets.UTF_8));
+          return reply;
+        });
+
+    runJob("INSERT INTO $N.sub.a VALUES (2); INSERT INTO $N.sub.b VALUES (2)");
+
+    assertThat(replies).isNotEmpty().allMatch(reply -> reply.startsWith("HTTP/1.1 20"));
+  }
+
+  @Test
+  void firstStagedOverwriteIsPublished() {
+    runJob(
+        "CREATE TABLE t (a INT, p INT) PARTITIONED BY (p) TBLPROPERTIES ('write.wap.enabled' = 'true')");
+    runJob(
+        "SET spark.wap.id = x; SET spark.sql.sources.partitionOverwriteMode = dynamic; INSERT OVERWRITE t VALUES (1, 1)");
+
+    assertThat(loadMetadata("t").snapshots().getFirst().parentId()).isNull();
+    runJob("CALL system.publish_changes('t', 'x')");
+    assertThat(readRows("TABLE t")).containsExactly("1|1");
+  }
+
+  @Test
+  void expiryKeepsATagThatPrecedesItsRequest() {
+    runJob("CREATE TABLE t AS SELECT 1 a; COMMIT; INSERT OVERWRITE t VALUES (2)");
+    String tagging = bindSnapshotIds("ALTER TABLE t CREATE TAG audit AS OF VERSION @0");
+    runBeforeRequest(
+        (_, body) -> body.contains("remove-snapshots"),
+        () -> otherEngine.runJob(expandScript(tagging)));
+
+    warehouse.openMaintenance(namespace + ".t").expireSnapshots(Instant.now().plusSeconds(60), 1);
+
+    assertThat(readRows("TABLE t.tag_audit")).containsExactly("1");
+  }
+
+  @Test
+  void publicationFailsIfAnExpiryPrecedesItsRequest() {
+    runJob("CREATE TABLE t TBLPROPERTIES ('write.wap.enabled' = 'true') AS SELECT 1 a");
+    runJob("SET spark.wap.id = x; INSERT INTO t VALUES (2)");
+    runJob("INSERT INTO t VALUES (3)");
+    runBeforeRequest(
+        (_, body) -> body.contains("published-wap-id"),
+        () ->
+            otherEngine
+                .openMaintenance(namespace + ".t")
+                .expireSnapshots(Instant.now().plusSeconds(60), 1));
+
+    assertFailure("CALL system.publish_changes('t', 'x')", ErrorCode.COMMIT_CONFLICT, "WAP id");
+
+    assertThat(readRows("TABLE t")).containsExactlyInAnyOrder("1", "3");
+  }
+
+  /** {@code filter} gets the header and the body, and selects the first request that it accepts. */
+  private void runBeforeRequest(BiPredicate<String, String> filter, Runnable action) {
+    AtomicBoolean hasRun = new AtomicBoolean();
+    gateway.setInterceptor(
+        (header, body, _) -> {
+          if (filter.test(header, new String(body, StandardCharsets.UTF_8))
+              && !hasRun.getAndSet(true)) {
+            action.run();
+          }
+          return null;
+        });
+  }
+
+  private static byte[] forwardRequest(FaultyProxy.Forwarder forwarder) {
+    try {
+      return forwarder.forwardRequest();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
