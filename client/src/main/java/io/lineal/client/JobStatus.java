@@ -2,6 +2,7 @@ package io.lineal.client;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.table.TableCommit;
 import io.lineal.core.type.Field;
 import java.util.List;
 import java.util.Map;
@@ -111,7 +112,9 @@ public record JobStatus(
         && (state == JobState.FAILED || state == JobState.CANCELLED)
         && outputs.isEmpty()
         && errorCode != ErrorCode.OUTCOME_UNKNOWN
-        && errorCode != ErrorCode.TRANSACTION_BLOCKED;
+        // The blocked transaction can be that of another job.
+        && (errorCode != ErrorCode.TRANSACTION_BLOCKED
+            || String.valueOf(errorMessage).contains(TableCommit.ABORT_NOTICE));
   }
 
   public JobStatus markAttached() {

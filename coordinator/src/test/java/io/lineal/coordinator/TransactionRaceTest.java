@@ -5,7 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Suppliers;
+import io.lineal.client.JobRequest;
+import io.lineal.client.JobService;
 import io.lineal.coordinator.TransactionFixture.CatalogKind;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.storage.JsonEnvelope;
 import io.lineal.storage.Uris;
 import io.lineal.testsupport.KnownIssue;
@@ -15,6 +18,7 @@ import java.nio.file.Path;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -95,6 +99,37 @@ class TransactionRaceTest {
     assertThat(fixture.readRows()).isEqualTo("a3 b1 b2");
   }
 
+  /** The record names a state directory that this machine lacks, as another machine's would. */
+  @Test
+  void queryWaitsForAnOwnerWhoseStateIsOnAnotherMachine() throws Exception {
+    FaultyStore ownerStore = fixture.cluster.createStore();
+    ownerStore.blockWritesTo("/decision.json");
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      Future<String> owner =
+          executor.submit(
+              () ->
+                  fixture.runRequest(
+                      ownerStore, fixture.createRequest(TransactionFixture.MOVE_SQL, null)));
+      ownerStore.awaitBlockedWrite();
+      editRecord(
+          "b", "(\"state_uri\": ?)\"[^\"]+\"", "$1\"" + fixture.cluster.getUri("missing") + "\"");
+      FaultyStore store = fixture.cluster.createStore();
+      AtomicInteger requestCount = new AtomicInteger();
+      store.setRequestListener(
+          uri -> {
+            if (uri.endsWith("/outcome.json") && requestCount.incrementAndGet() == 5) {
+              ownerStore.releaseWrites();
+            }
+          });
+      try {
+        assertThat(fixture.readRows(store, "a", "b")).isEqualTo("a2 b1 b3");
+      } finally {
+        ownerStore.releaseWrites();
+      }
+      assertThat(owner.get()).isEqualTo("SUCCEEDED");
+    }
+  }
+
   @Test
   void queryReadsAllTablesOfATransactionThatRunsBetweenTheirLoads() {
     Supplier<String> swap = Suppliers.memoize(() -> fixture.runScript(SWAP_SQL, null));
@@ -107,6 +142,26 @@ class TransactionRaceTest {
         });
 
     assertThat(fixture.readRows(store, "a", "b")).isEqualTo("a3 b1 b2");
+  }
+
+  @Test
+  void jobThatAnotherTransactionBlocksFreesItsKey() throws Exception {
+
+    Coordinator leader = fixture.cluster.startLeader(fixture.cluster.createStore());
+    JobService service = leader.getJobService();
+    JobRequest request = fixture.createRequest("INSERT INTO a SELECT 7", "nightly");
+    // Without a worker, the job is planned and does not yet commit.
+    String jobId = service.submitJob(request).jobId();
+    fixture.killRun(TransactionFixture.MOVE_SQL, null, "/decision.json");
+    Path hidden = Files.move(directory.resolve("warehouse/b"), directory.resolve("hidden"));
+    fixture.cluster.startWorker(fixture.cluster.createStore(), leader);
+    assertThat(service.waitForJob(jobId, TestCluster.TIMEOUT).errorCode())
+        .isEqualTo(ErrorCode.TRANSACTION_BLOCKED);
+    Files.move(hidden, directory.resolve("warehouse/b"));
+
+    service.waitForJob(service.submitJob(request).jobId(), TestCluster.TIMEOUT);
+
+    assertThat(fixture.readRows()).isEqualTo("a2 a7 b1 b3");
   }
 
   @Test
@@ -155,12 +210,16 @@ class TransactionRaceTest {
 
   /** Ends the time that other jobs wait for the transaction whose record is in {@code table}. */
   private void backdateRecord(String table) throws IOException {
+    editRecord(table, "(\"start_time_millis\": ?)\\d+", "$1 0");
+  }
+
+  private void editRecord(String table, String pattern, String replacement) throws IOException {
     for (String uri : fixture.cluster.listFiles("warehouse/" + table)) {
       if (uri.endsWith("/record.json")) {
         Path path = Uris.convertToPath(uri);
         String json =
             new String(JsonEnvelope.unwrapValue(1, Files.readAllBytes(path)), UTF_8)
-                .replaceFirst("(\"start_time_millis\": ?)\\d+", "$1 0");
+                .replaceFirst(pattern, replacement);
         Files.write(path, JsonEnvelope.wrapValue(1, json.getBytes(UTF_8)));
       }
     }

@@ -8,6 +8,7 @@ import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogNames;
 import io.lineal.table.catalog.DirectoryCatalogClient;
 import io.lineal.table.files.Globs;
+import io.lineal.table.iceberg.VersionListing;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -118,8 +119,7 @@ final class DirectoryWarehouse implements Warehouse {
   }
 
   static boolean isIcebergTable(Store store, String uri) {
-    return store.listDirectory(Uris.resolveUri(uri, "metadata")).objects().stream()
-        .anyMatch(object -> object.uri().endsWith(".metadata.json"));
+    return VersionListing.listVersions(store, Uris.resolveUri(uri, "metadata")).hasTable();
   }
 
   private boolean hasContent(String uri) {

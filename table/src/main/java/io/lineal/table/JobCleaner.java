@@ -163,13 +163,13 @@ public final class JobCleaner {
     // Listed before the tables are loaded, so a file that a restore adds meanwhile is not judged.
     Set<String> candidateUris = new HashSet<>();
     listDirectoryUris(job, targets).forEach(uri -> candidateUris.addAll(listUris(uri)));
-    boolean hasIrrevocableAttempt = false;
+    boolean hasOtherAttempt = false;
     for (TableTarget target : targets) {
       if (target.catalogUrl() != null
           && MetadataCatalog.openForTarget(store, target) instanceof RestCatalog rest) {
         CreationRecords records = new CreationRecords(store, rest, target, job.id(), null);
         records.dropTransitTables(candidateUris);
-        hasIrrevocableAttempt |= records.hasIrrevocableAttempt(candidateUris);
+        hasOtherAttempt |= records.hasOtherAttempt(candidateUris);
       }
     }
     List<String> creationUris =
@@ -191,7 +191,7 @@ public final class JobCleaner {
     listSharingTargets(job, targets, candidateUris).stream()
         .filter(target -> !targets.contains(target))
         .forEach(target -> removeNamedUris(candidateUris, job, transactions, target));
-    if (hasIrrevocableAttempt) {
+    if (hasOtherAttempt) {
       // That request names its own manifest list, and the data files of the applied one.
       candidateUris.removeIf(uri -> !uri.endsWith(".parquet"));
     }
@@ -270,9 +270,6 @@ public final class JobCleaner {
           JobLayout.getMetadataDirectory(target, job.id()),
           snapshots,
           hasOperations);
-    }
-    if (RepeatedCreations.hasAppliedAttempt(store, target, candidateUris)) {
-      candidateUris.removeIf(uri -> !uri.endsWith(".parquet"));
     }
   }
 

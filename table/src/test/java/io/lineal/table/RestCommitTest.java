@@ -690,8 +690,8 @@ class RestCommitTest extends TransactionContract {
     assertThat(
             warehouse.cleanJob(
                 "b", targets, warehouse.getCommits("b"), JobCleaner.LogState.SUCCEEDED))
-        .as("the batch's manifest in the data directory")
-        .isOne();
+        .as("the batch's manifest in the data directory, and the record of the creation's request")
+        .isEqualTo(2);
     assertThat(targets.getFirst().location()).isEqualTo(targets.getLast().location());
   }
 
@@ -745,10 +745,8 @@ class RestCommitTest extends TransactionContract {
     PendingCommit first = new PendingCommit(warehouse.store, record);
     PendingCommit second = new PendingCommit(warehouse.store, record);
     assertThat(first.trySend()).isTrue();
-    writeMetadataFile(target);
     renameTable("t", "old");
     assertThat(second.trySend()).isTrue();
-    writeMetadataFile(target);
 
     warehouse.cleanJob("a", List.of(target), isResolved ? second.resolve().commits() : List.of());
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The attempts of one job to create a table in a catalog whose creation requires only a free name,
@@ -18,12 +19,14 @@ import java.util.regex.Pattern;
  * the name stays occupied.
  *
  * <p>Each attempt whose request may still arrive has an object, which is empty until it is revoked.
+ * A second object lasts from the request that names the table until that is known to have had no
+ * effect.
  */
 public final class CreationAttempts {
   /** The requests by which an attempt is revoked. */
   public interface Names {
-    /** Returns only if no table has the name. */
-    void dropTransitTable(String transitName);
+    /** Returns only if no table has the name, and tells whether this call has dropped one. */
+    boolean dropTransitTable(String transitName);
 
     /** Keeps later jobs from freeing the table's own name. */
     void reserveName();
@@ -32,6 +35,7 @@ public final class CreationAttempts {
   private static final String DIRECT_PREFIX = "direct-";
   private static final String TRANSIT_PREFIX = "_lineal_new_";
   private static final Pattern TRANSIT_NAME = Pattern.compile(TRANSIT_PREFIX + "[0-9a-f]{32}");
+  private static final String SENT_PREFIX = "sent-";
   private static final byte REVOKED = 'r';
 
   private final Store store;
@@ -78,6 +82,7 @@ public final class CreationAttempts {
       throw e;
     }
     if (isCreated && isNeeded.getAsBoolean() && !isRevoked(transitName)) {
+      markSent(transitName);
       return true;
     }
     revokeAttempt(transitName);
@@ -93,7 +98,10 @@ public final class CreationAttempts {
     try {
       beginAttempt(directName);
       // An attempt that has deleted its record before the listing has created the table.
-      maySend = isNeeded.getAsBoolean();
+      if (isNeeded.getAsBoolean()) {
+        markSent(directName);
+        maySend = true;
+      }
       return maySend;
     } finally {
       if (!maySend) {
@@ -112,7 +120,25 @@ public final class CreationAttempts {
    */
   public void revokeAttempt(String transitName) {
     store.putObject(getUri(transitName), List.of(ByteBuffer.wrap(new byte[] {REVOKED})));
-    names.dropTransitTable(transitName);
+    if (names.dropTransitTable(transitName)) {
+      markUnapplied(transitName);
+    }
+  }
+
+  public void markUnapplied(String name) {
+    store.deleteObjects(List.of(getUri(SENT_PREFIX + name)));
+  }
+
+  /**
+   * Returns whether the objects with {@code names} allow that two attempts have created a table. If
+   * another engine renames a new table before the job knows of it, the job creates the name again.
+   */
+  public static boolean mayHaveAppliedTwice(Stream<String> names) {
+    return names.filter(name -> name.startsWith(SENT_PREFIX)).count() > 1;
+  }
+
+  private void markSent(String name) {
+    store.putObject(getUri(SENT_PREFIX + name), List.of());
   }
 
   public void endAttempt(String name) {

@@ -26,6 +26,16 @@ public interface LoadedTable {
   /** Returns whether a restore has removed {@code commit}, which the table once had. */
   boolean hasLostCommit(TableCommit commit);
 
+  /**
+   * Returns whether this version proves that it follows {@code commit}, of a job with several
+   * commits. A snapshot that a restore has removed can otherwise look like an expired one.
+   *
+   * @param transactionId the job's last transaction on this table
+   */
+  default boolean provesCommit(String transactionId, TableCommit commit) {
+    return !hasLostCommit(commit);
+  }
+
   /** Throws COMMIT_CONFLICT unless {@code update} can follow this version. Writes nothing. */
   void checkConflicts(TransactionRecord record, TableUpdate update);
 
@@ -45,6 +55,11 @@ public interface LoadedTable {
    * Keeps the transaction's delayed requests from creating the table after a job has dropped it.
    */
   default void revokeCreations(TransactionRecord record) {}
+
+  /** Keeps the transaction's requests in flight from creating the table, where that is possible. */
+  default void preventCreation(TransactionRecord record) {
+    revokeCreations(record);
+  }
 
   /** Like {@link StagedUpdate#tryCommit}, for a version that differs only in its markers. */
   boolean tryCommitMarkers(List<Marker> markers);

@@ -75,7 +75,7 @@ final class Publisher {
     }
     updates.forEach(StagedUpdate::awaitFiles);
     // Whatever the reply, a part of the request may have applied.
-    return sentCommits.sendCommit(() -> true) && catalog.sendTogether(List.copyOf(updates));
+    return sentCommits.sendCommit(record, () -> true) && catalog.sendTogether(List.copyOf(updates));
   }
 
   private SequencedMap<TableUpdate, StagedUpdate> stageRemainingTables() {
@@ -95,7 +95,7 @@ final class Publisher {
       if (attempt == TransactionErrors.MAX_ATTEMPT_COUNT) {
         throw TransactionErrors.createContentionError(update.target());
       }
-      if (sentCommits.sendCommit(staged::tryCommit)) {
+      if (sentCommits.sendCommit(record, staged::tryCommit)) {
         commitsByTableName.put(update.target().name(), staged.getCommit());
         return;
       }

@@ -71,8 +71,33 @@ final class Revoker {
     return directory.writeOutcome(new Outcome(Outcome.State.ABORTED, List.of(), undecidedNames));
   }
 
-  /** Keeps the published tables, and gives up the others. */
+  /**
+   * Keeps the published tables, and gives up the others. A missing table takes no marker, so the
+   * outcome stops later attempts to create it, and those in flight are fenced afterwards.
+   */
   Outcome abandonTables() {
+    // A stored outcome is that of tables which have been restored since.
+    boolean isRestored = directory.findStoredOutcome() != null;
+    Outcome outcome = revokeRemainingTables();
+    Outcome stored = isRestored ? directory.writeOutcome(outcome) : directory.claimOutcome(outcome);
+    if (stored.state() != Outcome.State.ABANDONED) {
+      return stored;
+    }
+    List<TableCommit> commits = new ArrayList<>();
+    for (TableUpdate update : record.updates()) {
+      TableCommit commit = stored.findCommit(update.target());
+      if (commit == null && record.isNewTable(update.target())) {
+        catalog.loadTable(update.target()).preventCreation(record);
+        commit = catalog.loadTable(update.target()).findCommit(record.getId());
+      }
+      Optional.ofNullable(commit).ifPresent(commits::add);
+    }
+    return commits.equals(stored.commits())
+        ? stored
+        : directory.writeOutcome(createOutcome(commits, stored.undecidedTableNames()));
+  }
+
+  private Outcome revokeRemainingTables() {
     List<TableCommit> commits = new ArrayList<>();
     List<String> undecidedNames = new ArrayList<>();
     for (TableUpdate update : record.updates()) {
@@ -88,11 +113,15 @@ final class Revoker {
         }
       }
     }
+    return createOutcome(commits, undecidedNames);
+  }
+
+  private Outcome createOutcome(List<TableCommit> commits, List<String> undecidedNames) {
     Outcome.State state =
         commits.size() == record.updates().size()
             ? Outcome.State.COMMITTED
             : Outcome.State.ABANDONED;
-    return directory.writeOutcome(new Outcome(state, commits, undecidedNames));
+    return new Outcome(state, commits, undecidedNames);
   }
 
   /** Returns the commits that the readable tables show. */

@@ -2,6 +2,7 @@ package io.lineal.transaction;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.transaction.TransactionDirectory.Decision;
 import io.lineal.transaction.TransactionDirectory.Handover;
 import java.util.function.BooleanSupplier;
 
@@ -36,9 +37,11 @@ final class SentCommits {
   }
 
   /** Runs a request with the contract of {@link StagedUpdate#tryCommit}. */
-  boolean sendCommit(BooleanSupplier request) {
+  boolean sendCommit(TransactionRecord record, BooleanSupplier request) {
     if (!startRequest() && !isShared) {
-      if (directory.claimHandover(Handover.SHARED) != Handover.SHARED) {
+      // Cleanup deletes the decision of a withdrawn transaction before its handover object.
+      if (directory.claimHandover(Handover.SHARED) != Handover.SHARED
+          || (!record.hasSeveralTables() && directory.findDecision() != Decision.COMMIT)) {
         endRejectedRequest();
         directory.writeOutcome(Outcome.ABORTED);
         return false;

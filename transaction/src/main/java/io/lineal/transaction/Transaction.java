@@ -7,8 +7,10 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
 import io.lineal.storage.BackgroundRequest;
 import io.lineal.transaction.TransactionDirectory.Decision;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -152,25 +154,29 @@ public final class Transaction {
     if (record.index() == 0 || directory.isDecided()) {
       return;
     }
-    for (String uri : record.job().transactionUris().subList(0, record.index())) {
+    // Each table is checked against the last transaction that has written it.
+    Set<String> checkedAddresses = new HashSet<>();
+    for (String uri : record.job().transactionUris().subList(0, record.index()).reversed()) {
       TransactionRecord earlier = new TransactionDirectory(context.store(), uri).findRecord();
       if (earlier == null
           || earlier.updates().stream()
               .map(TableUpdate::target)
-              .anyMatch(target -> hasLostCommit(record, target))) {
+              .filter(target -> checkedAddresses.add(target.getAddress()))
+              .anyMatch(target -> mayHaveLostCommit(record, earlier.getId(), target))) {
         throw new CommitBlockedException(
             ErrorCode.COMMIT_CONFLICT,
-            "A table was restored or replaced, and no longer has the job's commit in %s, on which its later statements may depend"
+            "A table was restored or replaced, and no longer shows the job's commit in %s, on which its later statements may depend"
                 .formatted(uri));
       }
     }
   }
 
-  private boolean hasLostCommit(TransactionRecord record, TableTarget target) {
+  private boolean mayHaveLostCommit(
+      TransactionRecord record, String earlierId, TableTarget target) {
     LoadedTable table = context.catalog().loadTable(target);
     return record.earlierCommits().stream()
         .filter(commit -> commit.isTo(target))
-        .anyMatch(table::hasLostCommit);
+        .anyMatch(commit -> !table.provesCommit(earlierId, commit));
   }
 
   /**
@@ -203,10 +209,10 @@ public final class Transaction {
    * Ends the transaction of another job, unless its owner is still working on it.
    *
    * @param marker the transaction's marker in a table of the caller
-   * @param isCommitting whether the caller cannot continue while the table is prepared
+   * @param mayAbort whether the caller stops waiting for a live owner after the abort timeout
    * @throws LinealException TRANSACTION_BLOCKED if only an operator can end the transaction
    */
-  public Recovery recover(Marker marker, boolean isCommitting) {
+  public Recovery recover(Marker marker, boolean mayAbort) {
     boolean isPrepared = marker.state() == Marker.State.PREPARED;
     Outcome known = directory.findOutcome();
     // A PREPARED marker of a committed transaction is stale, or its table was restored.
@@ -223,7 +229,7 @@ public final class Transaction {
       if (ageMillis < OWNER_TIMEOUT_MILLIS) {
         return Recovery.OWNER_ACTIVE;
       }
-      if ((!isCommitting || ageMillis < ABORT_TIMEOUT_MILLIS) && !directory.isDecided()) {
+      if ((!mayAbort || ageMillis < ABORT_TIMEOUT_MILLIS) && !directory.isDecided()) {
         return Recovery.OWNER_SLOW;
       }
     }

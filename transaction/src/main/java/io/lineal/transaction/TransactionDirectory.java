@@ -84,12 +84,15 @@ public final class TransactionDirectory {
 
   /**
    * Deletes an aborted transaction that no paused leader can resume. One with several tables stays,
-   * because a marker that leads to no record blocks its table.
+   * because a marker that leads to no record blocks its table. So does one that another process may
+   * still be publishing.
    */
   public void deleteIfAborted() {
     if (Outcome.ABORTED.equals(findOutcome())) {
       TransactionRecord record = findRecord();
-      if (record == null || !record.hasSeveralTables()) {
+      if ((record == null || !record.hasSeveralTables())
+          && (findDecision() != Decision.COMMIT
+              || claimHandover(Handover.WITHDRAWN) == Handover.WITHDRAWN)) {
         for (String name : List.of("record", "decision", "handover", "outcome")) {
           store.deleteObjects(List.of(getObjectUri(name)));
         }
@@ -160,6 +163,11 @@ public final class TransactionDirectory {
     store.putObject(
         getObjectUri("outcome"), List.of(ByteBuffer.wrap(TransactionCodec.encodeValue(outcome))));
     return outcome;
+  }
+
+  /** Returns the first outcome that any process has written. */
+  Outcome claimOutcome(Outcome outcome) {
+    return claimObject("outcome", outcome, Outcome.class);
   }
 
   private <T> T claimObject(String name, T value, Class<T> type) {

@@ -73,6 +73,11 @@ public final class TransactionOwner {
         () -> isAbortedByLog() ? Outcome.ABORTED : finishOrRevoke(revokesSingleTable));
   }
 
+  /** Keeps the steps that still run from sending a commit. */
+  public void markEnded() {
+    transaction.markEnded();
+  }
+
   private Outcome finishOrRevoke(boolean revokesSingleTable) {
     TransactionRecord record = transaction.findRecord();
     if (record == null || record.hasSeveralTables()) {
@@ -151,9 +156,7 @@ public final class TransactionOwner {
 
   private StepResult describeOutcome(
       Outcome outcome, String outputDigest, @Nullable LinealException cause) {
-    if (!outcome.isCommitted()) {
-      transaction.markEnded();
-    }
+    markEnded();
     return switch (outcome.state()) {
       case COMMITTED -> new StepResult.Committed(markAdopted(outcome.commits(), outputDigest));
       case ABORTED ->
@@ -164,7 +167,8 @@ public final class TransactionOwner {
               (cause == null
                       ? "Another process has aborted the job's transaction"
                       : cause.getMessage())
-                  + ". This transaction changed nothing.");
+                  + ". "
+                  + TableCommit.ABORT_NOTICE);
       case ABANDONED ->
           new StepResult.Blocked(
               "An operator has abandoned the job's transaction.",

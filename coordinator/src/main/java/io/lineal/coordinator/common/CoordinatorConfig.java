@@ -43,6 +43,8 @@ public record CoordinatorConfig(
     Duration historyRetention,
     boolean standalone,
     List<Pool> pools) {
+  /** The parent of the state directories of standalone runs, relative to their root. */
+  public static final String RUN_DIRECTORY = "_lineal/runs/";
 
   /** Defines no pool beside the default one. */
   public CoordinatorConfig(
@@ -118,7 +120,7 @@ public record CoordinatorConfig(
   public static CoordinatorConfig createStandalone(
       String rootUri, TransportSecurity workerSecurity, int slotCount) {
     return new CoordinatorConfig(
-        Uris.resolveUri(rootUri, "_lineal/runs/" + UUID.randomUUID()),
+        Uris.resolveUri(rootUri, RUN_DIRECTORY + UUID.randomUUID()),
         null,
         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
         workerSecurity,

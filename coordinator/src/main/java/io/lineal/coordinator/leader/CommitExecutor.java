@@ -1,6 +1,7 @@
 package io.lineal.coordinator.leader;
 
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableTarget;
 import io.lineal.scheduler.api.Command;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -31,8 +33,12 @@ final class CommitExecutor {
   private final LeaderTerm term;
   private final EventLoop events;
   private final TransactionTasks transactionTasks;
-  private final CatalogTasks catalogTasks;
+  private final LeaderContext context;
+  private final CommitTimeouts timeouts;
+  private final CatalogProgress catalogProgress;
+  private final Runnable leadershipCheck;
   private final VolumeTasks volumeTasks;
+  private final Map<String, Long> catalogRequestIdsByJobId = new ConcurrentHashMap<>();
   private final Map<Thread, WriteFailure> runningSteps = new ConcurrentHashMap<>();
   private final AtomicReference<@Nullable WriteFailure> lastWriteFailure = new AtomicReference<>();
 
@@ -52,13 +58,10 @@ final class CommitExecutor {
     this.term = term;
     this.events = events;
     this.transactionTasks = transactionTasks;
-    this.catalogTasks =
-        new CatalogTasks(
-            context.store(),
-            context.layout(),
-            timeouts,
-            new CatalogProgress(events::postEvent),
-            leadershipCheck);
+    this.catalogProgress = new CatalogProgress(events::postEvent);
+    this.context = context;
+    this.timeouts = timeouts;
+    this.leadershipCheck = leadershipCheck;
     this.volumeTasks = new VolumeTasks(context.store(), context.layout().rootUri(), timeouts);
   }
 
@@ -87,7 +90,25 @@ final class CommitExecutor {
         () -> transactionTasks.publishIntent(publish));
   }
 
+  /**
+   * A stop repeats the update without waiting for it, so the earlier one is fenced like a former
+   * leader's.
+   */
   void updateCatalog(Command.UpdateCatalog update) {
+    String jobId = update.job().jobId();
+    catalogRequestIdsByJobId.put(jobId, update.requestId());
+    Runnable ownershipCheck =
+        () -> {
+          leadershipCheck.run();
+          if (!Objects.equals(catalogRequestIdsByJobId.get(jobId), update.requestId())) {
+            throw new LinealException(
+                ErrorCode.NOT_LEADER,
+                "Job %s has ended, or has repeated this catalog update".formatted(jobId));
+          }
+        };
+    CatalogTasks catalogTasks =
+        new CatalogTasks(
+            context.store(), context.layout(), timeouts, catalogProgress, ownershipCheck);
     executeCommitTask(
         "catalog",
         update.job(),
@@ -95,6 +116,12 @@ final class CommitExecutor {
             Stream.ofNullable(CatalogTasks.getUpdate(update).warehouse()),
             update.job().listTargets().stream().map(TableTarget::getAddress)),
         () -> catalogTasks.updateCatalog(update));
+  }
+
+  /** Keeps the threads that still run a step of an ended job from sending further changes. */
+  void removeJob(String jobId) {
+    catalogRequestIdsByJobId.remove(jobId);
+    transactionTasks.removeJob(jobId);
   }
 
   @Nullable WriteFailure findRecentWriteFailure() {

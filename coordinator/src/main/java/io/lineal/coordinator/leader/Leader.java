@@ -56,7 +56,7 @@ public final class Leader implements AutoCloseable {
   private final WorkerConnections connections;
   private final LeaderContext context;
   private final SplitManifestStore splitManifests;
-  private final TransactionTasks transactionTasks;
+
   private final CleanupTasks cleanupTasks;
   private final TermActivity activity = new TermActivity();
   private final Map<String, Long> planningCpuNanos = new ConcurrentHashMap<>();
@@ -112,7 +112,7 @@ public final class Leader implements AutoCloseable {
     this.context = context;
     // Shared, so that stopping a job whose volume has timed out does not wait again.
     CommitTimeouts timeouts = new CommitTimeouts();
-    this.transactionTasks =
+    TransactionTasks transactionTasks =
         new TransactionTasks(context, this::isOwnerAlive, timeouts, manifestPrefetcher);
     this.commitExecutor =
         new CommitExecutor(
@@ -252,7 +252,7 @@ public final class Leader implements AutoCloseable {
     return job.stateUri().equals(context.layout().rootUri())
         ? runQuery(
             (state, _) -> JobQueries.streamRunningJobIds(state).anyMatch(job.jobId()::equals))
-        : OwnerLiveness.isAlive(context.store(), job.stateUri());
+        : OwnerLiveness.isOwnerAlive(context.store(), job);
   }
 
   public List<ClusterStatus.LostWorker> listLostWorkers() {
@@ -349,7 +349,7 @@ public final class Leader implements AutoCloseable {
 
   private void announceJobEnd(EndedJob job) {
     String jobId = job.status().jobId();
-    transactionTasks.removeJob(jobId);
+    commitExecutor.removeJob(jobId);
     Optional.ofNullable(cpuMeters.remove(jobId)).ifPresent(CpuMeter::close);
     splitManifests.handleJobEnd(jobId);
     jobs.addEndedJob(job);

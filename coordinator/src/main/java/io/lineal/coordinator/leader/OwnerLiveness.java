@@ -1,13 +1,17 @@
 package io.lineal.coordinator.leader;
 
+import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.coordinator.common.RunLock;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.MountedStore;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreErrors;
+import io.lineal.storage.Uris;
 import io.lineal.table.commit.IcebergCatalog;
+import io.lineal.transaction.JobIdentity;
 import io.lineal.transaction.TransactionContext;
+import io.lineal.transaction.TransactionDirectory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +22,9 @@ public final class OwnerLiveness {
   private static final Duration MAX_RUN_HEARTBEAT_AGE = Duration.ofSeconds(45);
   private static final Duration MAX_PRESENCE_AGE = Duration.ofSeconds(15);
 
+  /** As long as a writer waits for a live owner. */
+  private static final Duration MAX_CLUSTER_TRANSACTION_AGE = Duration.ofMinutes(5);
+
   private OwnerLiveness() {}
 
   /** Returns the context for one command of a process that runs no job itself. */
@@ -26,8 +33,29 @@ public final class OwnerLiveness {
     return new TransactionContext(
         tableStore,
         new IcebergCatalog(tableStore),
-        job -> isAlive(store, job.stateUri()),
+        job -> isOwnerAlive(store, job),
         System::currentTimeMillis);
+  }
+
+  /**
+   * A local state directory that is missing may be on another machine, so only the age of the job's
+   * last transaction tells about its owner.
+   */
+  static boolean isOwnerAlive(Store store, JobIdentity job) {
+    String stateUri = job.stateUri();
+    int runIndex = stateUri.lastIndexOf(CoordinatorConfig.RUN_DIRECTORY);
+    // A run deletes its own directory when it ends.
+    String lastingUri = runIndex < 0 ? stateUri : stateUri.substring(0, runIndex);
+    if (!stateUri.startsWith(Uris.FILE_PREFIX)
+        || !Files.notExists(Uris.convertToPath(lastingUri))) {
+      return isAlive(store, stateUri);
+    }
+    long minTimeMillis =
+        System.currentTimeMillis()
+            - (runIndex < 0 ? MAX_CLUSTER_TRANSACTION_AGE : MAX_RUN_HEARTBEAT_AGE).toMillis();
+    return job.transactionUris().stream()
+        .map(uri -> new TransactionDirectory(store, uri).findRecord())
+        .anyMatch(record -> record != null && record.startTimeMillis() > minTimeMillis);
   }
 
   /** A run that is paused keeps its lock. One of another machine has only its heartbeat. */

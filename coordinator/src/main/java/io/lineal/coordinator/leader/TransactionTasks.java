@@ -71,7 +71,10 @@ final class TransactionTasks {
   }
 
   void removeJob(String jobId) {
-    transactionsByJobId.remove(jobId);
+    OpenTransaction open = transactionsByJobId.remove(jobId);
+    if (open != null) {
+      open.owner().markEnded();
+    }
     timeouts.removeJob(jobId);
   }
 

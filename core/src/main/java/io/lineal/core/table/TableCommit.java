@@ -24,6 +24,9 @@ public record TableCommit(
     long sequenceNumber,
     boolean adopted,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SnapshotEffects effects) {
+  /** Ends the error of a job whose own transaction is aborted, whatever the error's code. */
+  public static final String ABORT_NOTICE = "This transaction changed nothing.";
+
   /** Describes a commit that moves no reference but the main branch. */
   public TableCommit(
       String tableName,

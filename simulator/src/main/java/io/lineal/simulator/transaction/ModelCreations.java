@@ -94,11 +94,9 @@ final class ModelCreations implements ModelCatalog.Creator, CreationAttempts.Nam
   }
 
   @Override
-  public void dropTransitTable(String transitName) {
+  public boolean dropTransitTable(String transitName) {
     link.awaitRead();
-    if (removed != RemovedSafeguard.TRANSIT_DROP) {
-      transitNames.remove(transitName);
-    }
+    return removed != RemovedSafeguard.TRANSIT_DROP && transitNames.remove(transitName);
   }
 
   @Override

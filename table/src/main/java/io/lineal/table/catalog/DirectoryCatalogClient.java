@@ -12,6 +12,7 @@ import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.DroppedTables;
 import io.lineal.table.iceberg.IcebergErrors;
+import io.lineal.table.iceberg.VersionListing;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -71,6 +72,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
       Namespace namespace, Map<String, String> properties, ChangeContext context) {
     openProperties(formatUri(namespace))
         .updateText(
+            context,
             text -> {
               if (text != null
                   && !parseProperties(namespace, text)
@@ -86,7 +88,9 @@ public final class DirectoryCatalogClient implements CatalogClient {
   public void updateNamespace(
       Namespace namespace, PropertyChange properties, ChangeContext context) {
     openProperties(formatUri(namespace))
-        .updateText(text -> formatProperties(properties.applyTo(parseProperties(namespace, text))));
+        .updateText(
+            context,
+            text -> formatProperties(properties.applyTo(parseProperties(namespace, text))));
   }
 
   @Override
@@ -94,7 +98,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
     if (hasEntries(namespace)) {
       throw createConflict("The namespace %s is not empty".formatted(namespace));
     }
-    openProperties(formatUri(namespace)).updateText(_ -> null);
+    openProperties(formatUri(namespace)).updateText(context, _ -> null);
     store.deleteEmptyDirectories(formatUri(namespace));
   }
 
@@ -115,7 +119,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
     String parentUri = address.substring(0, address.lastIndexOf('/'));
     if (!parentUri.equals(rootUri)) {
       // A namespace that its first table has created outlasts its last table.
-      openProperties(parentUri).updateText(text -> Objects.requireNonNullElse(text, "{}"));
+      openProperties(parentUri).updateText(context, text -> Objects.requireNonNullElse(text, "{}"));
     }
     DroppedTables.deleteDirectory(store, address);
   }
@@ -152,7 +156,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
       ChangeContext context) {
     ViewMetadata located =
         ViewMetadata.buildFrom(updated).setLocation(openView(identifier).prefixUri()).build();
-    replaceView(identifier, base, ViewMetadataParser.toJson(located));
+    replaceView(identifier, base, ViewMetadataParser.toJson(located), context);
   }
 
   @Override
@@ -160,14 +164,18 @@ public final class DirectoryCatalogClient implements CatalogClient {
       TableIdentifier identifier, CatalogChange.ViewVersion base, ChangeContext context) {
     ViewMetadata current = loadView(identifier);
     if (base.equals(IcebergViews.findVersion(current))) {
-      replaceView(identifier, current, null);
+      replaceView(identifier, current, null, context);
     }
   }
 
   private void replaceView(
-      TableIdentifier identifier, @Nullable ViewMetadata base, @Nullable String json) {
+      TableIdentifier identifier,
+      @Nullable ViewMetadata base,
+      @Nullable String json,
+      ChangeContext context) {
     openView(identifier)
         .updateText(
+            context,
             text -> {
               if (!Objects.equals(
                   IcebergViews.findVersion(parseView(identifier, text)),
@@ -196,11 +204,11 @@ public final class DirectoryCatalogClient implements CatalogClient {
       return EntryKind.TABLE;
     }
     if (childNames.contains("metadata")) {
-      Store.DirectoryListing metadata = store.listDirectory(uri + "/metadata");
-      if (metadata.objects().stream().anyMatch(object -> object.uri().contains(".metadata.json"))) {
+      VersionListing metadata = VersionListing.listVersions(store, uri + "/metadata");
+      if (metadata.hasTable()) {
         return EntryKind.TABLE;
       }
-      if (DroppedTables.findLastVersion(metadata) > 0) {
+      if (metadata.lastDroppedVersion() > 0) {
         return EntryKind.EMPTY;
       }
     }

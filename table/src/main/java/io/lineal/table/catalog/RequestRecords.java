@@ -58,6 +58,11 @@ record RequestRecords(ChangeContext context) {
     return response;
   }
 
+  /** Makes {@link #hasUnansweredRequest} stay true. */
+  void addPermanentRecord() {
+    context.store().putObject(getDirectoryUri() + "/permanent", List.of());
+  }
+
   boolean hasUnansweredRequest() {
     return !context.store().listObjects(getDirectoryUri()).isEmpty();
   }

@@ -146,6 +146,7 @@ public final class RestCatalogClient implements CatalogClient {
   public void dropNamespace(Namespace namespace, ChangeContext context) {
     for (String name : listNames(namespace, "tables")) {
       if (isHidden(namespace, name)) {
+        context.leadershipCheck().run();
         deleteResource(formatUrl(TableIdentifier.of(namespace, name), "tables"));
       }
     }

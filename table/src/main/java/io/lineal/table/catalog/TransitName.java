@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * a reusable source is the rename to this name. If a copy of it stays unanswered, an empty
  * placeholder table keeps this name occupied, and the catalog refuses that copy. The same holds for
  * the creation of a view, which would otherwise undo a later drop.
+ *
+ * <p>A delayed request that frees this name would also remove its placeholder. A table therefore
+ * leaves such a name by a rename to the next transit name, which is protected in the same way.
  */
 final class TransitName {
   private static final String PREFIX = "_lineal_";
@@ -32,11 +35,13 @@ final class TransitName {
 
   private final RestCatalogClient client;
   private final RequestRecords requests;
+  private final ChangeContext context;
   private final TableIdentifier source;
   private final TableIdentifier identifier;
 
   TransitName(RestCatalogClient client, ChangeContext context, TableIdentifier source) {
     this.client = client;
+    this.context = context;
     this.source = source;
     requests = new RequestRecords(context);
     identifier = TableIdentifier.of(source.namespace(), formatName(context));
@@ -61,6 +66,7 @@ final class TransitName {
   boolean moveTable(Predicate<TableMetadata> isExpected, Consumer<TableIdentifier> action) {
     return moveObject(
         "tables",
+        source,
         name -> {
           TableMetadata table = client.openTable(name).loadMetadata();
           return table == null || isPlaceholder(table) ? null : table;
@@ -70,7 +76,7 @@ final class TransitName {
   }
 
   boolean moveView(Predicate<ViewMetadata> isExpected, Consumer<TableIdentifier> action) {
-    return moveObject("views", client::loadView, isExpected, action);
+    return moveObject("views", source, client::loadView, isExpected, action);
   }
 
   /** Creates a view under this name and renames it. {@link #revokeCreation} must follow. */
@@ -117,6 +123,7 @@ final class TransitName {
   /** Fails definitely only if the object has its own name, and no request can still move it. */
   private <T> boolean moveObject(
       String kind,
+      TableIdentifier origin,
       Function<TableIdentifier, @Nullable T> loader,
       Predicate<T> isExpected,
       Consumer<TableIdentifier> action) {
@@ -136,12 +143,26 @@ final class TransitName {
       // The catalog refuses a gateway's second copy if the first one has applied.
       T moved = loader.apply(identifier);
       isMoved = moved != null && isExpected.test(moved);
-      if (isMoved) {
+      if ((isMoved || moved == null) && kind.equals("tables") && requests.hasUnansweredRequest()) {
+        // A repetition must follow the table, also if a former leader then gets its reply.
+        requests.addPermanentRecord();
+        try {
+          isMoved = openNextName().moveObject(kind, origin, loader, isExpected, action);
+          refusal = isMoved ? null : refusal;
+        } catch (LinealException e) {
+          if (CatalogUpdater.isRepeatable(e)) {
+            throw e;
+          }
+          refusal = e;
+        }
+        moved = loader.apply(identifier);
+      } else if (isMoved) {
         refusal = findRefusal(() -> action.accept(identifier));
       }
       // If it is not the expected object, another writer has replaced that since the check.
       if (moved != null && (!isMoved || refusal != null)) {
-        client.renameObject(kind, identifier, source);
+        context.leadershipCheck().run();
+        client.renameObject(kind, identifier, origin);
       }
       occupyIfUnanswered();
     } catch (LinealException e) {
@@ -153,6 +174,18 @@ final class TransitName {
       throw refusal;
     }
     return isMoved;
+  }
+
+  private TransitName openNextName() {
+    return new TransitName(
+        client,
+        new ChangeContext(
+            context.store(),
+            context.requestDirectory(),
+            context.jobId() + "-" + context.changeIndex(),
+            0,
+            context.leadershipCheck()),
+        identifier);
   }
 
   /** Returns the definite failure of {@code request}, and throws any other. */

@@ -28,7 +28,9 @@ record VersionedObject(Store store, String prefixUri) {
   }
 
   /** Returns false if another writer has replaced {@code base}. */
-  private boolean tryReplace(Version base, @Nullable String text) {
+  private boolean tryReplace(ChangeContext context, Version base, @Nullable String text) {
+    // Checked after the read: a successor that applies the change later takes this very version.
+    context.leadershipCheck().run();
     return ConditionalWrites.claimKey(
         store,
         formatUri(base.number() + 1),
@@ -36,13 +38,13 @@ record VersionedObject(Store store, String prefixUri) {
   }
 
   /** Repeats {@code update}, which may throw, until no other writer intervenes. */
-  void updateText(UnaryOperator<@Nullable String> update) {
+  void updateText(ChangeContext context, UnaryOperator<@Nullable String> update) {
     Version base;
     String text;
     do {
       base = readVersion();
       text = update.apply(base.text());
-    } while (!Objects.equals(text, base.text()) && !tryReplace(base, text));
+    } while (!Objects.equals(text, base.text()) && !tryReplace(context, base, text));
   }
 
   private String formatUri(long number) {

@@ -14,6 +14,7 @@ import io.lineal.table.CommitRequest;
 import io.lineal.table.TableResolver;
 import io.lineal.table.iceberg.CreationRecords;
 import io.lineal.table.iceberg.DirectoryCatalog;
+import io.lineal.table.iceberg.DroppedTables;
 import io.lineal.table.iceberg.ExpiryIntents;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.MetadataCatalog;
@@ -127,6 +128,19 @@ final class IcebergVersion implements LoadedTable {
   }
 
   @Override
+  public boolean provesCommit(String transactionId, TableCommit commit) {
+    if (hasLostCommit(commit) || base == null) {
+      return false;
+    }
+    Marker marker = findMarker(transactionId);
+    return !commit.addsSnapshot()
+        || base.snapshot(commit.snapshotId()) != null
+        || (marker == null
+            ? transactionId.equals(MarkerProperties.findLastTransactionId(base))
+            : marker.commit() != null);
+  }
+
+  @Override
   public void checkConflicts(TransactionRecord record, TableUpdate update) {
     checkExists(record);
     ConflictChecker.checkConflicts(store, base, createRequest(record, update, false));
@@ -205,6 +219,14 @@ final class IcebergVersion implements LoadedTable {
   public void revokeCreations(TransactionRecord record) {
     if (catalog instanceof RestCatalog rest && record.isNewTable(target)) {
       openAttempts(rest, record).revokeAttempts();
+    }
+  }
+
+  @Override
+  public void preventCreation(TransactionRecord record) {
+    revokeCreations(record);
+    if (base == null && catalog instanceof DirectoryCatalog directory) {
+      DroppedTables.preventCreation(store, directory);
     }
   }
 

@@ -74,15 +74,18 @@ public final class CreationRecords implements CreationAttempts.Names {
     }
   }
 
-  /** Returns whether the job has continued without the answer to a direct creation. */
-  public boolean hasIrrevocableAttempt(Set<String> jobUris) {
-    return listNames(jobUris).anyMatch(CreationAttempts::isDirectName)
-        && store.findObject(formatReservationUri(location)) != null;
+  /**
+   * Returns whether another attempt than the job's commit may have created a table, or still can.
+   */
+  public boolean hasOtherAttempt(Set<String> jobUris) {
+    return CreationAttempts.mayHaveAppliedTwice(listNames(jobUris))
+        || (listNames(jobUris).anyMatch(CreationAttempts::isDirectName)
+            && store.findObject(formatReservationUri(location)) != null);
   }
 
   @Override
-  public void dropTransitTable(String transitName) {
-    new TransitTable(catalog, transitName).dropTable();
+  public boolean dropTransitTable(String transitName) {
+    return new TransitTable(catalog, transitName).dropTable();
   }
 
   @Override

@@ -16,7 +16,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -32,8 +31,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The catalog of a table directory: version N commits by creating {@code metadata/vN.metadata.json}
- * with put-if-absent. Lineal never deletes these objects, because a paused writer could then create
- * one again (F33); {@link #tryCommit} covers deletions by other engines.
+ * with put-if-absent. Only DROP TABLE deletes these objects, because a paused writer could then
+ * create one again (F33), which {@link VersionListing} ignores; {@link #tryCommit} covers deletions
+ * by other engines.
  */
 public final class DirectoryCatalog implements MetadataCatalog {
   private static final System.Logger LOGGER = System.getLogger(DirectoryCatalog.class.getName());
@@ -42,6 +42,9 @@ public final class DirectoryCatalog implements MetadataCatalog {
 
   private final Store store;
   private final String location;
+
+  /** The last dropped version at the last load; null before the first. */
+  private volatile @Nullable Long loadedDroppedVersion;
 
   /** Opens a table directory or, for reading only, one metadata file. */
   public DirectoryCatalog(Store store, String location) {
@@ -120,11 +123,15 @@ public final class DirectoryCatalog implements MetadataCatalog {
     return location;
   }
 
-  /** Returns the object whose creation commits the version after {@code base}. */
+  /**
+   * Returns the object whose creation commits the version after {@code base}. A new table takes the
+   * number that was free when it was loaded as missing, so that it cannot undo a later drop.
+   */
   public String getCommitUri(@Nullable TableMetadata base) {
     long lastVersion =
         base == null
-            ? DroppedTables.findLastVersion(store.listDirectory(getMetadataDirectory()))
+            ? Objects.requireNonNullElseGet(
+                loadedDroppedVersion, () -> listVersions().lastDroppedVersion())
             : parseVersion(base.metadataFileLocation());
     return formatVersionUri(lastVersion + 1);
   }
@@ -165,15 +172,16 @@ public final class DirectoryCatalog implements MetadataCatalog {
       Optional<String> hintVersion = reads.hintVersion().awaitResult();
       BackgroundRequest<Boolean> isBaseUnchanged = startBaseCheck(base);
       // The object proves nothing if another engine had deleted it as an old version (F33).
-      NavigableMap<Long, String> versions = listVersions().urisByVersion();
+      VersionListing listing = listVersions();
       long version = parseVersion(uri);
-      if (versions.higherKey(version) == null) {
+      if (fenceRenames(listing, uri, content)
+          && listing.urisByVersion().higherKey(version) == null) {
         if (base != null && !isBaseUnchanged.awaitResult()) {
           // The table was dropped or restored, and this version would hide its replacement.
           store.deleteObjects(List.of(uri));
           throw CommitBlockedException.createForMissingTable(base.metadataFileLocation());
         }
-        if (base == null && !getCommitUri(null).equals(uri)) {
+        if (base == null && version <= listing.lastDroppedVersion()) {
           // A table was created and dropped meanwhile, and a later one would hide this version.
           store.deleteObjects(List.of(uri));
           throw CommitBlockedException.createForMissingTable(location);
@@ -197,6 +205,22 @@ public final class DirectoryCatalog implements MetadataCatalog {
       confirmVersion(current);
     }
     return isApplied;
+  }
+
+  /**
+   * A hadoop catalog writes a temporary file, checks that the version is free, and renames the file
+   * over it. If its check has preceded the creation of {@code uri}, then the later {@code listing}
+   * has that file, whose deletion fails the rename, or the rename is done. Returns false if the
+   * version has lost its {@code content}.
+   */
+  private boolean fenceRenames(VersionListing listing, String uri, byte[] content) {
+    if (!listing.temporaryUris().isEmpty()) {
+      store.deleteObjects(listing.temporaryUris());
+    } else if (!uri.startsWith(Uris.FILE_PREFIX) && listing.hasObject(uri, content.length)) {
+      return true;
+    }
+    byte[] stored = store.readObject(uri);
+    return stored == null || Arrays.equals(stored, content);
   }
 
   @Override
@@ -227,12 +251,16 @@ public final class DirectoryCatalog implements MetadataCatalog {
   /** Returns whether the table was created again before a delayed request wrote {@code version}. */
   private boolean hidesOtherTable(TableMetadata version) {
     Matcher name = VERSION_NAME.matcher(Uris.getFileName(version.metadataFileLocation()));
+    if (!name.matches()) {
+      return false;
+    }
+    long previousVersion = Long.parseLong(name.group(1)) - 1;
     try {
-      String previousUuid =
-          name.matches()
-              ? readMetadata(formatVersionUri(Long.parseLong(name.group(1)) - 1)).uuid()
-              : null;
-      return previousUuid != null && !previousUuid.equals(version.uuid());
+      String previousUuid = readMetadata(formatVersionUri(previousVersion)).uuid();
+      // After a drop, it is the previous version that a delayed request has written.
+      return previousUuid != null
+          && !previousUuid.equals(version.uuid())
+          && store.findObject(DroppedTables.formatMarkerUri(location, previousVersion)) == null;
     } catch (ObjectChangedException _) {
       return false;
     }
@@ -256,15 +284,22 @@ public final class DirectoryCatalog implements MetadataCatalog {
    * that atomically, so each writer also checks again after its write.
    */
   public void updateVersionHint() {
-    NavigableMap<Long, String> versions = listVersions().urisByVersion();
-    if (versions.isEmpty()) {
-      return;
-    }
     String rejectedVersion = null;
     while (true) {
+      // Read before the listing, so that a write replaces no hint of a later version.
       Store.ObjectInfo hint = store.findObject(getHintUri());
+      VersionListing listing = listVersions();
+      if (listing.urisByVersion().isEmpty()) {
+        if (hint != null && listing.lastDroppedVersion() > 0 && !listing.hasTable()) {
+          // The hint was written after DROP TABLE, and other engines would report a damaged table.
+          store.deleteObjects(List.of(getHintUri()));
+          continue;
+        }
+        return;
+      }
       byte[] content =
-          Long.toString(findLastVersion(versions.lastKey())).getBytes(StandardCharsets.UTF_8);
+          Long.toString(findLastVersion(listing.urisByVersion().lastKey()))
+              .getBytes(StandardCharsets.UTF_8);
       if (hint == null) {
         ConditionalWrites.claimKey(store, getHintUri(), content);
       } else if (Arrays.equals(store.readObject(getHintUri()), content)) {
@@ -338,6 +373,7 @@ public final class DirectoryCatalog implements MetadataCatalog {
 
   private Map.@Nullable Entry<Long, String> findListedVersion() {
     VersionListing listing = listVersions();
+    loadedDroppedVersion = listing.lastDroppedVersion();
     if (!listing.foreignUris().isEmpty()) {
       throw new LinealException(
           ErrorCode.TABLE_UNSUPPORTED,
@@ -392,6 +428,6 @@ public final class DirectoryCatalog implements MetadataCatalog {
   }
 
   private String getHintUri() {
-    return getMetadataDirectory() + "/version-hint.text";
+    return getMetadataDirectory() + "/" + VersionListing.HINT_NAME;
   }
 }

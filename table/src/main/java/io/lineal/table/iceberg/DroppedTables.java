@@ -1,12 +1,17 @@
 package io.lineal.table.iceberg;
 
+import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,20 +45,50 @@ public final class DroppedTables {
             .filter(uri -> TableLocations.resolveLinks(uri).startsWith(realLocation + "/"))
             .toList();
     // Loaded after the listing, which therefore has no file of a later table.
-    TableMetadata table = new DirectoryCatalog(store, location).loadMetadata();
-    if (table == null || !isDropped(table)) {
-      return;
+    DirectoryCatalog catalog = new DirectoryCatalog(store, location);
+    TableMetadata table = catalog.loadMetadata();
+    if (table == null) {
+      // An interrupted call has written the marker.
+      store.deleteObjects(
+          VersionListing.listVersions(store, catalog.getMetadataDirectory()).staleUris());
+    } else if (isDropped(table)) {
+      String currentUri = table.metadataFileLocation();
+      store.deleteObjects(uris.stream().filter(uri -> !uri.equals(currentUri)).toList());
+      replaceByMarker(store, location, currentUri);
     }
-    String currentUri = table.metadataFileLocation();
-    store.deleteObjects(uris.stream().filter(uri -> !uri.equals(currentUri)).toList());
-    String version = Uris.getFileName(currentUri).replaceAll("\\D", "");
-    store.putObject(location + "/metadata/" + MARKER_PREFIX + version, List.of());
+  }
+
+  /**
+   * Keeps the requests in flight from creating the table that {@code catalog} has loaded as
+   * missing, by committing a dropped table in its place. Does nothing if one of them has applied.
+   */
+  public static void preventCreation(Store store, DirectoryCatalog catalog) {
+    TableMetadata table =
+        TableMetadata.newTableMetadata(
+            new Schema(),
+            PartitionSpec.unpartitioned(),
+            catalog.getAddress(),
+            Map.of(PROPERTY, "true"));
+    String uri = catalog.getCommitUri(null);
+    if (ConditionalWrites.claimKey(
+        store, uri, MetadataChecksum.appendChecksum(TableMetadataParser.toJson(table)))) {
+      replaceByMarker(store, catalog.getAddress(), uri);
+    }
+  }
+
+  private static void replaceByMarker(Store store, String location, String versionUri) {
+    long version = Long.parseLong(Uris.getFileName(versionUri).replaceAll("\\D", ""));
+    store.putObject(formatMarkerUri(location, version), List.of());
     store.deleteEmptyDirectories(location);
-    store.deleteObjects(List.of(currentUri));
+    store.deleteObjects(List.of(versionUri));
+  }
+
+  static String formatMarkerUri(String location, long version) {
+    return Uris.resolveUri(location, "metadata/" + MARKER_PREFIX + version);
   }
 
   /** Returns the last version number of the tables that were dropped in a directory, or 0. */
-  public static long findLastVersion(Store.DirectoryListing metadataDirectory) {
+  static long findLastVersion(Store.DirectoryListing metadataDirectory) {
     return metadataDirectory.objects().stream()
         .map(object -> MARKER_NAME.matcher(Uris.getFileName(object.uri())))
         .filter(Matcher::matches)

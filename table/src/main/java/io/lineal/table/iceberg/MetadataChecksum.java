@@ -24,18 +24,22 @@ final class MetadataChecksum {
 
   /** Accepts a file without a checksum. */
   static void verifyChecksum(String uri, byte[] content) {
-    int jsonLength = content.length - TRAILER_LENGTH;
-    if (jsonLength < 0) {
-      return;
-    }
-    String trailer = new String(content, jsonLength, TRAILER_LENGTH, StandardCharsets.US_ASCII);
-    if (TRAILER.matcher(trailer).matches()
-        && !trailer.equals(computeTrailer(content, jsonLength))) {
+    if (hasChecksum(content)
+        && !readTrailer(content).equals(computeTrailer(content, content.length - TRAILER_LENGTH))) {
       throw new LinealException(
           ErrorCode.CORRUPT_INPUT,
           "Table metadata file %s does not match its checksum. Restore it from a backup or, after a deliberate edit, delete its last line, which holds the checksum as whitespace"
               .formatted(uri));
     }
+  }
+
+  static boolean hasChecksum(byte[] content) {
+    return content.length >= TRAILER_LENGTH && TRAILER.matcher(readTrailer(content)).matches();
+  }
+
+  private static String readTrailer(byte[] content) {
+    return new String(
+        content, content.length - TRAILER_LENGTH, TRAILER_LENGTH, StandardCharsets.US_ASCII);
   }
 
   private static String computeTrailer(byte[] content, int jsonLength) {

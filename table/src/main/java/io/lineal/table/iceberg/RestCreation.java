@@ -57,13 +57,16 @@ public final class RestCreation {
       return isApplied(loadTable(), hasChange);
     }
     Response response = source.sendRename(namespaceLevels);
+    if (response.isDenial()) {
+      attempts.markUnapplied(source.name());
+    }
     if (response.isTokenRefusal()) {
       throw new CommitRejectedException(response.createException());
     }
     if (response.isDenial()) {
       // Some catalogs authorize a rename only if its source exists.
       try {
-        source.dropTable();
+        var _ = source.dropTable();
       } catch (CommitBlockedException _) {
         // The table stays, and no request can rename it.
       }
@@ -98,6 +101,9 @@ public final class RestCreation {
       isUnanswered =
           !hasReplied
               && (response.isSuccess() || response.getMeaning() == RestClient.Meaning.NO_EVIDENCE);
+      if (response.isDenial() || response.getMeaning() == RestClient.Meaning.REFUSAL) {
+        attempts.markUnapplied(name);
+      }
       return hasReplied || catalog.resolveCreation(response, hasChange);
     } catch (CommitRejectedException e) {
       isUnanswered = false;

@@ -51,8 +51,8 @@ record TransitTable(RestCatalog target, String name) {
     }
   }
 
-  /** The files stay, because other attempts share them. */
-  void dropTable() {
+  /** Returns false if the table is missing. The files stay, because other attempts share them. */
+  boolean dropTable() {
     Response response =
         RestClient.deleteResource(openCatalog().getAddress() + "?purgeRequested=false");
     if (response.status() != 204 && !response.isCatalogError(404)) {
@@ -60,6 +60,7 @@ record TransitTable(RestCatalog target, String name) {
           ? CommitBlockedException.translateReadFailure(response.createException())
           : RestCatalog.createOutageException(response);
     }
+    return response.status() == 204;
   }
 
   private byte[] encodeRename(List<String> levels, String destinationName) {

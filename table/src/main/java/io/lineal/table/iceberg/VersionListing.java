@@ -2,12 +2,12 @@ package io.lineal.table.iceberg;
 
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * The metadata files in a table's directory. {@code version-hint.text} cannot replace the listing:
@@ -16,32 +16,74 @@ import java.util.stream.Stream;
  * @param urisByVersion the files {@code vN.metadata.json}, compressed or not; creating one commits
  * @param foreignUris the files that another catalog wrote, in the order of their names. Only that
  *     catalog knows which of them it has committed, and whether their table was dropped
+ * @param temporaryUris the files that a {@code hadoop} catalog is about to rename to a version
+ * @param staleUris the versions of a dropped table, which {@code urisByVersion} omits
+ * @param lastDroppedVersion see {@link DroppedTables#findLastVersion}
  */
-record VersionListing(NavigableMap<Long, String> urisByVersion, List<String> foreignUris) {
+public record VersionListing(
+    NavigableMap<Long, String> urisByVersion,
+    List<String> foreignUris,
+    List<String> temporaryUris,
+    List<String> staleUris,
+    long lastDroppedVersion,
+    List<Store.ObjectInfo> objects) {
+  public static final String HINT_NAME = "version-hint.text";
+
   private static final Pattern VERSION_NAME =
       Pattern.compile("v([1-9]\\d{0,17})(\\.gz)?\\.metadata\\.json(\\.gz)?");
   private static final Pattern METADATA_NAME = Pattern.compile("[^.].*\\.metadata\\.json(\\.gz)?");
-
-  /** A {@code hadoop} catalog writes such a file, and then renames it to commit. */
   private static final Pattern TEMPORARY_NAME =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}\\..*");
 
-  static VersionListing listVersions(Store store, String metadataDirectory) {
+  public static VersionListing listVersions(Store store, String metadataDirectory) {
+    Store.DirectoryListing listing = store.listDirectory(metadataDirectory);
     NavigableMap<Long, String> urisByVersion = new TreeMap<>();
-    Stream.Builder<String> foreignUris = Stream.builder();
-    for (Store.ObjectInfo object : store.listDirectory(metadataDirectory).objects()) {
+    List<String> foreignUris = new ArrayList<>();
+    List<String> temporaryUris = new ArrayList<>();
+    boolean hasHint = false;
+    for (Store.ObjectInfo object : listing.objects()) {
       String name = Uris.getFileName(object.uri());
       Matcher version = VERSION_NAME.matcher(name);
+      hasHint |= name.equals(HINT_NAME);
       if (version.matches()) {
         String otherUri = urisByVersion.put(Long.valueOf(version.group(1)), object.uri());
         if (otherUri != null) {
           // Writers that disagree on compression do not exclude each other.
-          foreignUris.add(otherUri).add(object.uri());
+          foreignUris.addAll(List.of(otherUri, object.uri()));
         }
-      } else if (METADATA_NAME.matcher(name).matches() && !TEMPORARY_NAME.matcher(name).matches()) {
-        foreignUris.add(object.uri());
+      } else if (METADATA_NAME.matcher(name).matches()) {
+        (TEMPORARY_NAME.matcher(name).matches() ? temporaryUris : foreignUris).add(object.uri());
       }
     }
-    return new VersionListing(urisByVersion, foreignUris.build().sorted().toList());
+
+    // A delayed request can create a version again after DROP TABLE has deleted it. Such low
+    // numbers are valid only in a restored table, which has a hint, or in another engine's.
+    long lastDroppedVersion = DroppedTables.findLastVersion(listing);
+    boolean isStale =
+        !hasHint
+            && !urisByVersion.isEmpty()
+            && urisByVersion.lastKey() <= lastDroppedVersion
+            && !isForeignFile(store, urisByVersion.lastEntry().getValue());
+    return new VersionListing(
+        isStale ? new TreeMap<>() : urisByVersion,
+        foreignUris.stream().sorted().toList(),
+        temporaryUris,
+        isStale ? List.copyOf(urisByVersion.values()) : List.of(),
+        lastDroppedVersion,
+        listing.objects());
+  }
+
+  /** Returns whether some catalog has an Iceberg table here, or is creating one. */
+  public boolean hasTable() {
+    return !urisByVersion.isEmpty() || !foreignUris.isEmpty() || !temporaryUris.isEmpty();
+  }
+
+  boolean hasObject(String uri, long size) {
+    return objects.stream().anyMatch(object -> object.uri().equals(uri) && object.size() == size);
+  }
+
+  private static boolean isForeignFile(Store store, String uri) {
+    byte[] content = store.readObject(uri);
+    return content != null && !MetadataChecksum.hasChecksum(content);
   }
 }

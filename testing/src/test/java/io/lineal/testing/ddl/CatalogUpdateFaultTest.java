@@ -11,6 +11,7 @@ import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.testing.tables.LinealWarehouse;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -51,7 +52,8 @@ class CatalogUpdateFaultTest extends CatalogFixture {
         CREATE TABLE d AS SELECT 4 x; DROP TABLE c; ALTER TABLE d RENAME TO c;
         DROP VIEW old; CREATE VIEW v AS SELECT a.x a, b.x b, c.x c FROM a, b, c; DROP NAMESPACE $N.sub""");
 
-    assertThat(changeCount).hasValue(16);
+    // A table whose move from its own name was not answered passes a second transit name.
+    assertThat(changeCount).hasValue(List.of(3, 5, 7, 9, 11).contains(failingChange) ? 17 : 16);
     assertThat(readRows("TABLE v")).containsExactly("2|1|4");
     assertThat(readRows("SHOW TABLES")).containsExactly("$N|a|false", "$N|b|false", "$N|c|false");
   }

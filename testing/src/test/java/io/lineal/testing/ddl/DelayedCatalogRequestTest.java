@@ -12,6 +12,7 @@ import io.lineal.storage.Uris;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
@@ -172,6 +173,36 @@ class DelayedCatalogRequestTest extends CatalogFixture {
 
     assertThat(readRows("SHOW TABLES")).isEmpty();
     runJob("DROP NAMESPACE $N");
+  }
+
+  /** The later request is forwarded first, and would free the name that refuses the earlier one. */
+  @ParameterizedTest
+  @CsvSource({"DROP TABLE t, 2", "DROP TABLE t, 3", "ALTER TABLE t RENAME TO u, 2"})
+  void delayedRequestsDoNotRemoveALaterTable(String statement, int delayedCount) throws Exception {
+    runJob("CREATE TABLE t AS SELECT 1 a");
+    int firstBodyIndex = server.listRejectedBodies().size();
+    List<RestCatalogServer.Request> requests = new CopyOnWriteArrayList<>();
+    AtomicInteger changeCount = new AtomicInteger();
+    // Delays the first copy of each request.
+    server.setGate(
+        request ->
+            (request.method().equals("DELETE") || request.path().endsWith("/rename"))
+                    && changeCount.getAndIncrement() % 2 == 0
+                    && requests.size() < delayedCount
+                    && requests.add(request)
+                ? 503
+                : 0);
+    runJob(statement);
+    server.setGate(_ -> 0);
+    runJob("CREATE TABLE t AS SELECT 2 a; DROP TABLE IF EXISTS u");
+
+    for (int index = delayedCount - 1; index >= 0; index--) {
+      server.forwardRequest(
+          requests.get(index), server.listRejectedBodies().get(firstBodyIndex + index));
+    }
+
+    assertThat(readRows("SHOW TABLES")).containsExactly("$N|t|false");
+    assertThat(readRows("TABLE t")).containsExactly("2");
   }
 
   /** The token may rename only after the creation, which therefore names the table directly. */

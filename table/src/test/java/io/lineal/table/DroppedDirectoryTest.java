@@ -1,0 +1,174 @@
+package io.lineal.table;
+
+import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
+import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.core.table.TableTarget;
+import io.lineal.storage.Stores;
+import io.lineal.storage.Uris;
+import io.lineal.table.catalog.DirectoryCatalogClient;
+import io.lineal.table.iceberg.DirectoryCatalog;
+import io.lineal.table.iceberg.DroppedTables;
+import io.lineal.transaction.CommitBlockedException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.iceberg.catalog.Namespace;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Requests that reach the directory of table t after DROP TABLE, or beside another engine's. */
+class DroppedDirectoryTest {
+  @TempDir private Path directory;
+  private TestWarehouse warehouse;
+  private String location;
+
+  @BeforeEach
+  void createWarehouse() {
+    warehouse = new TestWarehouse(Stores.create(), directory.toString());
+    location = Uris.convertToUri(directory.resolve("t"));
+  }
+
+  @Test
+  void delayedVersionDoesNotRestoreTheTable() throws IOException {
+    warehouse.commitRow(CREATE, "a", 1);
+    byte[] content = Files.readAllBytes(getPath("v1.metadata.json"));
+    dropTable();
+
+    Files.write(getPath("v1.metadata.json"), content);
+
+    assertThat(warehouse.createCatalog().findTable("t", null)).isNull();
+    assertThat(listTables()).isEmpty();
+    warehouse.commitRow(CREATE, "b", 2);
+    assertThat(warehouse.readIds()).containsExactly(2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredTableOrThatOfAnotherEngineMayReuseNumbers(boolean isRestored) throws IOException {
+    warehouse.commitRow(CREATE, "a", 1);
+    String json = Files.readString(getPath("v1.metadata.json"));
+    dropTable();
+
+    // Only Lineal ends a file with a checksum, which is whitespace.
+    Files.writeString(getPath("v1.metadata.json"), isRestored ? json : json.strip());
+    if (isRestored) {
+      Files.writeString(getPath("version-hint.text"), "1");
+    }
+
+    assertThat(listTables()).containsExactly("t");
+  }
+
+  @Test
+  void pausedCreationDoesNotFollowTheDropOfItsTable() {
+    TableTarget target = warehouse.planWrite(CREATE);
+    PendingCommit paused =
+        warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
+    paused.resolve();
+    dropTable();
+
+    assertThatThrownBy(paused::trySend).isInstanceOf(CommitBlockedException.class);
+
+    assertThat(listTables()).isEmpty();
+  }
+
+  @Test
+  void delayedDropDoesNotMakeTheNextTableLookDelayed() throws IOException {
+    warehouse.commitRow(CREATE, "a", 1);
+    byte[] dropContent = dropTable();
+    TableTarget target = warehouse.planWrite(CREATE);
+    PendingCommit paused =
+        warehouse.prepareCommit(target, "b", warehouse.stageFile(target, "b", 2));
+    paused.resolve();
+
+    Files.write(getPath("v2.metadata.json"), dropContent);
+    paused.resolve();
+
+    assertThat(warehouse.readIds()).containsExactly(2L);
+  }
+
+  @Test
+  void hintThatIsWrittenAfterTheDropIsDeleted() throws IOException {
+    warehouse.commitRow(CREATE, "a", 1);
+    Files.delete(getPath("version-hint.text"));
+    AtomicBoolean isDropped = new AtomicBoolean();
+    // The probe for a second version follows the listing.
+    TestWarehouse slow =
+        warehouse.interceptRequests(
+            uri -> {
+              if (uri.endsWith("/v2.metadata.json") && !isDropped.getAndSet(true)) {
+                dropTable();
+              }
+            });
+
+    new DirectoryCatalog(slow.store, location).updateVersionHint();
+
+    assertThat(isDropped).isTrue();
+    assertThat(getPath("version-hint.text")).doesNotExist();
+  }
+
+  @Test
+  void commitFailsThePendingRenameOfAHadoopCatalog() throws IOException {
+    warehouse.commitRow(CREATE, "a", 1);
+    Path temporary =
+        Files.copy(getPath("v1.metadata.json"), getPath(UUID.randomUUID() + ".metadata.json"));
+
+    warehouse.commitRow(APPEND, "b", 2);
+
+    assertThat(temporary).doesNotExist();
+  }
+
+  @Test
+  void commitIsRepeatedIfAHadoopCatalogHasRenamedAFileOverIt() throws IOException {
+    warehouse.commitRow(CREATE, "a", 1);
+    String otherJson = Files.readString(getPath("v1.metadata.json")).strip();
+    AtomicBoolean isReplaced = new AtomicBoolean();
+    TestWarehouse racing =
+        warehouse.interceptRequests(
+            _ -> {
+              if (Files.exists(getPath("v2.metadata.json")) && !isReplaced.getAndSet(true)) {
+                warehouse.store.deleteObjects(List.of(location + "/metadata/v2.metadata.json"));
+                warehouse.store.putIfAbsent(
+                    location + "/metadata/v2.metadata.json",
+                    otherJson.getBytes(StandardCharsets.UTF_8));
+              }
+            });
+
+    racing.commitRow(APPEND, "b", 2);
+
+    assertThat(isReplaced).isTrue();
+    assertThat(warehouse.readIds()).containsExactly(1L, 2L);
+  }
+
+  /** Drops a table with one version, and returns the second version, which marks it as dropped. */
+  private byte[] dropTable() {
+    warehouse.changeMetadata(table -> table.setProperties(Map.of(DroppedTables.PROPERTY, "true")));
+    try {
+      byte[] content = Files.readAllBytes(getPath("v2.metadata.json"));
+      DroppedTables.deleteDirectory(warehouse.store, location);
+      return content;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private List<String> listTables() {
+    return new DirectoryCatalogClient(warehouse.store, Uris.convertToUri(directory))
+        .listTables(Namespace.empty());
+  }
+
+  private Path getPath(String name) {
+    return directory.resolve("t/metadata").resolve(name);
+  }
+}
