@@ -42,6 +42,20 @@ class ShellTest(unittest.TestCase):
         self.assertRegex(result.stderr, "SQL_INVALID: line 2, column 15: .*missing")
         self.assertEqual(result.returncode, 2)
 
+    def run_script(self, script):
+        return subprocess.run([*self.command, "--worker-cores=1"], input=script, capture_output=True, text=True)
+
+    def test_runs_nothing_in_a_nested_comment(self):
+        result = self.run_script("/* outer /* inner; */ SELECT 1 AS a; */ SELECT 2 AS b; /* /* */ SELECT 3 AS c;")
+        self.assertEqual(result.stdout.split(), ["b", "2"], result.stderr)
+        self.assertRegex(result.stderr, "SQL_SYNTAX.*comment")
+
+    def test_refuses_a_view_that_replaces_its_source(self):
+        result = self.run_script(
+            """CREATE TABLE t AS SELECT * FROM range(9); CREATE TEMP VIEW t AS SELECT * FROM t WHERE id < 3;
+            CREATE OR REPLACE TEMP VIEW t AS SELECT * FROM `T` WHERE id > 1; TABLE t""")
+        self.assertRegex(result.stderr, "refers to itself")
+
     def start_prompt(self):
         status = subprocess.check_output([LINEAL, "cluster", "status", "--format=json", "--directory", os.environ["CLUSTER_DIRECTORY"]])
         command = [*self.command, "--coordinator=" + json.loads(status)["url"], f"--history-file={self.directory}/history"]

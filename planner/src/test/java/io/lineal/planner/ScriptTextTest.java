@@ -80,6 +80,49 @@ class ScriptTextTest {
     assertThatThrownBy(() -> planStages(sql)).hasMessageContaining(expectedMessage);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          DELETE FROM t WHERE c NOT IN (${p})   | 'DE','FR'
+          DELETE FROM t WHERE c NOT IN (${p})   | 1,2
+          DELETE FROM t WHERE c NOT IN (${p})   | SELECT c FROM u
+          DELETE FROM t WHERE c NOT IN ('${p}') | DE','FR
+          SELECT * FROM t WHERE c = ${p}        | 'DE'
+          SELECT * FROM t WHERE c = '${p}'      | x' OR '1' = '1
+          SELECT * FROM t WHERE c RLIKE '${p}'  | \\\\d
+          SELECT ${p} FROM t                    | t.a
+          SELECT ${p} FROM t                    | *
+          SELECT ${p} FROM t                    | 1e3
+          SELECT a FROM t ORDER BY ${p}         | a DESC
+          """)
+  void refusesAValueThatSparkWouldReadAsSql(String sql, String value) {
+    assertThatThrownBy(() -> ScriptParser.parseScript(sql, Map.of("p", value)))
+        .hasMessageContaining("Spark would read the value");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          ${p}   | 2026-12-01
+          ${p}   | 2026-12-01 10:00:00
+          ${p}   | ann@example.com
+          ${p}   | s3://bucket/key
+          '${p}' | O'Brien
+          '${p}' | a,b
+          :p     | 'DE','FR'
+          """)
+  void keepsOtherValuesAsStrings(String reference, String value) {
+    assertThat(
+            ScriptParser.parseScript("SELECT a FROM t WHERE c = " + reference, Map.of("p", value)))
+        .hasSize(1);
+  }
+
   private List<StagePlan> planStages(String sql) {
     return Planner.planJob(
             sql,

@@ -1,5 +1,6 @@
 package io.lineal.cli.shell;
 
+import io.lineal.planner.parser.SqlToken;
 import io.lineal.planner.parser.Statement;
 import io.lineal.planner.parser.ViewStatement;
 import java.util.ArrayList;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 record Preamble(List<Entry> entries) {
   static final Preamble EMPTY = new Preamble(List.of());
   private static final Pattern LISTS_VIEWS = Pattern.compile("(?i)^SHOW\\s+VIEWS\\b");
+
+  private static final Pattern UNQUOTED_PARAMETER = Pattern.compile("[^'\"]*\\$\\{");
 
   /** {@code viewName} is that of the view that the statement creates or drops, in lower case. */
   record Entry(String sql, Statement statement, @Nullable String viewName) {}
@@ -43,7 +46,9 @@ record Preamble(List<Entry> entries) {
       case Statement.CreateView view -> {
         Entry entry = new Entry(sql, statement, formatName(view.name().names));
         result.add(entry);
-        if (view.replace()) {
+        // A definition that names its view again may read the earlier one, which the engine
+        // refuses.
+        if (view.replace() && countMentions(sql, formatName(view.name().names)) <= 1) {
           removeIfUnread(result, formatName(view.name().names), entry);
         }
       }
@@ -83,7 +88,7 @@ record Preamble(List<Entry> entries) {
       for (Entry entry : entries) {
         String name = entry.viewName();
         if (name != null
-            && (listsViews || mentionsName(readers.get(index), name))
+            && (listsViews || countMentions(readers.get(index), name) > 0)
             && neededNames.add(name)) {
           entries.stream()
               .filter(other -> name.equals(other.viewName()))
@@ -110,14 +115,19 @@ record Preamble(List<Entry> entries) {
             entry ->
                 entry.viewName() != null
                     && !name.equals(entry.viewName())
-                    && mentionsName(entry.sql(), name))) {
+                    && countMentions(entry.sql(), name) > 0)) {
       entries.removeIf(entry -> name.equals(entry.viewName()) && !entry.equals(kept));
     }
   }
 
-  private static boolean mentionsName(String sql, String name) {
-    String word = "(?<!\\w)" + Pattern.quote(name.replace("`", "``")) + "(?!\\w)";
-    return Pattern.compile(word).matcher(sql.toLowerCase(Locale.ROOT)).find();
+  /** A parameter outside a string can stand for any name. */
+  private static long countMentions(String sql, String name) {
+    return SqlToken.listTokens(sql).stream()
+        .filter(
+            token ->
+                name.equals(token.findName())
+                    || UNQUOTED_PARAMETER.matcher(token.text()).lookingAt())
+        .count();
   }
 
   private static String formatName(List<String> parts) {

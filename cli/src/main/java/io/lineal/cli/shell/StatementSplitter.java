@@ -1,8 +1,8 @@
 package io.lineal.cli.shell;
 
+import io.lineal.planner.parser.SqlToken;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -12,15 +12,6 @@ public final class StatementSplitter {
   record Split(List<String> statements, String remainder) {}
 
   static final Pattern EXIT = Pattern.compile("(?i)\\s*(exit|quit)\\s*;?\\s*");
-
-  /** An unterminated token extends to the end of the text. */
-  private static final Pattern TOKEN =
-      Pattern.compile(
-          """
-          (?<comment>--[^\\n]*+ | /\\*.*?\\*/) | /\\*.*+
-          | \\b[rR]'[^']*+'? | \\b[rR]"[^"]*+"? | '(?:[^'\\\\]++|\\\\.)*+'? | "(?:[^"\\\\]++|\\\\.)*+"?
-          | `[^`]*+`? | \\w++ | \\S""",
-          Pattern.COMMENTS | Pattern.DOTALL);
 
   private StatementSplitter() {}
 
@@ -36,13 +27,13 @@ public final class StatementSplitter {
   static Split splitText(String text) {
     List<String> statements = new ArrayList<>();
     int startIndex = -1;
-    for (Matcher token = TOKEN.matcher(text); token.find(); ) {
-      if (token.group().equals(";")) {
+    for (SqlToken token : SqlToken.listTokens(text)) {
+      if (token.isSemicolon()) {
         if (startIndex >= 0) {
           statements.add(text.substring(startIndex, token.start()));
         }
         startIndex = -1;
-      } else if (startIndex < 0 && token.group("comment") == null) {
+      } else if (startIndex < 0) {
         startIndex = token.start();
       }
     }

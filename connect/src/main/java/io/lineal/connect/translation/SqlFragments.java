@@ -1,31 +1,18 @@
 package io.lineal.connect.translation;
 
 import io.lineal.planner.parser.ScriptParser;
+import io.lineal.planner.parser.SqlToken;
 import io.lineal.planner.parser.Statement;
 import io.lineal.planner.parser.Syntax;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlSelect;
 import org.jspecify.annotations.Nullable;
 
 /** Prepares SQL that a client has written for use inside a DataFrame plan. */
 final class SqlFragments {
-  /** Strings, quoted names and hints, which are kept; then comments, markers and separators. */
-  private static final Pattern TOKEN =
-      Pattern.compile(
-          """
-          (?<kept>\\b[rR]'[^']*+' | \\b[rR]"[^"]*+" | '(?:[^'\\\\]++|\\\\.)*+' | "(?:[^"\\\\]++|\\\\.)*+"
-            | `[^`]*+` | /\\*.*?\\*/ | --[^\\n]*+ | ::)
-          | (?<![\\w`]):(?<name>\\w+) | \\? | ;""",
-          Pattern.COMMENTS | Pattern.DOTALL);
-
-  private static final Pattern ALIAS =
-      Pattern.compile("(?is)(\\bAS\\s*)?(\\b\\w+|`([^`]|``)+`|\\([^()]*\\))\\s*\\z");
-
   /** An expression that can be an operand, and the names that its text gives it. */
   record Fragment(String expression, List<String> aliases) {}
 
@@ -37,18 +24,32 @@ final class SqlFragments {
       return sql;
     }
     Iterator<String> remaining = positional.iterator();
-    return TOKEN
-        .matcher(sql)
-        .replaceAll(
-            token -> {
-              String value = token.group();
-              if (token.group("name") != null) {
-                value = named.getOrDefault(token.group("name"), value);
-              } else if (value.equals("?") && remaining.hasNext()) {
-                value = remaining.next();
-              }
-              return Matcher.quoteReplacement(value);
-            });
+    StringBuilder bound = new StringBuilder();
+    int copiedLength = 0;
+    List<SqlToken> tokens = SqlToken.listTokens(sql);
+    for (int index = 0; index < tokens.size(); index++) {
+      SqlToken token = tokens.get(index);
+      if (token.text().equals("?") && remaining.hasNext()) {
+        bound.append(sql, copiedLength, token.start()).append(remaining.next());
+        copiedLength = token.getEnd();
+      } else if (isNamedMarker(tokens, index) && named.containsKey(tokens.get(index + 1).text())) {
+        SqlToken name = tokens.get(index + 1);
+        bound.append(sql, copiedLength, token.start()).append(named.get(name.text()));
+        copiedLength = name.getEnd();
+      }
+    }
+    return bound.append(sql, copiedLength, sql.length()).toString();
+  }
+
+  /** The colon in {@code STRUCT<a:INT>} directly follows a name, and is no marker. */
+  private static boolean isNamedMarker(List<SqlToken> tokens, int index) {
+    SqlToken colon = tokens.get(index);
+    return colon.text().equals(":")
+        && index + 1 < tokens.size()
+        && tokens.get(index + 1).start() == colon.getEnd()
+        && (index == 0
+            || tokens.get(index - 1).getEnd() < colon.start()
+            || tokens.get(index - 1).findName() == null);
   }
 
   /** Returns {@code sql} in a form that parentheses can enclose, or null unless it is one query. */
@@ -57,8 +58,11 @@ final class SqlFragments {
     if (statements.size() != 1 || !(statements.getFirst() instanceof Statement.Query)) {
       return null;
     }
-    return endComment(
-        TOKEN.matcher(sql).replaceAll(token -> token.group().equals(";") ? " " : "$0"));
+    StringBuilder query = new StringBuilder(sql);
+    SqlToken.listTokens(sql).stream()
+        .filter(SqlToken::isSemicolon)
+        .forEach(token -> query.setCharAt(token.start(), ' '));
+    return endComment(query.toString());
   }
 
   /** Parses the argument of {@code expr}, so that it cannot change the text around it. */
@@ -74,15 +78,20 @@ final class SqlFragments {
     if (item.expression() instanceof SqlIdentifier name && name.isStar()) {
       return new Fragment(endComment(text), List.of());
     }
-    String expression = text;
-    if (!item.aliases().isEmpty()) {
-      String uncommented =
-          TOKEN
-              .matcher(text)
-              .replaceAll(token -> token.group().matches("(?s)(--|/\\*).*") ? " " : "$0");
-      expression = ALIAS.matcher(uncommented).replaceFirst("");
-    }
+    String expression =
+        item.aliases().isEmpty() ? text : removeAliases(text, item.aliases().size());
     return new Fragment("(" + endComment(expression.strip()) + ")", item.aliases());
+  }
+
+  /** Removes a final {@code [AS] name} or {@code [AS] (name, ...)}. */
+  private static String removeAliases(String text, int aliasCount) {
+    List<SqlToken> tokens = SqlToken.listTokens(text);
+    int index = tokens.size() - (tokens.getLast().text().equals(")") ? 2 * aliasCount + 1 : 1);
+    return text.substring(
+        0,
+        tokens
+            .get(tokens.get(index - 1).text().equalsIgnoreCase("AS") ? index - 1 : index)
+            .start());
   }
 
   private static String endComment(String text) {

@@ -44,7 +44,26 @@ public final class ScriptParser {
           "The script has %d characters; the limit is %d"
               .formatted(sql.length(), MAX_SCRIPT_LENGTH));
     }
-    SparkGrammar grammar = new SparkGrammar(new TokenSource(sql, parameters));
+    TokenSource tokens = new TokenSource(sql, parameters);
+    List<Statement> statements = parseSource(sql, tokens, isPreamble);
+    if (!isPreamble) {
+      tokens.getAmbiguousParameters().checkSubstitutions(text -> hasValidSyntax(text, parameters));
+    }
+    return statements;
+  }
+
+  /** Syntax that is only unsupported here is valid in Spark. */
+  private static boolean hasValidSyntax(String sql, Map<String, String> parameters) {
+    try {
+      var _ = parseSource(sql, new TokenSource(sql, parameters), false);
+      return true;
+    } catch (LinealException e) {
+      return e.getCode() == ErrorCode.SQL_UNSUPPORTED;
+    }
+  }
+
+  private static List<Statement> parseSource(String sql, TokenSource tokens, boolean isPreamble) {
+    SparkGrammar grammar = new SparkGrammar(tokens);
     grammar.setOriginalSql(sql);
     grammar.setQuotedCasing(Casing.UNCHANGED);
     grammar.setUnquotedCasing(Casing.UNCHANGED);

@@ -25,12 +25,14 @@ final class TokenSource extends SparkGrammarTokenManager {
   private final List<Token> tokens = new ArrayList<>();
   private final List<Token> skippedStatements = new ArrayList<>();
   private final TokenText text;
+  private final AmbiguousParameters ambiguousParameters;
   private int nextIndex;
 
   TokenSource(String sql, Map<String, String> parameters) {
     super(createStream(sql), BQID);
     this.parameters = parameters;
     text = new TokenText(sql);
+    ambiguousParameters = new AmbiguousParameters(sql, text);
 
     do {
       Token token = readToken();
@@ -52,7 +54,7 @@ final class TokenSource extends SparkGrammarTokenManager {
   }
 
   /** Uses one buffer for the whole script. A byte order mark becomes a space. */
-  private static SimpleCharStream createStream(String sql) {
+  static SimpleCharStream createStream(String sql) {
     SimpleCharStream stream =
         new SimpleCharStream(
             new StringReader(sql.replaceFirst("^\\uFEFF", " ")), 1, 1, sql.length() + 2);
@@ -86,6 +88,10 @@ final class TokenSource extends SparkGrammarTokenManager {
     return text.getText(first, last);
   }
 
+  AmbiguousParameters getAmbiguousParameters() {
+    return ambiguousParameters;
+  }
+
   /** Returns the keyword of each SET statement that the parser does not see. */
   List<Token> getSkippedStatements() {
     return skippedStatements;
@@ -94,8 +100,7 @@ final class TokenSource extends SparkGrammarTokenManager {
   private Token readToken() {
     Token token = scanToken();
     // The lexer accepts the end of the input directly after the terminator of an inner comment.
-    if (token.kind == EOF
-        && (curLexState == IN_MULTI_LINE_COMMENT || curLexState == IN_FORMAL_COMMENT)) {
+    if (token.kind == EOF && isInComment(this)) {
       throw ScriptParser.createSyntaxError(
           token, "a comment is not closed. Comments nest, so each '/*' in one needs its own '*/'");
     }
@@ -106,6 +111,10 @@ final class TokenSource extends SparkGrammarTokenManager {
           "The comment ends with a backslash, so Spark skips the next line, which standard SQL runs. Remove the backslash, or start the next line with '--'");
     }
     return token;
+  }
+
+  static boolean isInComment(SparkGrammarTokenManager lexer) {
+    return lexer.curLexState == IN_MULTI_LINE_COMMENT || lexer.curLexState == IN_FORMAL_COMMENT;
   }
 
   private Token scanToken() {
@@ -125,7 +134,7 @@ final class TokenSource extends SparkGrammarTokenManager {
     switch (token.kind) {
       case STRING_VALUE, BIG_QUERY_QUOTED_STRING, BIG_QUERY_DOUBLE_QUOTED_STRING -> {
         String value = StringEscapes.decodeLiteral(token.image);
-        setString(token, token.image.contains("${") ? bindEmbeddedParameters(token, value) : value);
+        setString(token, token.image.contains("${") ? bindString(token, value) : value);
       }
       case RAW_STRING -> setString(token, token.image.substring(2, token.image.length() - 1));
       case JOB_PARAMETER -> bindParameter(token);
@@ -177,11 +186,18 @@ final class TokenSource extends SparkGrammarTokenManager {
       token.kind = BACK_QUOTED_IDENTIFIER;
       token.image = "`" + value + "`";
     } else if (wholeToken) {
+      ambiguousParameters.addUnquoted(token, value);
       setString(token, value);
     } else {
       throw ScriptParser.createSyntaxError(
           token, "it expands to '" + value + "', which is not a name");
     }
+  }
+
+  private String bindString(Token token, String text) {
+    String value = bindEmbeddedParameters(token, text);
+    ambiguousParameters.addQuoted(token, bindEmbeddedParameters(token, token.image), value);
+    return value;
   }
 
   private void bindQuotedName(Token token) {

@@ -41,8 +41,12 @@ final class TokenText implements SparkGrammarConstants {
     return token.image.startsWith("-") ? " " + token.image : token.image;
   }
 
+  int getOffset(int line, int column) {
+    return lineOffsets[line - 1] + column - 1;
+  }
+
   int getStartOffset(Token token) {
-    return lineOffsets[token.beginLine - 1] + token.beginColumn - 1;
+    return getOffset(token.beginLine, token.beginColumn);
   }
 
   int getEndOffset(Token token) {
