@@ -17,6 +17,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [job-log](job-log.md) | A log on an object store that fences a paused leader, also after truncation |
 | [failover](failover.md) | When a standby takes over |
 | [commit-protocol](commit-protocol.md) | Atomic publication with unknown outcomes, and cleanup by ownership |
+| [row-counts](row-counts.md) | Comparing the rows that stages wrote and received |
 | [simulator](simulator.md) | Modelling data independently of the scheduler, and what the schedules found |
 | [signed-zeros](signed-zeros.md) | Ties and fingerprints for values that compare equal but differ |
 | [volatile-calls](volatile-calls.md) | How often volatile calls and user functions run |

@@ -66,7 +66,7 @@ final class BatchRunner {
         int[] pagePartitions = assignPartitions(taskIndex, page);
         addFingerprints(fingerprints, taskIndex, rows, pagePartitions);
         if (window == null) {
-          sink.addPage(page, pagePartitions);
+          writePage(page, pagePartitions);
         } else {
           window.addPage(page);
         }
@@ -78,8 +78,7 @@ final class BatchRunner {
     if (window != null) {
       window.finishBatch();
     }
-    resources.finishInputs();
-    return fingerprints.getResults(resources.getDuplicateSum());
+    return finishBatch(fingerprints);
   }
 
   /**
@@ -112,11 +111,10 @@ final class BatchRunner {
     for (int taskIndex = tasks.start(); taskIndex < tasks.end(); taskIndex += tasksPerRun) {
       PageSource pages = partial.openTask(taskIndex);
       for (Page page = pages.nextPage(); page != null; page = pages.nextPage()) {
-        sink.addPage(page, assignPartitions(taskIndex, page));
+        writePage(page, assignPartitions(taskIndex, page));
       }
     }
-    resources.finishInputs();
-    return fingerprints.getResults(resources.getDuplicateSum());
+    return finishBatch(fingerprints);
   }
 
   /**
@@ -128,6 +126,18 @@ final class BatchRunner {
     Operator operator = factory.createOperator(node);
     FloatNormalizer normalizer = FloatNormalizer.createForNans(node.outputTypes());
     return taskIndex -> operator.openTask(taskIndex).transformPages(normalizer::normalizePage);
+  }
+
+  private void writePage(Page page, int @Nullable [] pagePartitions) {
+    resources.getRowCounter().addWrittenPage(page);
+    sink.addPage(page, pagePartitions);
+  }
+
+  private TaskResults finishBatch(TaskFingerprints fingerprints) {
+    resources.finishInputs();
+    return fingerprints
+        .getResults(resources.getDuplicateSum())
+        .withCounts(resources.getRowCounter().getCounts());
   }
 
   private Page removeTaskColumn(Page page) {
@@ -151,7 +161,7 @@ final class BatchRunner {
         root.outputTypes(),
         resources.createReservation(),
         resources.getMemoryLimitBytes(),
-        page -> sink.addPage(page, null));
+        page -> writePage(page, null));
   }
 
   private PageSource openTask(Operator operator, int taskIndex) {

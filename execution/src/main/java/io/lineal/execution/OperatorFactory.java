@@ -2,6 +2,7 @@ package io.lineal.execution;
 
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.task.BatchContext;
+import io.lineal.core.task.RowCounts;
 import io.lineal.core.task.TaskInput;
 import io.lineal.execution.aggregate.AggregateOperator;
 import io.lineal.execution.aggregate.AggregateTable;
@@ -171,7 +172,8 @@ final class OperatorFactory {
               resources,
               createInput(node),
               createOperator(node.exceptionIds()),
-              createOperator(node.rows()),
+              countRows(
+                  createOperator(node.rows()), node.firstScanStageId(), RowCounts.Kind.RESCAN),
               node);
       case PlanNode.FirstRowMark node ->
           new FirstRowMarkOperator(resources, createInput(node), node);
@@ -213,13 +215,22 @@ final class OperatorFactory {
   }
 
   private Operator createShuffleRead(PlanNode.ShuffleRead node) {
-    Operator input =
+    Operator leaf =
         resources.createLeaf(
             context ->
                 groups == null ? context.openShuffle(node) : groups.openShuffle(context, node));
+    Operator input = countRows(leaf, node.stageId(), RowCounts.Kind.PARTITIONS);
     return subpartitionScope == null
         ? input
         : subpartitionScope.leafFactory().createLeaf(node, input);
+  }
+
+  private Operator countRows(Operator input, int stageId, RowCounts.Kind kind) {
+    return stageId == 0
+        ? input
+        : resources
+            .getRowCounter()
+            .countTasks(input, stageId, kind, groups == null ? 1 : groups.size());
   }
 
   private Operator createJoin(PlanNode.Join node) {

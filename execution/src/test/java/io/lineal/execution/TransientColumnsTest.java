@@ -77,7 +77,7 @@ class TransientColumnsTest {
   @Test
   void enlargesOnlyTheScanBelowAClusteredExceptionMerge() {
     PlanNode input = new PlanNode.ShuffleRead(1, List.of(0, 1), createTypes(2));
-    PlanNode merge = new PlanNode.ExceptionMerge(input, 0, input, scan, createTypes(6));
+    PlanNode merge = new PlanNode.ExceptionMerge(input, 0, input, scan, 0, createTypes(6));
     PlanNode lookup = new PlanNode.RowLookup(input, 0, scan, createTypes(6));
 
     assertThat(new TransientColumns(merge, false, true).isClustered(scan)).isTrue();

@@ -10,6 +10,7 @@ import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.ColumnDescription;
 import io.lineal.core.table.Metastore;
+import io.lineal.core.task.Cancellation;
 import io.lineal.functions.Functions;
 import io.lineal.functions.kernel.Environment;
 import io.lineal.planner.analyzer.ScriptAnalyzer;
@@ -34,6 +35,7 @@ import io.lineal.planner.parser.Statement;
 import io.lineal.planner.session.CacheUsage;
 import io.lineal.planner.session.SessionState;
 import io.lineal.planner.stage.StagePlanner;
+import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -42,6 +44,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts a SQL script to a graph of stages. */
 public final class Planner {
+  private static final System.Logger LOG = System.getLogger(Planner.class.getName());
+
   /**
    * Rows too narrow for any other lookup are shuffled far more cheaply than their size suggests. On
    * such rows exceptions had 0.63 of the estimated cost, and took 1.16 times the CPU time.
@@ -250,12 +254,27 @@ public final class Planner {
         };
     for (Supplier<@Nullable List<QueryOutput>> rewrite : rewrites) {
       originals.forEach(SharedPlan::setPlan);
-      List<QueryOutput> lateOutputs = rewrite.get();
-      if (lateOutputs == null) {
-        break;
-      }
       StagePlanner latePlanner = plannerFactory.get();
-      List<StagePlan> lateStages = latePlanner.planStages(reduction.rewriteOutputs(lateOutputs));
+      List<StagePlan> lateStages;
+      try {
+        List<QueryOutput> lateOutputs = rewrite.get();
+        if (lateOutputs == null) {
+          break;
+        }
+        lateStages = latePlanner.planStages(reduction.rewriteOutputs(lateOutputs));
+      } catch (RuntimeException | StackOverflowError e) {
+        // A variant has more stages and operators than the first plan, so it alone can exceed a
+        // limit.
+        Cancellation.checkCancelled();
+        if (mode != PlannerSettings.LateMaterialization.AUTO) {
+          throw e;
+        }
+        LOG.log(
+            e instanceof LinealException ? Level.DEBUG : Level.WARNING,
+            "Skipping a plan with late materialization",
+            e);
+        continue;
+      }
       boolean needsMargin = rewrite.equals(exceptions) && leastCost == earlyPlanner.getCost();
       double cost = latePlanner.getCost() * (needsMargin ? NARROW_ROW_MARGIN : 1);
       if (mode != PlannerSettings.LateMaterialization.AUTO || cost < leastCost) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Each proof covers the TLS session's exported key, so it is useless in any other session.
  */
 final class Handshake {
-  static final int VERSION = 4;
+  static final int VERSION = 5;
 
   /** "LNL" and the protocol version. */
   private static final int MAGIC = 0x4c4e4c00 | VERSION;

@@ -86,7 +86,7 @@ public final class LogCodec {
       Consumer<OutdatedJob> outdatedJobListener)
       throws IOException {
     InputStream stream = payload.openStream();
-    boolean isOutdated = readVersion(stream) < LogRecord.FORMAT_VERSION;
+    boolean isOutdated = readVersion(stream) < LogRecord.OLDEST_RESUMABLE_VERSION;
     try (JsonParser parser = openParser(stream, firstIndex)) {
       for (int index = firstIndex; parser.nextToken() != JsonToken.END_ARRAY; index++) {
         JsonParser recordParser = new HeapLimitedParser(parser);

@@ -114,12 +114,14 @@ public sealed interface PlanNode {
    *
    * @param exceptionIds one column, with every other id of the input, and those of dropped rows
    * @param rows a scan with row ids, or a filter of one
+   * @param firstScanStageId the stage that has shuffled one row for each of {@code rows}, or 0
    */
   record ExceptionMerge(
       PlanNode input,
       int rowIdColumn,
       PlanNode exceptionIds,
       PlanNode rows,
+      int firstScanStageId,
       List<DataType> outputTypes)
       implements PlanNode {}
 

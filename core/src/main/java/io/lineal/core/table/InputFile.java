@@ -24,10 +24,13 @@ public record InputFile(
   public static final Field NAME_COLUMN = new Field("<file name>", DataType.STRING);
 
   /**
-   * The column that the planner adds to a scan for seeded draws: the file's partition value for it,
-   * plus the row's position in the file.
+   * The column that the planner adds to a scan for seeded draws. It is the file's partition value
+   * for it, plus the row's position in the file times the file's stride.
    */
   public static final Field ROW_KEY_COLUMN = new Field("<row key>", DataType.BIGINT);
+
+  /** The key in {@code partitionValues} of the stride of a file's row keys. The default is 1. */
+  public static final String ROW_KEY_STRIDE = "<row key stride>";
 
   /** Precedes the dotted path of a nested field in a key of {@code partitionValues}. */
   public static final String NESTED_PARTITION_PREFIX = "<nested>";

@@ -33,6 +33,7 @@ public final class BatchResources implements AutoCloseable {
   private final Set<TaskInput> inputs = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Set<SpillFile> spillFiles = new HashSet<>();
   private final ByteWriter spillBuffer = new ByteWriter();
+  private final RowCounter rowCounter;
   private long spillFileCount;
   private long inputBytes;
   private HashSum duplicateSum = HashSum.ZERO;
@@ -41,6 +42,7 @@ public final class BatchResources implements AutoCloseable {
     this.context = context;
     this.functions = functions;
     this.environment = environment;
+    rowCounter = new RowCounter(context.getTasks());
   }
 
   public PageProjector compileProjection(List<Expression> expressions) {
@@ -95,6 +97,10 @@ public final class BatchResources implements AutoCloseable {
     return duplicateSum;
   }
 
+  public RowCounter getRowCounter() {
+    return rowCounter;
+  }
+
   public long getMemoryLimitBytes() {
     return context.getMemoryBudget().getLimitBytes();
   }
@@ -124,7 +130,8 @@ public final class BatchResources implements AutoCloseable {
   /** Returns all rows of a broadcast, from the beginning. */
   public PageSource readBroadcast(PlanNode.BroadcastRead read) {
     TaskInput input = context.openBroadcast(read);
-    return readTask(input, 0)
+    return rowCounter
+        .countBroadcast(readTask(input, 0), read.stageId())
         .runAtEnd(
             () -> {
               inputs.remove(input);

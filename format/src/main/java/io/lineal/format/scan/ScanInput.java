@@ -377,8 +377,10 @@ public final class ScanInput implements TaskInput {
       return page;
     }
     long[] keys = Objects.requireNonNull(reader).getRowPositions(page.rowCount());
+    Expression.Literal literal = getOpenFile().partitionValues().get(InputFile.ROW_KEY_STRIDE);
+    long stride = literal == null ? 1 : Long.parseLong(Objects.requireNonNull(literal.value()));
     for (int row = 0; row < keys.length; row++) {
-      keys[row] += fileHash.values()[0];
+      keys[row] = fileHash.values()[0] + keys[row] * stride;
     }
     Column[] columns = page.columns().clone();
     columns[rowKeyIndex] = new LongColumn(keys.length, keys, null);

@@ -221,6 +221,8 @@ public final class AggregateFunctions {
     family
         .defineAggregate("string_agg(STRING, STRING?) -> STRING", ORDER_SENSITIVE, EmptyResult.NULL)
         .addAliases("listagg")
+        .refuseTypes(
+            types -> types.getFirst().equals(DataType.BINARY) && !types.contains(DataType.STRING))
         .implementAggregate((binding, _) -> new ListAccumulator(binding));
     family
         .defineAggregate("string_agg(BINARY, BINARY?) -> BINARY", ORDER_SENSITIVE, EmptyResult.NULL)

@@ -1,7 +1,6 @@
 package io.lineal.functions.aggregate;
 
 import java.lang.foreign.MemorySegment;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
@@ -45,7 +44,7 @@ record Sketch(
       switch (value) {
         case Long number -> integers.accept(number);
         case Double number -> doubles.accept(number);
-        case String text -> bytes.accept(text.getBytes(StandardCharsets.UTF_8));
+
         default -> bytes.accept((byte[]) value);
       }
     };

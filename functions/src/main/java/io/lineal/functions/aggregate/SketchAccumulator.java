@@ -60,9 +60,11 @@ final class SketchAccumulator extends GroupedAccumulator {
 
   private void addRows(int[] groupIds, Page page, DataType type, boolean hasSketches) {
     option.recordValue(page, 1);
+    // A string is hashed by its bytes; decoding would make all invalid sequences equal.
+    DataType valueType = type.equals(DataType.STRING) ? DataType.BINARY : type;
     try {
       for (int row = 0; row < page.rowCount(); row++) {
-        Object value = JavaValues.getValue(type, page.getColumn(0), row);
+        Object value = JavaValues.getValue(valueType, page.getColumn(0), row);
         // A NULL value still creates an empty sketch, as in Spark.
         if (value != null || !hasSketches) {
           addValue(groupIds[row], value, hasSketches);

@@ -62,7 +62,7 @@ final class Encodings {
         switch (format) {
           case "hex" -> parseHex(row.getString(0));
           case "utf-8", "utf8" -> row.getSlice(0).copyBytes();
-          case "base64" -> Base64.getDecoder().decode(row.getString(0).replaceAll("\\s", ""));
+          case "base64" -> Base64.getDecoder().decode(removeSpacesBeforePadding(row.getString(0)));
           default ->
               throw RowErrors.createInvalidArgument("the format must be hex, base64 or utf-8");
         };
@@ -70,6 +70,13 @@ final class Encodings {
       throw RowErrors.createInvalidArgument("the string is not hexadecimal");
     }
     return bytes;
+  }
+
+  /** Spark rejects a space within or after the padding, as in {@code 'QQ= ='}. */
+  private static String removeSpacesBeforePadding(String text) {
+    int paddingIndex = text.contains("=") ? text.indexOf('=') : text.length();
+    return text.substring(0, paddingIndex).replaceAll("\\p{javaWhitespace}", "")
+        + text.substring(paddingIndex);
   }
 
   private static byte @Nullable [] parseHex(String digits) {

@@ -17,6 +17,7 @@ import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.Ordering;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
+import io.lineal.planner.logical.RowOrder;
 import io.lineal.planner.session.CacheState.Layout;
 import io.lineal.planner.session.CacheState.SortKey;
 import java.util.ArrayList;
@@ -35,9 +36,9 @@ final class CacheTables {
         Nullability.describeColumns(stored, context.namespace()),
         rows.namedColumns().size(),
         Lists.map(
-            Plans.findTaskOrderings(rows.plan()),
+            RowOrder.findOrder(rows.plan()).keys(),
             key -> new SortKey(columns.indexOf(key.column()), key.descending(), key.nullsFirst())),
-        !Plans.findOrderings(rows.plan()).isEmpty());
+        RowOrder.findOrder(rows.plan()).isGlobal());
   }
 
   static QueryOutput createWrite(
@@ -106,7 +107,7 @@ final class CacheTables {
     List<String> names = new ArrayList<>(Lists.map(rows.namedColumns(), NamedColumn::name));
     List<ColumnReference> columns =
         new ArrayList<>(Lists.map(rows.namedColumns(), NamedColumn::column));
-    for (Ordering key : Plans.findTaskOrderings(rows.plan())) {
+    for (Ordering key : RowOrder.findOrder(rows.plan()).keys()) {
       if (!columns.contains(key.column())) {
         names.add("(sort key)");
         columns.add(key.column());

@@ -20,6 +20,7 @@ import io.lineal.planner.logical.LogicalNode.Union;
 import io.lineal.planner.logical.LogicalNode.Window;
 import io.lineal.planner.logical.PlanCopy;
 import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.RowOrder;
 import io.lineal.planner.logical.SharedPlan;
 import io.lineal.planner.logical.WindowFunction;
 import io.lineal.planner.parser.SqlErrors;
@@ -256,7 +257,10 @@ final class DomainJoin {
     WindowFunction rowNumber = WindowFunction.createRowNumber(registry, limit.position());
     Window window =
         new Window(
-            limit.input(), List.of(), Plans.findOrderings(limit.input()), List.of(rowNumber));
+            limit.input(),
+            List.of(),
+            RowOrder.findOrder(limit.input()).getGlobalKeys(),
+            List.of(rowNumber));
     return new Filter(
         window,
         List.of(

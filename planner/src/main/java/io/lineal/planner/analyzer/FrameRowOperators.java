@@ -12,6 +12,7 @@ import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.Ordering;
 import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.RowOrder;
 import io.lineal.planner.logical.SeededCalls;
 import io.lineal.planner.logical.WindowFunction;
 import io.lineal.planner.parser.SqlErrors;
@@ -152,7 +153,8 @@ final class FrameRowOperators {
         WindowFunction.createRowNumber(
             step.context().registry(), SqlErrors.getPosition(step.getNode()));
     List<Ordering> orderings =
-        Lists.filter(Plans.findTaskOrderings(input.getPlan()), key -> !keys.contains(key.column()));
+        Lists.filter(
+            RowOrder.findOrder(input.getPlan()).keys(), key -> !keys.contains(key.column()));
     return input.withPlan(
         new LogicalNode.Filter(
             new LogicalNode.Window(input.getPlan(), keys, orderings, List.of(rowNumber)),
@@ -172,27 +174,25 @@ final class FrameRowOperators {
                 step.getNode());
     int partitionCount = step.getItems(1).isEmpty() ? 0 : getPartitionCount(step);
     return input.withPlan(
-        new LogicalNode.Repartition(
-            analyzer.builder().getPlan(),
-            keys,
-            partitionCount,
-            SqlErrors.getPosition(step.getNode())));
+        RowOrder.keepInputOrder(
+            new LogicalNode.Repartition(
+                analyzer.builder().getPlan(),
+                keys,
+                partitionCount,
+                SqlErrors.getPosition(step.getNode()))));
   }
 
   /** Gives at most the step's count of partitions. Sorted rows keep their order in a single one. */
   static FrameRows coalesceRows(FrameStep step) {
     FrameRows input = step.readInput();
-    List<Ordering> orderings = Plans.findTaskOrderings(input.getPlan());
     int partitionCount = getPartitionCount(step);
-    boolean isGlobal = !Plans.findOrderings(input.getPlan()).isEmpty();
-    LogicalNode plan =
-        new LogicalNode.Repartition(
-            input.getPlan(),
-            List.of(),
-            isGlobal ? 1 : partitionCount,
-            SqlErrors.getPosition(step.getNode()));
     return input.withPlan(
-        orderings.isEmpty() ? plan : new LogicalNode.Sort(plan, orderings, false));
+        RowOrder.keepInputOrder(
+            new LogicalNode.Repartition(
+                input.getPlan(),
+                List.of(),
+                RowOrder.findOrder(input.getPlan()).isGlobal() ? 1 : partitionCount,
+                SqlErrors.getPosition(step.getNode()))));
   }
 
   private static int getPartitionCount(FrameStep step) {

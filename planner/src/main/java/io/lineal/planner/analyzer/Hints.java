@@ -3,7 +3,7 @@ package io.lineal.planner.analyzer;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode.Repartition;
-import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.RowOrder;
 import io.lineal.planner.parser.HintNames;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Syntax;
@@ -59,19 +59,21 @@ final class Hints {
           }
         }
         PlanBuilder builder = analyzer.builder();
-        // Spark's COALESCE keeps the row order and never adds partitions; a shuffle does neither.
-        if (call.name().equals("coalesce")
-            && (partitionCount != 1
-                || !keys.isEmpty()
-                || !Plans.findTaskOrderings(builder.getPlan()).isEmpty())) {
+        // Spark's COALESCE never adds partitions, which a shuffle may.
+        if (call.name().equals("coalesce") && (partitionCount != 1 || !keys.isEmpty())) {
           throw SqlErrors.createUnsupported(
-              hint, "COALESCE, unlike REPARTITION(n) and COALESCE(1) of unsorted rows,");
+              hint, "COALESCE, unlike REPARTITION(n) and COALESCE(1),");
         }
+        builder.restoreInputOrder();
         List<ColumnReference> columns =
             builder.computeColumns(Lists.map(keys, analyzer::analyzeExpression), hint);
         builder.setPlan(
-            new Repartition(
-                builder.getPlan(), columns, (int) partitionCount, SqlErrors.getPosition(hint)));
+            RowOrder.keepInputOrder(
+                new Repartition(
+                    builder.getPlan(),
+                    columns,
+                    (int) partitionCount,
+                    SqlErrors.getPosition(hint))));
       }
     }
   }

@@ -66,7 +66,7 @@ record LambdaAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, Sql
           Expressions.createCall(
               "let",
               body.type(),
-              analyzer.createCall(node, "get_item", maps.get(i), key),
+              analyzer.createCall(node, "get_item", widenKeys(maps.get(i), key.type()), key),
               Lambdas.createLambda(List.of(parts.get(i + 1)), body));
     }
     return analyzer.createCall(
@@ -74,6 +74,14 @@ record LambdaAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, Sql
         "map_from_arrays",
         keys,
         analyzer.createCall(node, "transform", keys, Lambdas.createLambda(List.of(key), body)));
+  }
+
+  /** A lookup casts its key to the map's key type, which would round or overflow a wider one. */
+  private Expression widenKeys(Expression map, DataType keyType) {
+    return analyzer
+        .context()
+        .factory()
+        .createCast(map, DataType.createMap(keyType, map.type().getValueType()));
   }
 
   private List<DataType> getParameterTypes(List<Expression> preceding, int declaredCount) {

@@ -7,6 +7,7 @@ import io.lineal.planner.logical.LogicalNode.Limit;
 import io.lineal.planner.logical.LogicalNode.Repartition;
 import io.lineal.planner.logical.LogicalNode.Sort;
 import io.lineal.planner.logical.Ordering;
+import io.lineal.planner.logical.RowOrder;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Syntax;
 import java.util.Collections;
@@ -85,8 +86,9 @@ final class OrderAnalyzer {
           builder.computeColumns(Lists.concat(sortKeys, distributionKeys), nodes.getFirst());
       if (!distributionKeys.isEmpty()) {
         List<ColumnReference> keys = columns.subList(sortKeys.size(), columns.size());
-        builder.setPlan(
-            new Repartition(builder.getPlan(), keys, 0, SqlErrors.getPosition(nodes.getFirst())));
+        Repartition repartition =
+            new Repartition(builder.getPlan(), keys, 0, SqlErrors.getPosition(nodes.getFirst()));
+        builder.setPlan(sortKeys.isEmpty() ? RowOrder.keepInputOrder(repartition) : repartition);
       }
       if (!sortKeys.isEmpty()) {
         List<Ordering> orderings =

@@ -12,6 +12,7 @@ import io.lineal.planner.logical.LogicalNode.Explode;
 import io.lineal.planner.logical.Ordering;
 import io.lineal.planner.logical.PlanCopy;
 import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.RowOrder;
 import io.lineal.planner.parser.SqlErrors;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -53,8 +54,8 @@ final class PlanBuilder {
   PlanBuilder(LogicalNode plan, QueryContext context) {
     this.plan = plan;
     this.context = context;
-    inputOrder = Plans.findTaskOrderings(plan);
-    isOrderGlobal = !Plans.findOrderings(plan).isEmpty();
+    inputOrder = RowOrder.findOrder(plan).keys();
+    isOrderGlobal = RowOrder.findOrder(plan).isGlobal();
   }
 
   /**
@@ -67,9 +68,10 @@ final class PlanBuilder {
 
   /** Sorts the rows by {@link #getInputOrder} again. The optimizer removes an unobserved sort. */
   void restoreInputOrder() {
-    if (isReordered && !inputOrder.isEmpty() && !(plan instanceof LogicalNode.Repartition)) {
+    if (isReordered && !inputOrder.isEmpty()) {
       plan = new LogicalNode.Sort(plan, inputOrder, isOrderGlobal);
     }
+    isReordered = false;
   }
 
   LogicalNode getPlan() {
@@ -369,6 +371,9 @@ final class PlanBuilder {
       case Deferred.Elements elements -> {
         ColumnReference array = computeColumns(List.of(elements.array()), node).getFirst();
         plan = new Explode(plan, array, elements.outer(), elements.index(), elements.element());
+        if (!inputOrder.isEmpty()) {
+          inputOrder = Lists.append(inputOrder, Ordering.createAscending(elements.index()));
+        }
       }
       case Deferred.Subquery subquery -> addSubquery(subquery);
       case Deferred.WindowValue _ -> throw new IllegalStateException("addWindows adds " + operator);

@@ -11,6 +11,7 @@ import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.Ordering;
 import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.RowOrder;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Syntax;
 import io.lineal.planner.session.PythonState;
@@ -152,10 +153,12 @@ final class PythonCalls {
     LogicalNode plan = prepared.getPlan();
     // A group keeps the order of a preceding sort.
     List<Ordering> orderings =
-        function.findKind() == PythonFunction.Kind.MAP ? null : Plans.findTaskOrderings(plan);
+        function.findKind() == PythonFunction.Kind.MAP ? null : RowOrder.findOrder(plan).keys();
     return new FrameRows(
         Relation.create(
-            new LogicalNode.PythonMap(plan, keys, orderings, (Expression.Call) call, columns),
+            RowOrder.exposeKeys(
+                new LogicalNode.PythonMap(plan, keys, orderings, (Expression.Call) call, columns),
+                step.context().registry()),
             Lists.map(fields, Field::name),
             columns));
   }

@@ -11,6 +11,7 @@ import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.Ordering;
 import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.RowOrder;
 import io.lineal.planner.logical.SeededCalls;
 import java.util.HashSet;
 import java.util.List;
@@ -97,7 +98,7 @@ final class RepeatableRows {
 
   /** Rows that tie are then equal in all that matters. */
   private static boolean isOrderedByNeededColumns(LogicalNode limit, Set<ColumnReference> needed) {
-    return Ordering.getColumns(Plans.findOrderings(limit))
+    return Ordering.getColumns(RowOrder.findOrder(limit).getGlobalKeys())
         .containsAll(Lists.filter(limit.getColumns(), needed::contains));
   }
 

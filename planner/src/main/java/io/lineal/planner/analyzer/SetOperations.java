@@ -43,8 +43,9 @@ final class SetOperations {
       Grouping.refuseMapKeys(inputs.getFirst().getColumns(), call);
     }
     if (operation == SqlKind.UNION) {
-      Relation union = createUnion(inputs, context);
-      return keepsDuplicates ? union : removeDuplicates(union);
+      return keepsDuplicates
+          ? OrderedUnion.createUnion(inputs, context)
+          : removeDuplicates(createUnion(inputs, context));
     }
     Relation left =
         keepsDuplicates

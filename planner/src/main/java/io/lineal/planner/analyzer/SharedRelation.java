@@ -6,7 +6,7 @@ import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
 import io.lineal.planner.logical.Ordering;
-import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.RowOrder;
 import io.lineal.planner.logical.SharedPlan;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,7 +23,7 @@ record SharedRelation(SharedPlan source, List<String> names, List<ColumnReferenc
             .mapToObj(i -> registry.createColumn(names.get(i), columns.get(i)))
             .toList();
     // A shared stage is unordered, so each reader repeats the sort that it may observe.
-    List<Ordering> orderings = Plans.findTaskOrderings(source.getPlan());
+    List<Ordering> orderings = RowOrder.findOrder(source.getPlan()).keys();
     List<ColumnReference> sortKeys = Lists.removeDuplicates(Ordering.getColumns(orderings));
     List<ColumnReference> sortAliases = Lists.map(sortKeys, registry::createAlias);
     LogicalNode plan =
@@ -35,7 +35,7 @@ record SharedRelation(SharedPlan source, List<String> names, List<ColumnReferenc
               Lists.map(
                   orderings,
                   key -> key.mapColumn(column -> sortAliases.get(sortKeys.indexOf(column)))),
-              !Plans.findOrderings(source.getPlan()).isEmpty());
+              RowOrder.findOrder(source.getPlan()).isGlobal());
     }
     return Relation.create(plan, names, aliases);
   }

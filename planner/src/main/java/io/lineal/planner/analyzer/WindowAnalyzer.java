@@ -77,7 +77,7 @@ final class WindowAnalyzer {
                 new Clause(
                     "a window function",
                     clause.aggregations(),
-                    null,
+                    clause.windows(),
                     clause.aliases(),
                     clause.keyMatcher()));
   }

@@ -44,9 +44,11 @@ record KeyedTable(Catalog.Table table) implements ExtendedTable {
     String path =
         directory.substring(prefixLength).replaceAll("[^/]+", "..")
             + file.uri().substring(prefixLength);
-    return file.addPartitionValue(
-        InputFile.ROW_KEY_COLUMN.name(),
-        Expressions.createBigint(KeyOrigins.hashValues(path, computeSourceId(location))));
+    long hash = KeyOrigins.hashValues(path, computeSourceId(location));
+    // With one stride for all files, two files with close hashes would share most of their keys.
+    // An odd stride keeps the keys of a file distinct.
+    return file.addPartitionValue(InputFile.ROW_KEY_COLUMN.name(), Expressions.createBigint(hash))
+        .addPartitionValue(InputFile.ROW_KEY_STRIDE, Expressions.createBigint(hash | 1));
   }
 
   private static long computeSourceId(String location) {

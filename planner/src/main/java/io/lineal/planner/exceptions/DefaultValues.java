@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,9 +53,48 @@ final class DefaultValues {
   @Nullable Expression findValue(
       Expression expression, Map<ColumnReference, Expression> inputValues) {
     Expression value = removeVolatileBranches(substituteValues(expression, inputValues));
-    boolean canFail =
-        Fallibility.canFail(value) && !(evaluateOnDefaultRow(value) instanceof Literal);
-    return hasRowCall(value) || canFail || Expressions.isLarge(value) ? null : value;
+    return hasRowCall(value)
+            || Expressions.isLarge(value)
+            || canFailOnDefaultRow(convertIfToCase(expression), inputValues)
+        ? null
+        : value;
+  }
+
+  /**
+   * The stage evaluates the expression as written, so each call that the default row reaches
+   * counts, although {@code to_date(x) > y AND NULL = z} simplifies to a value without it.
+   */
+  private boolean canFailOnDefaultRow(
+      Expression expression, Map<ColumnReference, Expression> inputValues) {
+    if (!(expression instanceof Call call) || !Fallibility.canFail(call)) {
+      return false;
+    }
+    UnaryOperator<Expression> evaluate =
+        value -> evaluateOnDefaultRow(substituteValues(value, inputValues));
+    boolean hasLambda = call.arguments().stream().anyMatch(Lambdas::isLambda);
+    return listReachedArguments(call, evaluate).stream()
+            .anyMatch(argument -> canFailOnDefaultRow(argument, inputValues))
+        || ((hasLambda || !Fallibility.isTotal(call))
+            && !(evaluate.apply(call) instanceof Literal));
+  }
+
+  /** Omits lambdas, and the branches of a CASE that the default row is known not to take. */
+  private static List<Expression> listReachedArguments(
+      Call call, UnaryOperator<Expression> evaluate) {
+    List<Expression> arguments = call.arguments();
+    if (!call.function().equals("case")) {
+      return Lists.filter(arguments, argument -> !Lambdas.isLambda(argument));
+    }
+    List<Expression> reached = new ArrayList<>();
+    for (int i = 0; i + 1 < arguments.size(); i += 2) {
+      Expression isTaken =
+          evaluate.apply(Expressions.createPredicate("<=>", arguments.get(i), Expressions.TRUE));
+      reached.addAll(arguments.subList(i, isTaken.equals(Expressions.FALSE) ? i + 1 : i + 2));
+      if (isTaken.equals(Expressions.TRUE)) {
+        return reached;
+      }
+    }
+    return Lists.append(reached, arguments.getLast());
   }
 
   Expression substituteValues(Expression expression, Map<ColumnReference, Expression> inputValues) {

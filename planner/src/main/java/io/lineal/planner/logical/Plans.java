@@ -12,7 +12,6 @@ import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.Range;
 import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
-import io.lineal.planner.logical.LogicalNode.Sort;
 import io.lineal.planner.logical.LogicalNode.TopN;
 import io.lineal.planner.logical.LogicalNode.Union;
 import io.lineal.planner.logical.LogicalNode.Values;
@@ -21,7 +20,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -99,34 +97,6 @@ public final class Plans {
         Expressions.getColumns(Lists.flatMap(nodes, LogicalNode::getExpressions));
     nodes.forEach(node -> node.getDefinedColumns().forEach(columns::remove));
     return columns;
-  }
-
-  /** Returns the ORDER BY that the rows of {@code plan} follow, if it emits all keys. */
-  public static List<Ordering> findOrderings(LogicalNode plan) {
-    return findOrderings(plan, false);
-  }
-
-  /** Like {@link #findOrderings}, but also returns a SORT BY, which holds within each task. */
-  public static List<Ordering> findTaskOrderings(LogicalNode plan) {
-    return findOrderings(plan, true);
-  }
-
-  private static List<Ordering> findOrderings(LogicalNode plan, boolean withinTasks) {
-    return switch (plan) {
-      case Sort sort when sort.global() || withinTasks -> sort.orderings();
-      case Filter _, Limit _, BroadcastHint _ ->
-          findOrderings(plan.getInputs().getFirst(), withinTasks);
-      case Project project -> {
-        List<Ordering> orderings = findOrderings(project.input(), withinTasks);
-        Map<Expression, ColumnReference> outputs =
-            Lists.zipToMap(project.getExpressions(), project.getColumns());
-        yield outputs.keySet().containsAll(Ordering.getColumns(orderings))
-            ? Lists.map(
-                orderings, key -> key.mapColumn(column -> outputs.getOrDefault(column, column)))
-            : List.of();
-      }
-      default -> List.of();
-    };
   }
 
   public static boolean hasVolatileCall(LogicalNode node) {

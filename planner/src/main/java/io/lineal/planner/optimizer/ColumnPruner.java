@@ -72,9 +72,9 @@ final class ColumnPruner {
         || node instanceof Union
         || node instanceof LogicalNode.PythonMap)) {
       inputColumns.addAll(required);
+      // A lookup reads columns anew that its input may also have.
+      node.getDefinedColumns().forEach(inputColumns::remove);
     }
-    // A lookup reads columns anew that its input may also have.
-    node.getDefinedColumns().forEach(inputColumns::remove);
     LogicalNode result = node.mapInputs(input -> pruneNode(input, inputColumns));
     List<ColumnReference> columns = result.getColumns();
     return required.containsAll(columns)

@@ -4,15 +4,13 @@ import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.BroadcastHint;
-import io.lineal.planner.logical.LogicalNode.Explode;
-import io.lineal.planner.logical.LogicalNode.Filter;
 import io.lineal.planner.logical.LogicalNode.Limit;
 import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.Sort;
 import io.lineal.planner.logical.LogicalNode.TopN;
 import io.lineal.planner.logical.LogicalNode.Values;
-import io.lineal.planner.logical.Ordering;
 import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.RowOrder;
 import java.util.List;
 
 /** Removes sorts that nothing observes, and turns ORDER BY with LIMIT into a top-N. */
@@ -23,22 +21,24 @@ record SortRules(ColumnRegistry registry) {
   LogicalNode rewritePlan(LogicalNode plan, boolean ordered) {
     return switch (plan) {
       case Sort sort when !ordered && sort.global() -> rewritePlan(sort.input(), false);
-      case Sort sort
-          when sort.global() && Plans.findOrderings(sort.input()).equals(sort.orderings()) ->
-          rewritePlan(sort.input(), true);
-      case Sort sort
-          when !sort.global()
-              && Plans.findTaskOrderings(sort.input()).equals(sort.orderings())
-              && Plans.findOrderings(sort.input()).isEmpty() ->
-          rewritePlan(sort.input(), ordered);
+      case Sort sort when isRedundant(sort) -> rewritePlan(sort.input(), true);
       case Limit limit -> pushLimit(limit, rewritePlan(limit.input(), true));
-      // A volatile call such as monotonically_increasing_id() observes the order too.
-      case Project _, Filter _, Explode _, BroadcastHint _ ->
-          plan.mapInputs(input -> rewritePlan(input, ordered || Plans.hasVolatileCall(plan)));
-      case LogicalNode.PythonMap map ->
-          plan.mapInputs(input -> rewritePlan(input, map.groupOrderings() == null));
-      default -> plan.mapInputs(input -> rewritePlan(input, false));
+      // A volatile call, such as monotonically_increasing_id() or a Python function, observes it
+      // too.
+      default ->
+          plan.mapInputs(
+              input ->
+                  rewritePlan(
+                      input,
+                      RowOrder.keepsOrder(plan) && (ordered || Plans.hasVolatileCall(plan))));
     };
+  }
+
+  private static boolean isRedundant(Sort sort) {
+    RowOrder order = RowOrder.findOrder(sort.input());
+    return order.isExact()
+        && order.isGlobal() == sort.global()
+        && order.keys().equals(sort.orderings());
   }
 
   private LogicalNode pushLimit(Limit limit, LogicalNode input) {
@@ -48,10 +48,12 @@ record SortRules(ColumnRegistry registry) {
     if (input instanceof Project || input instanceof BroadcastHint) {
       return input.mapInputs(rows -> pushLimit(limit, rows));
     }
-    // A filter that stays above a sort keeps its order, but the gathering of its tasks does not.
-    List<Ordering> orderings = Plans.findOrderings(input);
-    if (input instanceof Filter && !orderings.isEmpty()) {
-      return pushLimit(limit, new Sort(input, orderings, true));
+    // A filter or generator above a sort keeps its order, but the gathering of its tasks does not.
+    if (RowOrder.keepsOrder(input)
+        && !(input instanceof Limit)
+        && RowOrder.findOrder(input).isGlobal()) {
+      LogicalNode keyed = RowOrder.exposeKeys(input, registry);
+      return pushLimit(limit, new Sort(keyed, RowOrder.findOrder(keyed).keys(), true));
     }
     long rowCount = limit.offset() + limit.limit();
     if (input instanceof Sort sort && sort.global() && rowCount <= MAX_TOP_N_LIMIT) {

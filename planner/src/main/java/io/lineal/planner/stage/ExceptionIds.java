@@ -15,8 +15,10 @@ import org.jspecify.annotations.Nullable;
  * What a lookup needs to repeat the first scan of {@code rows}, and to skip its exceptions.
  *
  * @param ids reads the row id and the duplicate id of what {@link ExceptionPlanner} emits
+ * @param firstScanStageId the stage that shuffles the keys of all rows, or 0 if none does
  */
-record ExceptionIds(TableRows rows, Fragment ids, @Nullable DistinctSpeculation speculation) {
+record ExceptionIds(
+    TableRows rows, Fragment ids, int firstScanStageId, @Nullable DistinctSpeculation speculation) {
   Scan extendScan(Scan second, ColumnRegistry registry) {
     return rows.extendScan(
         second,

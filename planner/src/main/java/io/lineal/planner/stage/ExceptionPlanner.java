@@ -42,6 +42,8 @@ final class ExceptionPlanner {
   /** The marks that can differ between rows with equal closure keys. */
   private final List<Expression> unclosedMarks = new ArrayList<>();
 
+  private int keyStageId;
+
   /** With {@code speculation}, each dropped duplicate is emitted again, under its survivor's id. */
   ExceptionPlanner(
       StageContext context,
@@ -112,6 +114,11 @@ final class ExceptionPlanner {
         .addFilter(Expressions.createPredicate("is_not_null", rowId));
   }
 
+  /** Returns the stage that {@link #findExceptions} has planned to shuffle the keys, or 0. */
+  int getKeyStageId() {
+    return keyStageId;
+  }
+
   private Fragment shuffleKeys(Fragment input) {
     Estimate size = context.estimateSize(node.input());
     Fragment shuffled;
@@ -123,6 +130,7 @@ final class ExceptionPlanner {
       return input;
     }
     shuffled.taskCount().raiseEstimate(context.sizing().countForState(size.getByteCount()));
+    keyStageId = ((PlanNode.ShuffleRead) shuffled.root()).stageId();
     return shuffled;
   }
 
@@ -215,7 +223,15 @@ final class ExceptionPlanner {
     if (mark == null || match.residual().stream().anyMatch(Fallibility::canFail)) {
       conditions.add(Expressions.createPredicate("not", Expressions.combineDisjuncts(marks)));
     }
-    conditions.addAll(match.residual());
+    // With default values, an equality can read one input on each side. As a hash key it would be
+    // computed before the conditions that guard it.
+    conditions.addAll(
+        Lists.map(
+            match.residual(),
+            condition ->
+                EquiCondition.isKeyEquality(condition) && Fallibility.canFail(condition)
+                    ? Fallibility.createRecheck(condition)
+                    : condition));
     Fragment probe = rows.addColumns(computedKeys);
     Fragment build = planOther(node.others().get(matchIndex), match, rows.taskCount());
     Join join =

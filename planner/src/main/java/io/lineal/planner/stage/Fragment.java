@@ -162,15 +162,18 @@ record Fragment(
     if (indexes.contains(-1) || Set.copyOf(indexes).size() < indexes.size()) {
       return new PlanNode.Project(root, expressions, types);
     }
-    if (indexes.equals(Lists.findIndexes(columns, _ -> true))) {
+    if (isIdentity(expressions, root)) {
       return root;
     }
     return switch (root) {
       case PlanNode.ShuffleRead read ->
           new PlanNode.ShuffleRead(read.stageId(), Lists.select(read.columns(), indexes), types);
-      case PlanNode.Project project ->
-          new PlanNode.Project(
-              project.input(), Lists.select(project.expressions(), indexes), types);
+      case PlanNode.Project project -> {
+        List<Expression> selected = Lists.select(project.expressions(), indexes);
+        yield isIdentity(selected, project.input())
+            ? project.input()
+            : new PlanNode.Project(project.input(), selected, types);
+      }
       case PlanNode.Join join ->
           new PlanNode.Join(
               join.probe(),
@@ -183,5 +186,11 @@ record Fragment(
               types);
       default -> new PlanNode.Project(root, expressions, types);
     };
+  }
+
+  private static boolean isIdentity(List<Expression> expressions, PlanNode input) {
+    List<DataType> types = input.outputTypes();
+    return expressions.equals(
+        Lists.map(Lists.findIndexes(types, _ -> true), i -> new ColumnReference(i, types.get(i))));
   }
 }

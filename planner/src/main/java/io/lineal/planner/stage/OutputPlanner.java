@@ -26,6 +26,7 @@ import io.lineal.planner.logical.Ordering;
 import io.lineal.planner.logical.PartitionValues;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
+import io.lineal.planner.logical.RowOrder;
 import io.lineal.planner.statistics.Estimate;
 import java.util.ArrayList;
 import java.util.List;
@@ -227,27 +228,14 @@ record OutputPlanner(StageContext context) {
   }
 
   /** Keeps the query's tasks, and its order of the rows within each file. */
-  private static LogicalNode sortByPartition(LogicalNode plan, List<ColumnReference> keys) {
-    LogicalNode rows = addSortColumns(plan);
-    List<Ordering> orderings = Plans.findTaskOrderings(rows);
+  private LogicalNode sortByPartition(LogicalNode plan, List<ColumnReference> keys) {
+    LogicalNode rows = RowOrder.exposeKeys(plan, context.registry());
+    List<Ordering> orderings = RowOrder.findOrder(rows).keys();
     List<Ordering> leading = orderings.subList(0, Math.min(keys.size(), orderings.size()));
     return Ordering.getColumns(leading).containsAll(keys)
         ? plan
         : new Sort(
             rows, Lists.concat(Lists.map(keys, Ordering::createAscending), orderings), false);
-  }
-
-  private static LogicalNode addSortColumns(LogicalNode plan) {
-    if (!(plan instanceof Project project)) {
-      return plan;
-    }
-    LogicalNode input = addSortColumns(project.input());
-    List<ColumnReference> omitted =
-        Lists.filter(
-            Lists.removeDuplicates(Ordering.getColumns(Plans.findTaskOrderings(input))),
-            column -> !project.getExpressions().contains(column));
-    return new Project(
-        input, Lists.concat(project.assignments(), Assignment.createIdentities(omitted)));
   }
 
   /** Sends each table partition to as few tasks as its size and the slot count allow. */

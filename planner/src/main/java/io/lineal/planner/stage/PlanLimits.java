@@ -8,6 +8,7 @@ import io.lineal.core.plan.PlanNode;
 import io.lineal.core.task.Cancellation;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.LogicalNode;
 import java.util.List;
 
 /**
@@ -60,14 +61,17 @@ public final class PlanLimits {
     return size;
   }
 
-  static boolean hasLongChain(PlanNode root) {
+  /** Returns whether {@code plan} is the last filter or projection that its stage may have. */
+  static boolean endsChain(LogicalNode plan) {
     int length = 0;
-    for (PlanNode node = root;
-        node instanceof PlanNode.Project || node instanceof PlanNode.Filter;
+    for (LogicalNode node = plan;
+        node instanceof LogicalNode.Project
+            || node instanceof LogicalNode.Filter
+            || node instanceof LogicalNode.BroadcastHint;
         node = node.getInputs().getFirst()) {
-      length++;
+      length += node instanceof LogicalNode.BroadcastHint ? 0 : 1;
     }
-    return length >= MAX_CHAIN_LENGTH;
+    return length > 0 && length % MAX_CHAIN_LENGTH == 0;
   }
 
   static void checkDepth(PlanNode root) {

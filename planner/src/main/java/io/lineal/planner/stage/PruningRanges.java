@@ -144,7 +144,9 @@ public record PruningRanges(ZoneId zone) {
     List<Expression> arguments = call.arguments();
     return switch (call.function() + "/" + arguments.size()) {
       case "cast/1", "try_cast/1", "to_date/1" ->
-          boundLocalTime(arguments.getFirst(), convertToLocal(range, call.type()));
+          TEMPORAL_TYPES.contains(call.type())
+              ? boundLocalTime(arguments.getFirst(), convertToLocal(range, call.type()))
+              : null;
       case "year/1" -> boundYear(arguments.getFirst(), range);
       case "extract/2", "date_part/2", "datepart/2" ->
           "year".equalsIgnoreCase(findText(arguments.getFirst()))
@@ -220,7 +222,8 @@ public record PruningRanges(ZoneId zone) {
           range.mapBounds(
               day -> Math.multiplyExact(day, DAY), day -> Math.multiplyExact(day + 1, DAY) - 1);
       case TIMESTAMP -> shiftByOffset(range, 1);
-      default -> range;
+      case TIMESTAMP_NTZ -> range;
+      default -> throw new IllegalArgumentException(type + " is no date or timestamp");
     };
   }
 

@@ -125,12 +125,17 @@ final class ScanPlanner {
       speculationsByRowId.put(rowId, speculation);
     }
     ColumnReference duplicateId = context.registry().createAlias(rowId);
-    Fragment found = new ExceptionPlanner(context, node, speculation).findExceptions(duplicateId);
+    ExceptionPlanner planner = new ExceptionPlanner(context, node, speculation);
+    Fragment found = planner.findExceptions(duplicateId);
     Fragment stored =
         shuffleByRowId(context, found, rowId, getScan(rowId), context.estimateSize(node));
     exceptionsByRowId.put(
         rowId,
-        new ExceptionIds(rows, stored.selectColumns(List.of(rowId, duplicateId)), speculation));
+        new ExceptionIds(
+            rows,
+            stored.selectColumns(List.of(rowId, duplicateId)),
+            planner.getKeyStageId(),
+            speculation));
     Fragment kept =
         stored
             .addFilter(Expressions.createPredicate("is_null", duplicateId))
@@ -175,6 +180,7 @@ final class ScanPlanner {
                 rowIdIndex,
                 exceptions.readExceptionIds(),
                 exceptions.repeatRows(scan, secondScan),
+                exceptions.firstScanStageId(),
                 types);
     return input
         .withRoot(node, columns)

@@ -13,8 +13,6 @@ import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Limit;
 import io.lineal.planner.logical.LogicalNode.Project;
-import io.lineal.planner.logical.LogicalNode.Range;
-import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.LogicalNode.Sort;
 import io.lineal.planner.logical.LogicalNode.TopN;
 import io.lineal.planner.logical.Ordering;
@@ -148,7 +146,8 @@ record SortPlanner(StageContext context) {
       return addLimit(input, limit.offset(), limit.limit());
     }
     String clause = limit.offset() + limit.limit() == Long.MAX_VALUE ? "OFFSET " : "LIMIT ";
-    if (isPlainScan(source) && limit.offset() + limit.limit() <= MAX_SEQUENTIAL_SCAN_ROW_COUNT) {
+    if (isPlainScan(input.root())
+        && limit.offset() + limit.limit() <= MAX_SEQUENTIAL_SCAN_ROW_COUNT) {
       // One task stops after the first rows, while many would each open a file.
       input =
           new Fragment(
@@ -174,10 +173,11 @@ record SortPlanner(StageContext context) {
         : context.graph().shuffleByHash(input, List.of(), context.estimateSize(plan));
   }
 
-  private static boolean isPlainScan(LogicalNode plan) {
-    return plan instanceof Project project
+  /** Only a stage without a shuffled input can take another task count. */
+  private static boolean isPlainScan(PlanNode node) {
+    return node instanceof PlanNode.Project project
         ? isPlainScan(project.input())
-        : plan instanceof Scan || plan instanceof Range;
+        : node instanceof PlanNode.Scan || node instanceof PlanNode.Range;
   }
 
   private static boolean isTotallyOrdered(LogicalNode plan) {

@@ -235,6 +235,8 @@ final class StageGraph {
       List<Origin> origins = analysis.findOrigins(id, fragment);
       List<StageInput> inputs =
           StageInputs.findInputs(fragment.root(), draft.sampleReads(), origins.isEmpty());
+      int taskCount = fragment.taskCount().resolveCount(settings);
+      inputs.forEach(input -> checkCoverage(id, taskCount, input, stages.get(input.stageId() - 1)));
       List<Origin> inherited =
           analysis.findInheritedOrigins(
               fragment, Lists.map(inputs, input -> stages.get(input.stageId() - 1)));
@@ -243,7 +245,7 @@ final class StageGraph {
               id,
               describeStage(draft),
               fragment.root(),
-              fragment.taskCount().resolveCount(settings),
+              taskCount,
               inputs,
               draft.output().get(),
               draft.commitGroup(),
@@ -256,6 +258,18 @@ final class StageGraph {
               draft.site()));
     }
     return stages;
+  }
+
+  /** A task reads the partition with its index, so any further partition would be lost. */
+  private static void checkCoverage(
+      int stageId, int taskCount, StageInput input, StagePlan producer) {
+    int partitionCount = ((StageOutput.Shuffle) producer.output()).partitioning().partitionCount();
+    if (!input.broadcast() && partitionCount != taskCount) {
+      throw new LinealException(
+          ErrorCode.ROW_COUNT_MISMATCH,
+          "Stage %d has %d tasks, but its input stage %d has %d partitions. Report this defect"
+              .formatted(stageId, taskCount, producer.id(), partitionCount));
+    }
   }
 
   private static String describeStage(Draft draft) {

@@ -33,6 +33,7 @@ import io.lineal.planner.logical.LogicalNode.Values;
 import io.lineal.planner.logical.LogicalNode.Window;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
+import io.lineal.planner.logical.RowOrder;
 import io.lineal.planner.logical.SharedPlan;
 import io.lineal.planner.parser.SourceText;
 import io.lineal.planner.statistics.Estimate;
@@ -137,19 +138,27 @@ public final class StagePlanner {
     };
   }
 
-  /** Ends the stage in a long chain of filters and projections. Each task keeps its rows. */
+  /**
+   * Ends the stage in a long chain of filters and projections. Each task keeps its rows, and sorts
+   * them again if they had an order.
+   */
   private Fragment planChainInput(LogicalNode plan, List<ColumnReference> preferredKeys) {
-    Fragment input = planFragment(plan, preferredKeys);
-    return PlanLimits.hasLongChain(input.root())
-        ? graph
+    if (!PlanLimits.endsChain(plan)) {
+      return planFragment(plan, preferredKeys);
+    }
+    LogicalNode keyed = RowOrder.exposeKeys(plan, registry);
+    Fragment input = planFragment(keyed, preferredKeys);
+    Fragment stored =
+        graph
             .shuffleRows(
                 input,
                 Partitioning.ByTask::new,
                 input.taskCount(),
                 estimator.estimateSize(plan),
                 "")
-            .withDistribution(input.distribution())
-        : input;
+            .withDistribution(input.distribution());
+    return SortPlanner.addSort(stored, RowOrder.findOrder(keyed).keys())
+        .selectColumns(plan.getColumns());
   }
 
   private Fragment planValues(Values values) {

@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface LogRecord {
   /** The version of this format, for the writer to store with the records. */
-  int FORMAT_VERSION = 4;
+  int FORMAT_VERSION = 5;
+
+  /** The jobs of an earlier version are planned again, because their plans no longer run. */
+  int OLDEST_RESUMABLE_VERSION = 4;
 
   String jobId();
 

@@ -18,6 +18,8 @@ import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.scheduler.jobs.TimelineKind;
 import io.lineal.scheduler.replicas.ReplicaMap;
+import io.lineal.scheduler.state.AttemptState;
+import io.lineal.scheduler.state.RowTotals;
 import io.lineal.scheduler.state.StageState;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -197,8 +199,25 @@ public final class Commits {
                 .formatted(run.getId()));
         return false;
       }
+      String mismatch =
+          run.attempt.isSealed()
+              ? run.attempt.getRowTotals().findMismatch(id -> findSealedTotals(job, id))
+              : null;
+      if (mismatch != null) {
+        lifecycle.stopJob(
+            job,
+            ErrorCode.ROW_COUNT_MISMATCH,
+            "%s %s, so the output is not published. Run the job again, and report this defect unless an input file was replaced."
+                .formatted(run.getId(), mismatch));
+        return false;
+      }
     }
     return true;
+  }
+
+  private static @Nullable RowTotals findSealedTotals(JobRun job, int stageId) {
+    AttemptState attempt = job.state.getStage(stageId).findAttempt();
+    return attempt != null && attempt.isSealed() ? attempt.getRowTotals() : null;
   }
 
   private void startCommit(JobRun job) {

@@ -35,6 +35,8 @@ public final class AttemptState {
   private final Histogram taskNanos = new Histogram();
   private final Histogram taskRowCounts = new Histogram();
   private final Map<Integer, MalformedTotals> malformedByScan = new TreeMap<>();
+  private final RowTotals rowTotals = new RowTotals();
+  private final int partitionCount;
   private final long startTimeMillis;
   private long sealTimeMillis;
   private int acceptedTaskCount;
@@ -48,7 +50,8 @@ public final class AttemptState {
     this.inputs = record.inputs();
     this.startTimeMillis = record.timeMillis();
     this.sealTimeMillis = startTimeMillis;
-    int taskCount = plan.taskCount();
+    this.partitionCount = plan.taskCount();
+    int taskCount = partitionCount;
     for (SplitPartition split : record.splits()) {
       for (int part = 0; part < split.producerRanges().size(); part++) {
         skewSplits.put(
@@ -76,6 +79,7 @@ public final class AttemptState {
       sealTimeMillis = record.timeMillis();
     } else {
       keepRemainders(replaced, tasks);
+      rowTotals.addRecomputedBatch(report.results());
     }
     segments.put(
         tasks.start(),
@@ -96,6 +100,11 @@ public final class AttemptState {
     taskNanos.addValue(report.metrics().wallNanos() / taskCount, taskCount);
     partitionStatistics.addSizes(report.partitionSizes());
     metrics = metrics.add(report.metrics());
+    rowTotals.addBatch(
+        report.results(),
+        tasks.start() < partitionCount
+            ? 0
+            : Objects.requireNonNull(skewSplits.get(tasks.start())).producerStageId());
     duplicateSum = duplicateSum.add(report.results().duplicateSum());
     for (MalformedCounts counts : report.results().malformedCounts()) {
       malformedByScan
@@ -222,6 +231,10 @@ public final class AttemptState {
 
   public Collection<MalformedTotals> getMalformedTotals() {
     return malformedByScan.values();
+  }
+
+  public RowTotals getRowTotals() {
+    return rowTotals;
   }
 
   public Histogram getTaskNanos() {

@@ -28,6 +28,11 @@ class DataFrameTest {
   }
 
   @Test
+  void keepsTheOrderOfASort() {
+    runProgram("test_order.py", "OrderTest");
+  }
+
+  @Test
   void keepsCachedRows() {
     runProgram("test_cache.py", "CacheTest");
   }

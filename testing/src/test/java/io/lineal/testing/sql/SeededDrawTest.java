@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.StagePlan;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -273,5 +276,23 @@ class SeededDrawTest {
 
   private static Map<List<Object>, Long> countRows(List<List<Object>> rows) {
     return rows.stream().collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+  }
+
+  /** The hashes of these two names differ by 317,146. */
+  @Test
+  void filesWithCloseHashesDrawIndependently() throws SQLException, IOException {
+    Path table = Files.createDirectory(directory.resolve("clicks"));
+    try (ReferenceDatabase database = new ReferenceDatabase()) {
+      for (String name : List.of("part-5383896.parquet", "part-8037543.parquet")) {
+        database.execute("COPY (FROM range(320000)) TO '%s'".formatted(table.resolve(name)));
+      }
+    }
+    JobPlan plan =
+        PlanRunner.planQuery(
+            "SELECT count(DISTINCT rand(7)) FROM clicks",
+            PlanRunner.createCatalog(directory),
+            Map.of());
+
+    assertThat(PlanRunner.runPlan(plan, directory)).containsExactly(List.of(640_000L));
   }
 }

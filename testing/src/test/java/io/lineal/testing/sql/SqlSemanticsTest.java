@@ -31,7 +31,17 @@ class SqlSemanticsTest {
   private List<String> runQuery(String sql, Map<String, String> settings) {
     PlanningContext context =
         new PlanningContext(
-            Map.of("day", "2026-12-01", "n", "2", "source", "names", "name", "O'Brien", "text", "x' OR '1' = '1"),
+            Map.of(
+                "day",
+                "2026-12-01",
+                "n",
+                "2",
+                "source",
+                "names",
+                "name",
+                "O'Brien",
+                "text",
+                "x' OR '1' = '1"),
             2,
             0,
             List.of());

@@ -1,0 +1,139 @@
+package io.lineal.planner.logical;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.type.DataType;
+import io.lineal.planner.logical.LogicalNode.BroadcastHint;
+import io.lineal.planner.logical.LogicalNode.Explode;
+import io.lineal.planner.logical.LogicalNode.Filter;
+import io.lineal.planner.logical.LogicalNode.Limit;
+import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.planner.logical.LogicalNode.PythonMap;
+import io.lineal.planner.logical.LogicalNode.Repartition;
+import io.lineal.planner.logical.LogicalNode.Sort;
+import io.lineal.planner.logical.LogicalNode.TopN;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The order that a sort has given the rows of a plan. {@link #keepsOrder} says which operators pass
+ * it on. A shuffle does not, so whoever adds one below a consumer of the order sorts again.
+ *
+ * @param keys sorting by them restores the order; empty if the rows have none, or if the plan does
+ *     not emit them
+ * @param isExact whether the rows already follow {@code keys}. After a generator they need not: two
+ *     tied rows become a0, a1, b0, b1, and sorting by the element's index gives a0, b0, a1, b1
+ */
+public record RowOrder(List<Ordering> keys, Scope scope, boolean isExact) {
+  /** The rows among which an order holds. */
+  public enum Scope {
+    NONE,
+    /** Those of each task, as after SORT BY. */
+    TASK,
+    /** All rows, because the query has asked for a single partition. */
+    SINGLE_PARTITION,
+    /** All rows, in the order of their tasks. */
+    GLOBAL
+  }
+
+  private static final RowOrder NONE = new RowOrder(List.of(), Scope.NONE, false);
+  private static final String POSITION_FUNCTION = "monotonically_increasing_id";
+
+  /** Returns whether the operator emits the results of its input's rows in their order. */
+  public static boolean keepsOrder(LogicalNode node) {
+    return switch (node) {
+      case Project _, Filter _, Limit _, Explode _, BroadcastHint _ -> true;
+      case PythonMap map -> map.groupOrderings() == null;
+      default -> false;
+    };
+  }
+
+  public static RowOrder findOrder(LogicalNode plan) {
+    if (plan instanceof Sort sort) {
+      boolean isSingle = sort.input() instanceof Repartition input && input.partitionCount() == 1;
+      return new RowOrder(
+          sort.orderings(),
+          sort.global() ? Scope.GLOBAL : isSingle ? Scope.SINGLE_PARTITION : Scope.TASK,
+          true);
+    }
+    if (plan instanceof TopN top && top.partitionKeys().isEmpty()) {
+      return new RowOrder(List.of(Ordering.createAscending(top.rowNumber())), Scope.GLOBAL, true);
+    }
+    if (!keepsOrder(plan)) {
+      return NONE;
+    }
+    RowOrder input = findOrder(plan.getInputs().getFirst());
+    return switch (plan) {
+      case LogicalNode _ when input.scope == Scope.NONE -> NONE;
+      case Project project -> input.projectKeys(project);
+      case Explode explode when !input.keys.isEmpty() ->
+          new RowOrder(
+              Lists.append(input.keys, Ordering.createAscending(explode.index())),
+              input.scope,
+              false);
+      case PythonMap _ -> input.withKeys(List.of());
+      default -> input;
+    };
+  }
+
+  /** Returns {@code plan} with the further columns that its order needs to have keys. */
+  public static LogicalNode exposeKeys(LogicalNode plan, ColumnRegistry registry) {
+    RowOrder order = findOrder(plan);
+    if (order.scope == Scope.NONE || !order.keys.isEmpty()) {
+      return plan;
+    }
+    if (plan instanceof PythonMap map) {
+      // No column of the function's result need follow the order, but the rows' positions do.
+      Expression position =
+          new Expression.Call(POSITION_FUNCTION, List.of(), DataType.BIGINT, map.call().callId());
+      return Plans.addColumns(
+          map, List.of(new Assignment(registry.createColumn("", position), position)));
+    }
+    LogicalNode input = exposeKeys(plan.getInputs().getFirst(), registry);
+    if (!(plan instanceof Project project)) {
+      return plan.withInputs(List.of(input));
+    }
+    List<ColumnReference> omitted =
+        Lists.filter(
+            Lists.removeDuplicates(Ordering.getColumns(findOrder(input).keys)),
+            column -> !project.getExpressions().contains(column));
+    return new Project(
+        input, Lists.concat(project.assignments(), Assignment.createIdentities(omitted)));
+  }
+
+  /** Returns {@code repartition} with the rows of each partition in the order of its input. */
+  public static LogicalNode keepInputOrder(Repartition repartition) {
+    List<Ordering> keys = findOrder(repartition.input()).keys;
+    return keys.isEmpty() ? repartition : new Sort(repartition, keys, false);
+  }
+
+  public boolean isGlobal() {
+    return scope == Scope.GLOBAL;
+  }
+
+  /** Returns the keys of an ORDER BY, and none for a SORT BY. */
+  public List<Ordering> getGlobalKeys() {
+    return isGlobal() ? keys : List.of();
+  }
+
+  private RowOrder withKeys(List<Ordering> newKeys) {
+    return new RowOrder(newKeys, scope, isExact);
+  }
+
+  private RowOrder projectKeys(Project project) {
+    if (project.input() instanceof PythonMap) {
+      return withKeys(
+          project.assignments().stream()
+              .filter(item -> Expressions.isCall(item.expression(), POSITION_FUNCTION))
+              .limit(1)
+              .map(item -> Ordering.createAscending(item.column()))
+              .toList());
+    }
+    Map<Expression, ColumnReference> outputs =
+        Lists.zipToMap(project.getExpressions(), project.getColumns());
+    return withKeys(
+        outputs.keySet().containsAll(Ordering.getColumns(keys))
+            ? Lists.map(keys, key -> key.mapColumn(column -> outputs.getOrDefault(column, column)))
+            : List.of());
+  }
+}

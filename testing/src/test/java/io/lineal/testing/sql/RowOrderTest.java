@@ -1,0 +1,97 @@
+package io.lineal.testing.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.plan.JobPlan;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A sort's order reaches its consumer, although each shuffle permutes the rows. */
+class RowOrderTest {
+  private static final String SORTED = "WITH s AS (SELECT id FROM range(0, 4, 1, 3) ORDER BY -id) ";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT explode(array(id, 9)) FROM s                                             | 3 9 2 9 1 9 0 9
+          SELECT e FROM s LATERAL VIEW explode(array(id, 9)) AS e LIMIT 3                 | 3 9 2
+          SELECT e FROM (SELECT explode(array(id, 9)) e FROM s) WHERE e <> 2 LIMIT 3 OFFSET 1 | 9 9 1
+          SELECT listagg(e) FROM s LATERAL VIEW explode(array(id, 9)) AS e                | 39291909
+          SELECT listagg(v) FROM (SELECT id a, 9L b FROM s) UNPIVOT (v FOR n IN (a, b))   | 39291909
+          SELECT e FROM (SELECT explode(array(id, 9)) e, count(*) OVER (PARTITION BY id) c FROM s) WHERE c > 0 | 3 9 2 9 1 9 0 9
+          SELECT /*+ REPARTITION(1) */ id FROM s                                          | 3 2 1 0
+          SELECT /*+ COALESCE(1) */ id FROM s                                             | 3 2 1 0
+          SELECT listagg(id) FROM (SELECT id FROM s DISTRIBUTE BY id % 2)                 | 3210
+          SELECT 7 UNION ALL TABLE s UNION ALL SELECT 8                                   | 7 3 2 1 0 8
+          TABLE s UNION ALL (SELECT id FROM range(3) ORDER BY string(id))                 | 3 2 1 0 0 1 2
+          (TABLE s UNION ALL SELECT 8) UNION ALL (SELECT 7 UNION ALL TABLE s)             | 3 2 1 0 8 7 3 2 1 0
+          SELECT * FROM (TABLE s UNION ALL SELECT 8) UNION ALL (TABLE s LIMIT 1)          | 3 2 1 0 8 3
+          SELECT * FROM (SELECT 7 UNION ALL TABLE s) LIMIT 3                              | 7 3 2
+          SELECT p FROM (SELECT 0 k FROM s ORDER BY k) LATERAL VIEW posexplode(array(1, 2)) AS p, e ORDER BY k, p | 0 0 0 0 1 1 1 1
+          """)
+  void keepsTheOrder(String query, String expected) {
+    assertThat(readValues(SORTED + query).stream().map(String::valueOf))
+        .containsExactly(expected.split(" "));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ORDER BY -id", "ORDER BY -id LIMIT 3000"})
+  void keepsTheOrderThroughTheStagesOfALongChain(String clause) {
+    String sql =
+        createChain("SELECT id * 2 v, 0 n FROM range(3000) " + clause) + "SELECT v, n FROM c";
+
+    assertThat(readValues(sql))
+        .isEqualTo(LongStream.range(0, 3000).mapToObj(index -> 2 * (2999 - index)).toList());
+  }
+
+  @Test
+  void limitReadsEveryPartitionOfALongChain() {
+    String sql =
+        createChain("SELECT id v, id n FROM range(0, 3000, 1, 3)")
+            + "SELECT v, n FROM (SELECT *, rank() OVER (ORDER BY v) FROM c) LIMIT 2000";
+
+    assertThat(readValues(sql)).hasSize(2000).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void keepsTheOrderThroughHundredsOfUnions() {
+    String views =
+        IntStream.range(0, 210)
+            .mapToObj(i -> ", u%d AS (TABLE u%d UNION ALL SELECT %dL)".formatted(i + 1, i, i + 4))
+            .collect(Collectors.joining());
+
+    assertThat(
+            readValues("WITH u0 AS (SELECT id FROM range(4) ORDER BY id)" + views + " TABLE u210"))
+        .isEqualTo(LongStream.range(0, 214).boxed().toList());
+  }
+
+  /** Each projection uses {@code n} three times, so that no two of them merge. */
+  private static String createChain(String source) {
+    return IntStream.range(0, 410)
+        .mapToObj(
+            i -> "c%d AS (SELECT v, if(n > %d, n - v, n + v) n FROM c%d), ".formatted(i + 1, i, i))
+        .collect(Collectors.joining("", "WITH c0 AS (" + source + "), ", "c AS (TABLE c410) "));
+  }
+
+  private List<Object> readValues(String sql) {
+    JobPlan plan =
+        PlanRunner.planQuery(
+            sql, PlanRunner.createCatalog(directory), Map.of("shuffle.partitions", "3"));
+    return PlanRunner.runPlan(plan, 1, 1L << 30, directory).rows().stream()
+        .map(List::getFirst)
+        .toList();
+  }
+}

@@ -1,0 +1,48 @@
+"""A sort's order reaches the operations that depend on it. The expected rows are those of Spark 4.1.2."""
+
+import gc
+import unittest
+
+import pandas as pd
+from pyspark.sql import functions as F
+from test_python import SessionTest
+
+
+def explode_products(batches):
+    return (batch.explode("products").rename(columns={"products": "product"}) for batch in batches)
+
+
+class OrderTest(SessionTest):
+    def setUp(self):
+        super().setUp()
+        self.set_property("spark.lineal.shuffle.partitions", "3")
+        rows = [(1, 10, ["a", "b"]), (3, 30, ["a"]), (2, 20, ["b", "a"])]
+        self.newest_first = self.spark.createDataFrame(rows, "version int, price int, products array<string>").orderBy(F.desc("version"))
+
+    def test_generators_and_maps_keep_the_order(self):
+        exploded = self.newest_first.withColumn("product", F.explode("products"))
+        mapped = self.newest_first.drop("version").mapInPandas(explode_products, "price int, product string")
+        for rows in exploded, mapped, mapped.repartition("product"), exploded.repartition(1):
+            self.assert_rows(rows.dropDuplicates(["product"]).select("product", "price"), [("a", 30), ("b", 20)])
+        for rows in exploded, mapped:
+            self.assertEqual(rows.agg(F.collect_list("product")).first()[0], list("abaab"))
+            self.assertEqual([row.product for row in rows.limit(3).collect()], list("aba"))
+            self.assertEqual([row.product for row in rows.coalesce(1).collect()], list("abaab"))
+
+    def test_a_union_keeps_the_order_of_its_inputs(self):
+        report = self.newest_first.select("price")
+        total = report.agg(F.sum("price").alias("price"))
+        for first in report, report.coalesce(1):
+            self.assertEqual([row.price for row in first.unionByName(total).union(report).collect()], [30, 20, 10, 60, 30, 20, 10])
+
+    def test_each_side_of_a_cogroup_keeps_its_order(self):
+        rows = self.spark.range(0, 6, 1, 3).withColumn("key", F.col("id") % 2)
+        describe = lambda key, left, right: pd.DataFrame([[key[0], str([*left.id, *right.id])]])
+        groups = rows.orderBy(F.desc("id")).groupBy("key").cogroup(rows.orderBy(F.col("id") % 3).groupBy("key"))
+        self.assert_rows(groups.applyInPandas(describe, "key long, ids string"), [(0, "[4, 2, 0, 0, 4, 2]"), (1, "[5, 3, 1, 3, 1, 5]")])
+
+
+if __name__ == "__main__":
+    # The finalizers of PySpark can deadlock with several sessions.
+    gc.disable()
+    unittest.main()
