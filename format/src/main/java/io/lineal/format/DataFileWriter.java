@@ -7,6 +7,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.DataFileName;
+import io.lineal.core.table.ExportFormat;
 import io.lineal.core.table.FileOptions;
 import io.lineal.core.table.TableLayout;
 import io.lineal.core.table.TableTarget;
@@ -83,7 +84,10 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
     this.store = store;
     this.executionSequence = execution.sequence();
     this.uploads = new UploadQueue(store, budget);
-    this.schema = new FileSchema(layout.listFileColumns(), layout.fieldIds());
+    // A table that imports an exported file would prefer the staging table's ids to the names.
+    boolean isExport =
+        layout.newProperties().keySet().stream().anyMatch(ExportFormat::isFormatProperty);
+    this.schema = new FileSchema(layout.listFileColumns(), isExport ? Map.of() : layout.fieldIds());
     this.splitter = new PartitionSplitter(layout);
     this.nullChecker = new NullChecker(tableName, layout);
     this.suffixByChecksum = suffixByChecksum;

@@ -48,7 +48,7 @@ public record CommitRequest(
     this(jobId, target, files, inputs, stageAttemptIds, List.of());
   }
 
-  List<TableCommit> listEarlierCommitsToTarget() {
+  public List<TableCommit> listEarlierCommitsToTarget() {
     return earlierCommits.stream().filter(commit -> commit.isTo(target)).toList();
   }
 }

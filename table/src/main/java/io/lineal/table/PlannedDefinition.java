@@ -4,6 +4,7 @@ import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.PropertyChange;
 import io.lineal.core.table.TableAlteration;
 import io.lineal.core.table.TableTarget;
+import io.lineal.table.commit.DeclaredTypes;
 import io.lineal.table.commit.DefinitionChanges;
 import io.lineal.table.commit.TableChanges;
 import io.lineal.table.ddl.TableAlterer;
@@ -42,11 +43,16 @@ final class PlannedDefinition {
   private boolean isDropped;
   private boolean isDropCommitted;
   private boolean hasNewRows;
+  private boolean validatesReads;
 
   PlannedDefinition(@Nullable TableMetadata pinned) {
     isDropped = DroppedTables.isDropped(pinned);
     isDropCommitted = isDropped;
-    current = pinned;
+    // A scan recognizes a moved table by the location of its metadata file.
+    current =
+        pinned == null
+            ? null
+            : TableChanges.keepLocation(DeclaredTypes.removeObsolete(pinned), pinned);
     readable = pinned;
     groupBase = pinned;
   }
@@ -74,12 +80,21 @@ final class PlannedDefinition {
     return isDropCommitted;
   }
 
+  void validateReads() {
+    validatesReads = true;
+  }
+
+  boolean validatesReads() {
+    return validatesReads;
+  }
+
   void applyWrite(TableTarget target) {
     current =
         TableChanges.applyDefinition(
             current, isDropped ? target.withMode(TableTarget.WriteMode.REPLACE, false) : target);
     isDropped = false;
     hasNewRows = true;
+    snapshots.checkRetentionUnchanged(target.name());
   }
 
   void applyAlteration(String name, TableAlteration alteration) {
@@ -98,6 +113,7 @@ final class PlannedDefinition {
     changesStructure |= !(alteration instanceof TableAlteration.ChangeProperties);
     checksStructure |= changesStructure;
     current = after;
+    snapshots.checkRetentionUnchanged(name);
     if (!hasNewRows) {
       readable = after;
     }
@@ -126,6 +142,7 @@ final class PlannedDefinition {
     changedKeys.clear();
     changesStructure = false;
     discardsHistory = false;
+    validatesReads = false;
     return change;
   }
 
@@ -134,6 +151,7 @@ final class PlannedDefinition {
         || isDropCommitted
         || !(discardsHistory
             || checksStructure
+            || validatesReads
             || !changedKeys.isEmpty()
             || snapshots.hasOperations())) {
       return null;

@@ -2,8 +2,10 @@ package io.lineal.table;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.Metastore;
 import io.lineal.table.catalog.CatalogNames;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,9 @@ final class PlannedNames implements Metastore.Names {
   /** Tests whether a name is that of an Iceberg table and a {@link TableSuffix}. */
   private final Predicate<String> hasSuffix;
 
+  /** Tests whether a table or view has a resolved name. */
+  private final Predicate<String> hasRelation;
+
   private final Map<List<String>, List<String>> partsWithoutCatalog = new HashMap<>();
 
   /** Whether the first use of a name in the default namespace had that namespace, by its key. */
@@ -35,7 +40,17 @@ final class PlannedNames implements Metastore.Names {
   private final Map<String, List<String>> newIdentifiers =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
-  PlannedNames(TableResolver resolver, String catalogName, Predicate<String> hasSuffix) {
+  /**
+   * In the order of the renames. A dropped table keeps its identifier, which a later one can get.
+   */
+  private final List<String> renamedNames = new ArrayList<>();
+
+  PlannedNames(
+      TableResolver resolver,
+      String catalogName,
+      Predicate<String> hasSuffix,
+      Predicate<String> hasRelation) {
+    this.hasRelation = hasRelation;
     this.hasSuffix = hasSuffix;
     this.resolver = resolver;
     this.catalogName = catalogName;
@@ -50,6 +65,38 @@ final class PlannedNames implements Metastore.Names {
   public List<String> getDefaultNamespace() {
     Warehouse warehouse = resolver.findWarehouse();
     return warehouse == null ? List.of() : warehouse.getDefaultNamespace();
+  }
+
+  @Override
+  public String resolveStoredName(List<String> parts, @Nullable List<String> namespace) {
+    String givenName = String.join(".", parts);
+    TableSuffix suffix = TableSuffix.parseName(givenName);
+    String tableName = suffix == null ? givenName : suffix.tableName();
+    if (namespace != null
+        && !tableName.contains(".")
+        && resolver.isDeclared(tableName)
+        && hasRelation.test(resolveName(appendPart(namespace, tableName), null))) {
+      return resolveName(appendPart(namespace, givenName), null);
+    }
+    return resolveName(parts, namespace);
+  }
+
+  /** Unless the job names its catalog, the name that the view's author used is taken for it. */
+  @Override
+  public void checkViewCatalog(List<String> parts, @Nullable String defaultCatalog) {
+    if (defaultCatalog != null
+        && !isCatalogName(defaultCatalog)
+        && !catalogName.equalsIgnoreCase(SESSION_CATALOG)
+        && !(parts.size() > 1 && isCatalogName(parts.getFirst()))) {
+      throw new LinealException(
+          ErrorCode.TABLE_NOT_FOUND,
+          "Table '%s' is in the view's default catalog %s, but the job's only catalog is %s. If both are one catalog, pass --set %s=%2$s"
+              .formatted(
+                  String.join(".", parts),
+                  defaultCatalog,
+                  catalogName,
+                  SqlSettings.CATALOG_NAME.name()));
+    }
   }
 
   @Override
@@ -79,9 +126,9 @@ final class PlannedNames implements Metastore.Names {
     }
     List<String> qualified = addDefaultNamespace(parts);
     String key = CatalogNames.createKey(qualified);
-    for (Map.Entry<String, List<String>> renamed : newIdentifiers.entrySet()) {
-      if (CatalogNames.createKey(renamed.getValue()).equals(key)) {
-        return renamed.getKey();
+    for (String renamed : renamedNames.reversed()) {
+      if (CatalogNames.createKey(qualifyName(renamed)).equals(key)) {
+        return renamed;
       }
     }
     if (key.equals(CatalogNames.createKey(appendPart(getDefaultNamespace(), parts.getLast())))
@@ -107,7 +154,7 @@ final class PlannedNames implements Metastore.Names {
 
   @Override
   public List<String> qualifyName(String name) {
-    return newIdentifiers.getOrDefault(name, addDefaultNamespace(CatalogNames.splitName(name)));
+    return newIdentifiers.getOrDefault(name, getFirstIdentifier(name));
   }
 
   /** Returns the namespace of {@code name} in the catalog's letter case. */
@@ -131,12 +178,25 @@ final class PlannedNames implements Metastore.Names {
     return newIdentifiers.keySet().stream()
         .anyMatch(
             name ->
-                CatalogNames.createKey(addDefaultNamespace(CatalogNames.splitName(name)))
+                CatalogNames.createKey(getFirstIdentifier(name))
                     .equals(CatalogNames.createKey(identifier)));
   }
 
   void addRename(String name, List<String> identifier) {
     newIdentifiers.put(name, identifier);
+    renamedNames.removeIf(name::equalsIgnoreCase);
+    renamedNames.add(name);
+  }
+
+  /** Forgets a table that no commit creates. */
+  void removeRenames(String name) {
+    newIdentifiers.remove(name);
+    renamedNames.removeIf(name::equalsIgnoreCase);
+  }
+
+  /** Returns the identifier that the table has before the job's renames. */
+  List<String> getFirstIdentifier(String name) {
+    return addDefaultNamespace(CatalogNames.splitName(name));
   }
 
   /** A job renames its tables after its commits, so the name would still be taken. */

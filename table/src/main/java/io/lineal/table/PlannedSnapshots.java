@@ -22,11 +22,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,10 @@ final class PlannedSnapshots {
   private final Set<String> writtenBranches = new HashSet<>();
   private final List<SnapshotOperation> earlierOperations = new ArrayList<>();
   private final List<SnapshotOperation> laterOperations = new ArrayList<>();
+
+  /** The retention properties that each expiry of the group has seen. */
+  private final Set<Map<String, String>> expiryRetentions = new HashSet<>();
+
   private @Nullable BranchWrite groupWrite;
   private boolean isCompacted;
   private boolean isCompactedInGroup;
@@ -84,8 +90,27 @@ final class PlannedSnapshots {
   void finishGroup() {
     earlierOperations.clear();
     laterOperations.clear();
+    expiryRetentions.clear();
     groupWrite = null;
     isCompactedInGroup = false;
+  }
+
+  /** A commit sets the group's last properties before it applies any operation. */
+  void checkRetentionUnchanged(String name) {
+    if (expiryRetentions.stream().anyMatch(retention -> !retention.equals(getRetention()))) {
+      throw createUnsupportedException(
+          "The retention of table %s changes to %s after expire_snapshots, which would apply it; add COMMIT after the CALL"
+              .formatted(name, getRetention()));
+    }
+  }
+
+  private Map<String, String> getRetention() {
+    Map<String, String> properties = new TreeMap<>(getDefinition().properties());
+    properties
+        .keySet()
+        .removeIf(
+            key -> !key.startsWith("history.expire.") && !key.equals(TableProperties.GC_ENABLED));
+    return properties;
   }
 
   void applyDrop() {
@@ -211,6 +236,9 @@ final class PlannedSnapshots {
     }
     (groupWrite == null ? earlierOperations : laterOperations).add(operation);
     operationCount++;
+    if (operation instanceof SnapshotOperation.ExpireSnapshots) {
+      expiryRetentions.add(getRetention());
+    }
     Optional.ofNullable(findSourceRef(operation)).ifPresent(sourceRefs::add);
     Set<String> names = new TreeSet<>(TableChanges.compareRefs(before, getPreview()).keySet());
     movedRefs.addAll(names);

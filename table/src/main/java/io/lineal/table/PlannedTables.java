@@ -10,6 +10,7 @@ import io.lineal.core.table.TableDescription;
 import io.lineal.core.table.TableTarget;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogNames;
+import io.lineal.table.commit.TableChanges;
 import io.lineal.table.ddl.TableDescriber;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,19 +101,18 @@ final class PlannedTables implements Metastore.Tables {
   @Override
   public void dropTable(String name, boolean purges) {
     PinnedTables.PinnedTable table = catalog.findPinnedTable(name);
-    if (table == null || table.planned.findWriteBase() == null) {
+    if (table == null
+        || table.planned.findWriteBase() == null
+        || changes.stream().anyMatch(change -> isRemoval(change, name))) {
       return;
     }
     TableTarget target = targetsByName.computeIfAbsent(name, catalog::planAlteration);
     changedNames.add(name);
-    changes.removeIf(change -> isRemoval(change, name));
-    if (table.planned.applyDrop(name) && !resolver.isDeclared(name)) {
-      boolean isRenamed =
-          changes.stream()
-              .anyMatch(
-                  change ->
-                      change instanceof CatalogChange.RenameTable rename
-                          && rename.name().equalsIgnoreCase(name));
+    if (!table.planned.applyDrop(name)) {
+      changes.removeIf(change -> isRename(change, name));
+      names.removeRenames(name);
+    } else if (!resolver.isDeclared(name)) {
+      boolean isRenamed = changes.stream().anyMatch(change -> isRename(change, name));
       String address =
           isRenamed
               ? resolver
@@ -159,10 +159,23 @@ final class PlannedTables implements Metastore.Tables {
     names.addRename(name, destination);
   }
 
+  /** A table that Lineal cannot write has no commit, and one that the job creates no reads. */
+  @Override
+  public void validateReads(String name) {
+    TableMetadata pinned = getPinnedTable(name).metadata;
+    if (pinned != null && pinned.formatVersion() == TableChanges.FORMAT_VERSION) {
+      addTarget(name).validateReads();
+    }
+  }
+
   @Override
   public List<TableTarget> finishGroup() {
     List<TableTarget> targets = new ArrayList<>();
     for (PinnedTables.PinnedTable table : catalog.getWrittenTables()) {
+      // Rows that arrive after the script has copied a table must not be dropped with it.
+      boolean readByJob =
+          table.planned.validatesReads()
+              || (table.planned.isDropped() && !table.readNames.isEmpty());
       DefinitionChange change = table.planned.finishGroup();
       if (change != null) {
         TableTarget target = Objects.requireNonNull(targetsByName.get(table.writtenName));
@@ -172,9 +185,8 @@ final class PlannedTables implements Metastore.Tables {
               "Table %s is defined by --table, so DROP TABLE must be followed by its creation; name it in its --warehouse to remove it"
                   .formatted(target.name()));
         }
-        // Rows that arrive after the script has copied a table must not be dropped with it.
-        boolean readByJob = table.planned.isDropped() && !table.readNames.isEmpty();
-        targets.add(target.withChange(change).withMode(target.mode(), readByJob));
+        TableTarget changed = target.withChange(change).withMode(target.mode(), readByJob);
+        targets.add(readByJob ? changed.withBase(table.describeBase()) : changed);
       }
     }
     return targets;
@@ -188,7 +200,38 @@ final class PlannedTables implements Metastore.Tables {
 
   /** Returns the removals and renames in the script's order. */
   List<CatalogChange> listChanges() {
+    checkRenames();
     return changes;
+  }
+
+  /** All commits precede the renames, so a table that a later statement creates can block one. */
+  private void checkRenames() {
+    Map<String, String> keysByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    changedNames.stream()
+        .filter(
+            name ->
+                getPinnedTable(name).planned.findWriteBase() != null && !resolver.isDeclared(name))
+        .forEach(
+            name -> keysByName.put(name, CatalogNames.createKey(names.getFirstIdentifier(name))));
+    for (CatalogChange change : changes) {
+      if (change instanceof CatalogChange.RemoveTable removal) {
+        keysByName.remove(removal.name());
+      } else if (change instanceof CatalogChange.RenameTable rename) {
+        String key = CatalogNames.createKey(rename.destination());
+        if (keysByName.containsValue(key)) {
+          throw new LinealException(
+              ErrorCode.SQL_UNSUPPORTED,
+              "%s follows the job's commits, after which another table of the script has that name; use two jobs"
+                  .formatted(rename.describeChange()));
+        }
+        keysByName.put(rename.name(), key);
+      }
+    }
+  }
+
+  private static boolean isRename(CatalogChange change, String name) {
+    return change instanceof CatalogChange.RenameTable rename
+        && rename.name().equalsIgnoreCase(name);
   }
 
   private static boolean isRemoval(CatalogChange change, String name) {

@@ -120,8 +120,8 @@ public final class WarehouseCatalog implements Catalog {
     if (suffix == null) {
       return findVersion(name, name, version);
     }
-    TableDefinition definition = resolver.getDefinition(suffix.tableName());
-    if (version != null || definition.options().containsKey("snapshot")) {
+
+    if (version != null || hasSnapshotOption(suffix.tableName())) {
       throw new LinealException(
           ErrorCode.SQL_UNSUPPORTED,
           "Table %s cannot be read with AS OF or the option snapshot".formatted(name));
@@ -174,6 +174,10 @@ public final class WarehouseCatalog implements Catalog {
     return catalog == null ? null : pinnedTables.pinTable(catalog);
   }
 
+  boolean hasSnapshotOption(String name) {
+    return resolver.getDefinition(name).options().containsKey("snapshot");
+  }
+
   Collection<PinnedTable> getPinnedTables() {
     return pinnedTables.getTables();
   }
@@ -211,10 +215,7 @@ public final class WarehouseCatalog implements Catalog {
       String queriedName, String name, PinnedTable table, @Nullable TableVersion version) {
     String refName =
         switch (version) {
-          case null ->
-              resolver.getDefinition(name).options().containsKey("snapshot")
-                  ? null
-                  : SnapshotRef.MAIN_BRANCH;
+          case null -> hasSnapshotOption(name) ? null : SnapshotRef.MAIN_BRANCH;
           case TableVersion.Reference reference -> reference.name();
           default -> null;
         };
@@ -262,7 +263,7 @@ public final class WarehouseCatalog implements Catalog {
 
   @Override
   public Set<String> findAliases(String name) {
-    return Set.copyOf(getWrittenTable(name).readNames);
+    return Set.copyOf(Objects.requireNonNull(pinName(name)).readNames);
   }
 
   @Override

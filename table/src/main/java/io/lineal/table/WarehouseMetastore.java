@@ -29,7 +29,9 @@ public final class WarehouseMetastore implements Metastore {
       String catalogName) {
     this.exports = exports;
     this.resolver = resolver;
-    names = new PlannedNames(resolver, catalogName, name -> catalog.findSuffix(name) != null);
+    names =
+        new PlannedNames(
+            resolver, catalogName, name -> catalog.findSuffix(name) != null, this::hasRelation);
     namespaces = new PlannedNamespaces(resolver, catalog::checkWritable);
     views = new PlannedViews(resolver, names, namespaces, catalog::checkWritable);
     tables = new PlannedTables(catalog, resolver, names, views);
@@ -136,6 +138,10 @@ public final class WarehouseMetastore implements Metastore {
     namespaces.addMember(identifier);
     views.checkNewTable(name);
     return namespaces.canLocateTable(levels);
+  }
+
+  private boolean hasRelation(String name) {
+    return tables.isIcebergTable(name) || resolver.hasTable(name) || views.findView(name) != null;
   }
 
   boolean canLocateTable(String name) {

@@ -63,12 +63,29 @@ final class WarehouseSnapshots implements Metastore.Snapshots {
 
   @Override
   public String applyAuditBranch(String name) {
-    PinnedTables.PinnedTable table = auditBranch.isEmpty() ? null : catalog.findPinnedTable(name);
+    TableSuffix suffix = catalog.findSuffix(name);
+    if (suffix != null) {
+      return SnapshotRef.MAIN_BRANCH.equals(suffix.findBranch(name))
+              && !catalog.hasSnapshotOption(suffix.tableName())
+          ? suffix.tableName()
+          : name;
+    }
+    PinnedTables.PinnedTable table = hasAuditBranch() ? catalog.findPinnedTable(name) : null;
     if (table == null || !isAudited(table)) {
       return name;
     }
     table.planned.snapshots.addAuditBranch(auditBranch);
     return TableSuffix.formatBranch(name, auditBranch);
+  }
+
+  @Override
+  public void checkUnaudited(String name) {
+    if ((hasAuditBranch() || !wapId.isEmpty()) && isAudited(getTable(name))) {
+      throw new LinealException(
+          ErrorCode.SQL_UNSUPPORTED,
+          "Table %s has write.wap.enabled, but CREATE TABLE AS would publish its rows to main despite %s; create the table without rows in an earlier job, and use INSERT"
+              .formatted(name, wapId.isEmpty() ? "spark.wap.branch" : "spark.wap.id"));
+    }
   }
 
   @Override
@@ -169,6 +186,10 @@ final class WarehouseSnapshots implements Metastore.Snapshots {
     return changes.isEmpty() && expiredNames.isEmpty() && exportUris.isEmpty() && result == null
         ? null
         : new CatalogUpdate(warehouse, changes, expiredNames, exportUris, result);
+  }
+
+  private boolean hasAuditBranch() {
+    return !auditBranch.isEmpty() && !auditBranch.equals(SnapshotRef.MAIN_BRANCH);
   }
 
   private PinnedTables.PinnedTable getTable(String name) {

@@ -26,6 +26,15 @@ public interface Metastore {
      */
     String resolveName(List<String> parts, @Nullable List<String> namespace);
 
+    /**
+     * Resolves a name in a view of the catalog. A definition of the job, such as {@code --table t},
+     * does not hide the table {@code t} of the view's {@code namespace}.
+     */
+    String resolveStoredName(List<String> parts, @Nullable List<String> namespace);
+
+    /** Throws if a name in a view with that default catalog denotes a table of another catalog. */
+    void checkViewCatalog(List<String> parts, @Nullable String defaultCatalog);
+
     /** Removes the catalog's name, and returns the levels in the catalog's letter case. */
     List<String> resolveNamespace(List<String> parts);
 
@@ -72,6 +81,9 @@ public interface Metastore {
 
     void renameTable(String name, List<String> levels, String newName);
 
+    /** Makes the group's commit fail if another job has changed what this one read of the table. */
+    void validateReads(String name);
+
     /** Ends a commit group, and returns an ALTER target for each table that it alters or drops. */
     List<TableTarget> finishGroup();
   }
@@ -90,9 +102,13 @@ public interface Metastore {
     Set<String> setAudit(String branch, String wapId);
 
     /**
-     * Returns the name of the branch that {@code spark.wap.branch} selects, or else {@code name}.
+     * Returns the job's one name for the branch that {@code name} denotes under {@code
+     * spark.wap.branch}. That of the main branch has no suffix.
      */
     String applyAuditBranch(String name);
+
+    /** Refuses CREATE TABLE AS if a WAP setting applies to the table that it has just defined. */
+    void checkUnaudited(String name);
 
     /** Returns the name without the suffix of a branch. */
     String removeBranch(String name);

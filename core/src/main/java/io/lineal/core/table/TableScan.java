@@ -46,6 +46,9 @@ public record TableScan(
   /** An Iceberg scan's option: the comma-separated ids of the fields that each file must have. */
   public static final String REQUIRED_FIELD_IDS = "required_field_ids";
 
+  /** Likewise, the ids of the fields whose name in a file without ids is that of another field. */
+  public static final String UNMAPPED_FIELD_IDS = "unmapped_field_ids";
+
   /** The option of a scan that only copies the remaining rows of files that other scans chose. */
   private static final String COPIES_FILES = "copies_files";
 
@@ -53,6 +56,9 @@ public record TableScan(
    * The option of a compaction's scan: the comma-separated byte offsets at which its tasks start.
    */
   private static final String TASK_STARTS = "task_starts";
+
+  /** The option of a scan in which DELETE, UPDATE or MERGE finds the rows that it changes. */
+  private static final String CHANGE_TARGET = "change_target";
 
   /** The option of a lookup that is asked only for rows that its first scan has not deleted. */
   private static final String SKIPS_DELETES = "skips_deletes";
@@ -185,8 +191,16 @@ public record TableScan(
 
   /** Returns whether the field at a dotted path is NOT NULL in an Iceberg table. */
   public boolean isRequired(String path) {
+    return isListed(REQUIRED_FIELD_IDS, path);
+  }
+
+  public boolean isUnmapped(String path) {
+    return isListed(UNMAPPED_FIELD_IDS, path);
+  }
+
+  private boolean isListed(String option, String path) {
     return fieldIds.containsKey(path)
-        && List.of(options.getOrDefault(REQUIRED_FIELD_IDS, "").split(",", -1))
+        && List.of(options.getOrDefault(option, "").split(",", -1))
             .contains(String.valueOf(fieldIds.get(path)));
   }
 
@@ -197,6 +211,14 @@ public record TableScan(
 
   public boolean appliesDeletes() {
     return deletes != null && !options.containsKey(SKIPS_DELETES);
+  }
+
+  public TableScan markAsChangeTarget() {
+    return addOption(CHANGE_TARGET, "true");
+  }
+
+  public boolean isChangeTarget() {
+    return options.containsKey(CHANGE_TARGET);
   }
 
   public TableScan markAsCopy() {

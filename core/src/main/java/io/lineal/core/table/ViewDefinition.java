@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A view before the names in its query are resolved.
  *
- * @param queryColumnNames the name that the query gave each column when the view was defined
+ * @param queryColumnNames the name that the query gave each column when the view was defined. A
+ *     stored view can have more parts, if a name has a comma, or only empty ones
  * @param defaultCatalog the name that the view's author had for the catalog
  * @param defaultNamespace of the unqualified names in {@code sql}
  * @param properties including {@code comment}

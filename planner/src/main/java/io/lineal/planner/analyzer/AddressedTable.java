@@ -11,7 +11,6 @@ import io.lineal.core.type.Field;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.ExtendedTable;
 import io.lineal.planner.logical.Lists;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,13 +22,22 @@ final class AddressedTable implements ExtendedTable {
   private final Catalog.Table table;
   private final Map<String, Integer> fileKeysByUri;
   private final @Nullable Expression filePredicate;
+  private final boolean isChangeTarget;
 
-  AddressedTable(Catalog.Table table) {
-    this(table, new HashMap<>(), null);
+  /**
+   * All branches of a table must share {@code fileKeysByUri}, because a commit resolves its removed
+   * keys against each of the job's scans of that table.
+   */
+  AddressedTable(Catalog.Table table, Map<String, Integer> fileKeysByUri) {
+    this(table, fileKeysByUri, null, true);
   }
 
   private AddressedTable(
-      Catalog.Table table, Map<String, Integer> fileKeysByUri, @Nullable Expression filePredicate) {
+      Catalog.Table table,
+      Map<String, Integer> fileKeysByUri,
+      @Nullable Expression filePredicate,
+      boolean isChangeTarget) {
+    this.isChangeTarget = isChangeTarget;
     this.table = table;
     this.fileKeysByUri = fileKeysByUri;
     this.filePredicate = filePredicate;
@@ -37,7 +45,14 @@ final class AddressedTable implements ExtendedTable {
 
   /** Returns all rows, with the same addresses, of the files that may match {@code predicate}. */
   AddressedTable selectFiles(Expression predicate) {
-    return new AddressedTable(table, fileKeysByUri, predicate);
+    return new AddressedTable(table, fileKeysByUri, predicate, false);
+  }
+
+  /**
+   * Returns the same rows and addresses for a query, to which snapshot isolation does not apply.
+   */
+  AddressedTable createQueryInput() {
+    return new AddressedTable(table, fileKeysByUri, null, false);
   }
 
   @Override
@@ -65,7 +80,8 @@ final class AddressedTable implements ExtendedTable {
               }
             });
     // filePredicate must not skip the row groups of a selected file.
-    return (filePredicate == null ? scan : scan.markAsCopy())
+    TableScan marked = filePredicate == null ? scan : scan.markAsCopy();
+    return (isChangeTarget ? marked.markAsChangeTarget() : marked)
         .withSchema(getSchema(), columns, rowPredicate)
         .mapFiles(this::addFileKey);
   }

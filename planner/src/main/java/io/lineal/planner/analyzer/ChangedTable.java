@@ -50,8 +50,7 @@ record ChangedTable(@Nullable RewrittenTable stored, @Nullable SharedRelation ne
     Relation added = Objects.requireNonNull(newRows).createRead(context.registry());
     return stored == null
         ? added
-        : RewrittenTable.combineRows(
-            List.of(RewrittenTable.removeAddress(stored.readRows(context)), added), context);
+        : RewrittenTable.combineRows(List.of(stored.readVisibleRows(context), added), context);
   }
 
   /** Rows without a file get negative addresses, which hold only for {@code statement}. */

@@ -27,7 +27,8 @@ import java.util.stream.IntStream;
 
 /** Plans INSERT OVERWRITE DIRECTORY as a write of the table that stages the directory's files. */
 final class ExportAnalyzer {
-  private record Export(Relation rows, TableTarget target, SourcePosition position) {}
+  private record Export(
+      Relation rows, TableTarget target, int commitGroup, SourcePosition position) {}
 
   private final QueryContext context;
   private final List<Export> exports = new ArrayList<>();
@@ -36,7 +37,8 @@ final class ExportAnalyzer {
     this.context = context;
   }
 
-  void addExport(Statement.Export statement, PartitionOverwriteMode overwriteMode) {
+  void addExport(
+      Statement.Export statement, PartitionOverwriteMode overwriteMode, int commitGroup) {
     ExportOptions options = new ExportOptions(statement);
     String path = options.takePath();
     String existingAction = options.takeChoice("if_exists", "replace", "error", "ignore", "append");
@@ -65,6 +67,7 @@ final class ExportAnalyzer {
           new Export(
               rows,
               directories.planExport(path, WriteAnalyzer.getStorableFields(rows), format),
+              commitGroup,
               SqlErrors.getPosition(statement.keyword())));
     } else if (existingAction.equals("error")) {
       throw SqlErrors.createInvalid(
@@ -72,8 +75,7 @@ final class ExportAnalyzer {
     }
   }
 
-  /** Exports are published after the last commit, so that one stages them all. */
-  List<QueryOutput> createOutputs(int lastCommitGroup) {
+  List<QueryOutput> createOutputs() {
     return Lists.map(
         exports,
         export ->
@@ -81,7 +83,7 @@ final class ExportAnalyzer {
                 export.rows().plan(),
                 export.rows().getColumns(),
                 new StageOutput.TableWrite(export.target()),
-                lastCommitGroup,
+                export.commitGroup(),
                 export.position()));
   }
 

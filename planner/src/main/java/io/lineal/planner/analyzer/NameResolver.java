@@ -84,8 +84,16 @@ final class NameResolver {
             () ->
                 view == null
                     ? names.resolveName(name.names, usedNamespace)
-                    : names.resolveName(view.removeCatalogName(name.names), view.namespace));
+                    : resolveInView(names, name.names, view));
     return new SqlIdentifier(resolved, name.getParserPosition());
+  }
+
+  private static String resolveInView(Metastore.Names names, List<String> parts, View view) {
+    if (!view.isPersistent) {
+      return names.resolveName(parts, view.namespace);
+    }
+    names.checkViewCatalog(parts, view.findCatalogName());
+    return names.resolveStoredName(view.removeCatalogName(parts), view.namespace);
   }
 
   /** Returns the branch that {@code spark.wap.branch} selects in the table, or else the name. */
@@ -97,6 +105,11 @@ final class NameResolver {
                 resolvedName,
                 () -> getMetastore().getSnapshots().applyAuditBranch(resolvedName.getSimple())),
             resolvedName.getParserPosition());
+  }
+
+  String removeBranch(SqlIdentifier resolvedName) {
+    String name = String.join(".", resolvedName.names);
+    return metastore == null ? name : metastore.getSnapshots().removeBranch(name);
   }
 
   static SqlIdentifier createBranchName(SqlIdentifier resolvedName, String branch) {

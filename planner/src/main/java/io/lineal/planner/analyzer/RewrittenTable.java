@@ -48,6 +48,12 @@ record RewrittenTable(
     return removeRows(selectColumns(scan, scan), context);
   }
 
+  /** Returns the remaining rows as a later statement's query reads them. */
+  Relation readVisibleRows(QueryContext context) {
+    Scan scan = createScan(table.createQueryInput(), context);
+    return removeAddress(removeRows(selectColumns(scan, scan), context));
+  }
+
   /**
    * Returns the input of the write: the remaining rows of each file that loses one, {@code
    * newRows}, and for each such file a row that has only its key, in a further column. One attempt

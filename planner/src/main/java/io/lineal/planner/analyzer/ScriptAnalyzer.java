@@ -3,6 +3,7 @@ package io.lineal.planner.analyzer;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Settings;
+import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.Catalog;
@@ -114,7 +115,8 @@ public final class ScriptAnalyzer {
       case Statement.ReplaceRows replacement -> writes.addReplacement(replacement, commitGroup);
       case Statement.Export export -> {
         SqlErrors.runAt(
-            export.keyword(), () -> exports.addExport(export, writes.getOverwriteMode()));
+            export.keyword(),
+            () -> exports.addExport(export, writes.getOverwriteMode(), commitGroup));
         writes.addQuery(commitGroup);
       }
       case Statement.ChangeRows change -> writes.addChange(change, commitGroup);
@@ -144,7 +146,7 @@ public final class ScriptAnalyzer {
         applyAuditSettings();
       }
       case Statement.SetTimeZone set -> checkTimeZone(set);
-      case Statement.Commit _ -> finishGroup();
+      case Statement.Commit _ -> finishGroup(false);
     }
     return List.of();
   }
@@ -196,15 +198,44 @@ public final class ScriptAnalyzer {
       Optional.ofNullable(callResult.origin())
           .ifPresent(names.getMetastore().getSnapshots()::setResult);
     }
-    List<QueryOutput> exportOutputs = exports.createOutputs(commitGroup);
-    finishGroup();
+    List<QueryOutput> exportOutputs = exports.createOutputs();
+    finishGroup(true);
     List<QueryOutput> writeOutputs =
         Lists.concat(writes.createOutputs(), compactions.createOutputs(writes::addRefReads));
-    return Stream.of(
-            caches.getOutputs(), tables.addAlterations(writeOutputs), exportOutputs, results)
-        .flatMap(List::stream)
-        .sorted(Comparator.comparingInt(QueryOutput::commitGroup))
-        .toList();
+    List<QueryOutput> outputs =
+        Stream.of(caches.getOutputs(), tables.addAlterations(writeOutputs), exportOutputs, results)
+            .flatMap(List::stream)
+            .sorted(Comparator.comparingInt(QueryOutput::commitGroup))
+            .toList();
+    exportOutputs.forEach(
+        export ->
+            checkLastGroup(
+                "INSERT OVERWRITE DIRECTORY", export.position(), export.commitGroup(), outputs));
+    tables
+        .getRenames()
+        .forEach(
+            rename ->
+                checkLastGroup(
+                    "RENAME TO",
+                    SqlErrors.getPosition(rename.name()),
+                    rename.commitGroup(),
+                    outputs));
+    return outputs;
+  }
+
+  /**
+   * The leader applies such a statement after the job's last commit. If a later group failed, the
+   * rest of its own would stay published without it, such as the DELETE of the exported rows.
+   */
+  private static void checkLastGroup(
+      String statement, SourcePosition position, int group, List<QueryOutput> outputs) {
+    if (outputs.stream().anyMatch(output -> output.commitGroup() > group)) {
+      throw SqlErrors.create(
+          ErrorCode.SQL_UNSUPPORTED,
+          position,
+          "%s takes effect at the end of the job, so the next COMMIT would publish the other statements without it. Remove that COMMIT, or run the statements after it as another job"
+              .formatted(statement));
+    }
   }
 
   /**
@@ -279,7 +310,10 @@ public final class ScriptAnalyzer {
     }
   }
 
-  private void finishGroup() {
+  private void finishGroup(boolean endsScript) {
+    if (endsScript ? writes.hasAnyWrite() : writes.hasWrite(commitGroup)) {
+      tables.validateRenamedTables();
+    }
     Metastore metastore = catalog.findMetastore();
     boolean altersTables =
         metastore != null && tables.finishGroup(metastore.getTables(), commitGroup);

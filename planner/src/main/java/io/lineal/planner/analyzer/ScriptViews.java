@@ -29,6 +29,9 @@ final class ScriptViews {
   private final SequencedMap<View, Set<Dependency>> dependenciesOfOpenViews = new LinkedHashMap<>();
   private final Set<String> readKeys = new HashSet<>();
 
+  /** The names that select lists have given to expressions without an alias. */
+  private final Set<String> expressionNames = new HashSet<>();
+
   /**
    * @param readListener gets the key of each table and view that a statement reads
    * @param readCheck throws if a view may not read its dependency at this point of the script
@@ -42,6 +45,10 @@ final class ScriptViews {
     this.readListener = readListener;
     this.readCheck = readCheck;
     session.temporaryViews().forEach((key, view) -> views.put(key, View.restoreView(key, view)));
+  }
+
+  Set<String> getExpressionNames() {
+    return expressionNames;
   }
 
   @Nullable View findTemporaryView(SqlIdentifier givenName) {
@@ -58,7 +65,7 @@ final class ScriptViews {
 
   void defineView(Statement.CreateView statement, QueryContext context) {
     String key = Namespace.getKey(statement.name());
-    View view = new View(statement, names.findUsedNamespace());
+    View view = new View(statement, names.findUsedNamespace(), false);
     View replaced = views.put(key, view);
     if (replaced == null) {
       view.tableKeys.add(key);
@@ -93,7 +100,7 @@ final class ScriptViews {
 
   /** Analyzes the query of a view for the catalog, which would outlast any temporary view. */
   ViewDefinition analyzePersistentView(Statement.CreateView statement, QueryContext context) {
-    View view = new View(statement, names.findUsedNamespace());
+    View view = new View(statement, names.getCurrentNamespace(), true);
     Set<Dependency> dependencies = new HashSet<>();
     dependenciesOfOpenViews.put(view, dependencies);
     view.analyzeQuery(context);
@@ -135,7 +142,7 @@ final class ScriptViews {
     View reader = findOpenView();
     String key = Namespace.getKey(givenName);
     return views.containsKey(key)
-        && (reader == null || !(reader.isPersistent || reader.tableKeys.contains(key)));
+        && (reader == null || !(reader.isStored() || reader.tableKeys.contains(key)));
   }
 
   /** Returns the innermost view whose query is being analyzed. */

@@ -96,7 +96,9 @@ final class SelectList {
         && cast.operand() instanceof SqlIdentifier identifier) {
       return identifier.names.getLast();
     }
-    return context.source().getText(SqlErrors.getPosition(item));
+    String text = context.source().getText(SqlErrors.getPosition(item));
+    context.namespace().getViews().getExpressionNames().add(text);
+    return text;
   }
 
   private void addValue(String name, Expression expression, SqlNode node) {

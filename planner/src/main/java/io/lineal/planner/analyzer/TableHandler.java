@@ -3,7 +3,6 @@ package io.lineal.planner.analyzer;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.StageOutput;
-import io.lineal.core.table.BranchWrite;
 import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.Metastore;
 import io.lineal.core.table.SnapshotOperation;
@@ -30,11 +29,15 @@ import org.apache.calcite.sql.SqlIdentifier;
 final class TableHandler {
   private record Alteration(int commitGroup, TableTarget target) {}
 
+  record Rename(int commitGroup, SqlIdentifier name) {}
+
   private final QueryContext context;
   private final NameResolver names;
   private final WriteAnalyzer writes;
   private final CacheAnalyzer caches;
   private final List<Alteration> alterations = new ArrayList<>();
+  private final List<Rename> renames = new ArrayList<>();
+  private int validatedRenameCount;
 
   TableHandler(QueryContext context, WriteAnalyzer writes, CacheAnalyzer caches) {
     this.context = context;
@@ -48,10 +51,27 @@ final class TableHandler {
       case TableStatement.Alter alter -> alterTable(alter, commitGroup);
       case TableStatement.ChangeRef change ->
           applyOperation(resolveTable(change.name()), change.operation());
-      case TableStatement.Rename rename -> renameTable(rename);
+      case TableStatement.Rename rename -> renameTable(rename, commitGroup);
       case TableStatement.Drop drop -> dropTable(drop, commitGroup);
       case TableStatement.Truncate truncate -> truncateTable(truncate, commitGroup);
     }
+  }
+
+  List<Rename> getRenames() {
+    return renames;
+  }
+
+  /**
+   * Makes this group's commit validate the reads of the renamed tables. A copy that takes the name
+   * of its source would otherwise lack the rows that arrive during the job.
+   */
+  void validateRenamedTables() {
+    renames.stream()
+        .skip(validatedRenameCount)
+        .map(rename -> rename.name().getSimple())
+        .filter(writes::isEverRead)
+        .forEach(name -> getTables().validateReads(name));
+    validatedRenameCount = renames.size();
   }
 
   /** Returns whether the group alters or drops a table. */
@@ -84,7 +104,7 @@ final class TableHandler {
   }
 
   private static boolean needsCommit(TableTarget target) {
-    return !Objects.requireNonNull(target.change()).changesNothing();
+    return target.readByJob() || !Objects.requireNonNull(target.change()).changesNothing();
   }
 
   private static boolean tryAddToWrite(Alteration alteration, List<QueryOutput> outputs) {
@@ -138,10 +158,7 @@ final class TableHandler {
     for (String refName : movedRefs) {
       SqlIdentifier branch = NameResolver.createBranchName(name, refName);
       namespace.removeTableContent(branch);
-      if (refName.equals(BranchWrite.MAIN.name())) {
-        namespace.removeTableContent(
-            new SqlIdentifier(name.getSimple() + ".branch_main", name.getParserPosition()));
-      }
+
       if (sourceRows != null
           && operation instanceof SnapshotOperation.FastForward forward
           && forward.branch().equals(refName)) {
@@ -151,7 +168,7 @@ final class TableHandler {
   }
 
   /** As in Spark, a new name without a namespace keeps the table's. */
-  private void renameTable(TableStatement.Rename statement) {
+  private void renameTable(TableStatement.Rename statement, int commitGroup) {
     SqlIdentifier name = resolveTable(statement.name());
     SqlIdentifier newName = statement.newName();
     List<String> parts = names.getMetastore().getNames().qualifyName(name.getSimple());
@@ -162,6 +179,7 @@ final class TableHandler {
                 ? parts.subList(0, parts.size() - 1)
                 : names.resolveExistingNamespace(newName.skipLast(1)),
             newName.names.getLast());
+    renames.add(new Rename(commitGroup, name));
     context.namespace().reloadDefinition(name);
   }
 
@@ -189,10 +207,7 @@ final class TableHandler {
   private void truncateTable(TableStatement.Truncate statement, int commitGroup) {
     SqlIdentifier name =
         names.applyAuditBranch(context.namespace().resolveTarget(statement.name()));
-    SqlIdentifier table =
-        new SqlIdentifier(
-            names.getMetastore().getSnapshots().removeBranch(name.getSimple()),
-            name.getParserPosition());
+    SqlIdentifier table = new SqlIdentifier(names.removeBranch(name), name.getParserPosition());
     checkIcebergTable(table);
     List<Field> fields =
         Lists.map(

@@ -10,7 +10,6 @@ import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.Frame;
 import io.lineal.planner.parser.ScriptParser;
 import io.lineal.planner.parser.SqlErrors;
-import io.lineal.planner.parser.SqlText;
 import io.lineal.planner.parser.Statement;
 import io.lineal.planner.parser.Syntax;
 import io.lineal.planner.session.SessionState;
@@ -53,9 +52,9 @@ final class View {
   private @Nullable List<String> queryNames;
   private @Nullable List<DataType> queryTypes;
 
-  View(Statement.CreateView statement, @Nullable List<String> namespace) {
+  View(Statement.CreateView statement, @Nullable List<String> namespace, boolean isPersistent) {
     this.name = statement.name();
-    this.isPersistent = false;
+    this.isPersistent = isPersistent;
     this.namespace = namespace;
     this.catalogName = null;
     this.text = statement.text();
@@ -122,6 +121,16 @@ final class View {
         : null;
   }
 
+  /** Returns false while CREATE VIEW analyzes the query, which must then find a temporary view. */
+  boolean isStored() {
+    return isPersistent && !isInScript;
+  }
+
+  /** Returns the catalog of the names that have none, or null if it is the view's own. */
+  @Nullable String findCatalogName() {
+    return catalogName;
+  }
+
   /** Removes the name that the view's author had for the catalog. */
   List<String> removeCatalogName(List<String> parts) {
     return parts.size() > 1 && parts.getFirst().equalsIgnoreCase(catalogName)
@@ -134,7 +143,10 @@ final class View {
       if (query == null) {
         query = ScriptParser.parseQuery(text, context.source());
       }
-      Relation rows = selectColumns(QueryAnalyzer.analyzeQuery(query, context.getTopLevel()));
+      Relation rows =
+          selectColumns(
+              QueryAnalyzer.analyzeQuery(query, context.getTopLevel()),
+              context.namespace().getViews().getExpressionNames());
       return castColumns(rows, context).withNames(columnNames, name);
     } catch (LinealException e) {
       if (isInScript || e.getCode().getCategory() != ErrorCode.Category.USAGE) {
@@ -174,10 +186,7 @@ final class View {
       return query;
     }
     for (int i = 0; i < types.size(); i++) {
-      if (!queryTypes
-          .get(i)
-          .equals(
-              context.factory().getFunctions().findCommonType(queryTypes.get(i), types.get(i)))) {
+      if (!ViewColumns.canWiden(types.get(i), queryTypes.get(i))) {
         throw SqlErrors.createInvalid(
             name,
             "View '%s' was defined with the types %s, but its query now has %s; define it again"
@@ -188,42 +197,25 @@ final class View {
   }
 
   /** Selects the original columns by name, because a star may expand differently by now. */
-  private Relation selectColumns(Relation query) {
+  private Relation selectColumns(Relation query, Set<String> expressionNames) {
     List<String> names = query.getNames();
     if (queryNames == null || queryNames.equals(names)) {
       queryNames = names;
       return query;
     }
-    List<Integer> indexes = Lists.map(queryNames, queryName -> findColumn(names, queryName));
-    if (!indexes.contains(-1) && Set.copyOf(indexes).size() == indexes.size()) {
+    List<Integer> indexes = ViewColumns.findByName(queryNames, names);
+    int columnCount = Objects.requireNonNull(queryTypes).size();
+    if (indexes != null && indexes.size() == columnCount) {
       return Relation.create(query.plan(), queryNames, Lists.select(query.getColumns(), indexes));
     }
-    List<String> expectedNames = queryNames;
-    // Spark names an expression without an alias differently, such as (a + 1) for a + 1.
     if (isPersistent
-        && names.size() == indexes.size()
-        && IntStream.range(0, indexes.size())
-            .allMatch(
-                i ->
-                    indexes.get(i) == i
-                        || (indexes.get(i) == -1
-                            && !(isPlainName(names.get(i))
-                                && isPlainName(expectedNames.get(i)))))) {
+        && names.size() == columnCount
+        && ViewColumns.matchByPosition(queryNames, names, expressionNames)) {
       return query;
     }
     throw SqlErrors.createInvalid(
         name,
         "View '%s' was defined with the columns %s, but its query now has %s; define it again"
             .formatted(Namespace.getKey(name), queryNames, names));
-  }
-
-  private static boolean isPlainName(String columnName) {
-    return SqlText.quoteName(columnName).equals(columnName);
-  }
-
-  /** Returns -1 unless exactly one of {@code names} matches. */
-  private static int findColumn(List<String> names, String columnName) {
-    List<Integer> matches = Lists.findIndexes(names, columnName::equalsIgnoreCase);
-    return matches.size() == 1 ? matches.getFirst() : -1;
   }
 }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
@@ -57,6 +58,10 @@ final class WriteAnalyzer {
   /** By key and commit group, the table's name in the last statement that writes it. */
   private final Map<List<Object>, SourcePosition> positions = new HashMap<>();
 
+  /** By the name of each table without its branch, the keys that the job has given its files. */
+  private final Map<String, Map<String, Integer>> fileKeysByTable =
+      new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
   private final WriteTargets targets;
   private final TableDependencies dependencies;
   private PartitionOverwriteMode overwriteMode;
@@ -79,6 +84,14 @@ final class WriteAnalyzer {
 
   boolean hasWrite(int commitGroup) {
     return writes.stream().anyMatch(write -> write.commitGroup() == commitGroup);
+  }
+
+  boolean hasAnyWrite() {
+    return !writes.isEmpty();
+  }
+
+  boolean isEverRead(String tableName) {
+    return dependencies.isEverRead(tableName);
   }
 
   /** Records the reads of the query that was just analyzed. */
@@ -329,7 +342,12 @@ final class WriteAnalyzer {
     if (earlier != null && (earlier.rewritten() != null || !context.namespace().isStored(name))) {
       return earlier.rewritten();
     }
-    return RewrittenTable.create(key, new AddressedTable(context.namespace().getStoredTable(name)));
+    Catalog.Table stored = context.namespace().getStoredTable(name);
+    String tableName = context.namespace().getNames().removeBranch(name);
+    return RewrittenTable.create(
+        key,
+        new AddressedTable(
+            stored, fileKeysByTable.computeIfAbsent(tableName, _ -> new HashMap<>())));
   }
 
   /** Completes the target of a commit that writes no rows of its own. */

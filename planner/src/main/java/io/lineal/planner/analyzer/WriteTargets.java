@@ -11,6 +11,7 @@ import io.lineal.core.type.Field;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Statement;
+import io.lineal.planner.parser.Syntax;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -44,14 +45,22 @@ record WriteTargets(Catalog catalog, QueryContext context) {
             StoreAssignment.createDeclarations(statement, schema),
             statement.partitionFields(),
             properties);
-    return SqlErrors.callAt(
-        name,
-        () ->
-            catalog.planWrite(
-                String.join(".", name.names),
-                statement.mode(),
-                declaration,
-                earlier != null && earlier.readByJob()));
+    TableTarget target =
+        SqlErrors.callAt(
+            name,
+            () ->
+                catalog.planWrite(
+                    String.join(".", name.names),
+                    statement.mode(),
+                    declaration,
+                    earlier != null && earlier.readByJob()));
+    Metastore metastore = catalog.findMetastore();
+    if (metastore != null
+        && statement.mode().definesTable()
+        && !(Syntax.unwrap(statement.query()) instanceof Syntax.EmptyRelation)) {
+      SqlErrors.runAt(name, () -> metastore.getSnapshots().checkUnaudited(target.name()));
+    }
+    return target;
   }
 
   TableTarget planRewrite(

@@ -6,7 +6,7 @@ import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.ColumnDescription;
 import io.lineal.core.table.ViewDefinition;
 import io.lineal.table.iceberg.IcebergColumns;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -52,17 +52,35 @@ public final class IcebergViews {
     List<ColumnDescription> columns = IcebergColumns.describeColumns(name, view.schema());
     Map<String, String> properties = new TreeMap<>(view.properties());
     properties.remove(JOB_ID);
-    // Spark does not escape the commas in a name such as "coalesce(a, b)".
     List<String> queryNames =
-        List.of(
-            Objects.requireNonNullElse(properties.remove(QUERY_COLUMN_NAMES), "").split(",", -1));
+        splitNames(
+            Objects.requireNonNullElse(properties.remove(QUERY_COLUMN_NAMES), ""),
+            columns.stream().map(ColumnDescription::name).toList());
     return new ViewDefinition(
         sql,
         columns,
-        queryNames.size() == columns.size() ? queryNames : Collections.nCopies(columns.size(), ""),
+        queryNames,
         version.defaultCatalog(),
         List.of(version.defaultNamespace().levels()),
         properties);
+  }
+
+  /**
+   * Spark does not escape the commas in a name such as "coalesce(a, b)". If the separators stay
+   * ambiguous, the result has more parts than {@code columnNames}.
+   */
+  private static List<String> splitNames(String text, List<String> columnNames) {
+    if (text.equals(String.join(",", columnNames))) {
+      return columnNames;
+    }
+    List<String> parts = List.of(text.split(",", -1));
+    List<String> names = new ArrayList<>();
+    int depth = 0;
+    for (String part : parts) {
+      names.add(depth > 0 ? names.removeLast() + "," + part : part);
+      depth += part.replace(")", "").length() - part.replace("(", "").length();
+    }
+    return names.size() == columnNames.size() ? names : parts;
   }
 
   /** Returns {@code base}, or a new view, with a current version that identifies its job. */

@@ -38,15 +38,18 @@ final class CommitOperations {
   /** Returns the table after the statements that precede the write, and with its definition. */
   TableMetadata prepareTable() {
     DefinitionChange change = target.change();
-    if (base == null || change == null || change.earlierOperations().isEmpty()) {
-      return TableChanges.applyDefinition(base, target);
+    TableMetadata current = base == null ? null : DeclaredTypes.removeObsolete(base);
+    if (current == null || change == null || change.earlierOperations().isEmpty()) {
+      return TableChanges.applyDefinition(current, target);
     }
     if (target.mode() != TableTarget.WriteMode.REPLACE) {
       // An operation may depend on a property or a partition spec that the script has set.
       return applyOperations(
-          TableChanges.applyDefinition(base, target), change.earlierOperations());
+          TableChanges.applyDefinition(current, target), change.earlierOperations());
     }
-    TableMetadata table = applyOperations(base, change.earlierOperations());
+    TableMetadata table =
+        applyOperations(
+            DefinitionChanges.applyProperties(current, change), change.earlierOperations());
     ConflictChecker.checkBranches(table, target);
     return TableChanges.applyDefinition(table, target);
   }

@@ -5,6 +5,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.SnapshotEffects;
 import io.lineal.core.table.TableBase;
+import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableTarget.WriteMode;
 import io.lineal.storage.Store;
@@ -37,6 +38,9 @@ final class ConflictChecker {
     TableBase planned = target.base();
     if (planned != null && (base == null || !Objects.equals(base.uuid(), planned.uuid()))) {
       throw createConflictException(target, "the table that it was planned for no longer exists");
+    }
+    if (base != null && isRecreated(base, request)) {
+      throw createConflictException(target, "another job has dropped it and created it again");
     }
     if (!request.isForced() && isReadByJob(base, request)) {
       checkUnchanged(store, base, request);
@@ -75,6 +79,15 @@ final class ConflictChecker {
   static LinealException createConflictException(TableTarget target, String cause) {
     return new LinealException(
         ErrorCode.COMMIT_CONFLICT, "Cannot commit to table %s: %s".formatted(target.name(), cause));
+  }
+
+  private static boolean isRecreated(TableMetadata table, CommitRequest request) {
+    return Stream.concat(
+            Stream.ofNullable(request.target().base()).map(TableBase::lastSequenceNumber),
+            request.listEarlierCommitsToTarget().stream().map(TableCommit::sequenceNumber))
+        .max(Long::compare)
+        .filter(knownNumber -> DefinitionChanges.isRecreatedAfter(table, knownNumber))
+        .isPresent();
   }
 
   /** A scan of one of the table's metadata files has the table's location, but is no alias. */
@@ -216,7 +229,8 @@ final class ConflictChecker {
     return DeclaredTypes.createProperties(target)
         .entrySet()
         .containsAll(
-            DeclaredTypes.createProperties(target, DeclaredTypes.readDeclarations(table))
+            DeclaredTypes.createProperties(
+                    target, DeclaredTypes.readDeclarations(DeclaredTypes.removeObsolete(table)))
                 .entrySet());
   }
 

@@ -26,10 +26,13 @@ public final class DeclaredTypes {
     return PROPERTY_PREFIX + fieldId;
   }
 
-  /** Ignores the property of a column whose type another engine has changed. */
+  /**
+   * Ignores the property of a column whose type another engine has changed. A stored version must
+   * first pass {@link #removeObsolete}.
+   */
   public static Map<String, ColumnDeclaration> readDeclarations(TableMetadata table) {
     Map<String, ColumnDeclaration> declarations = new TreeMap<>();
-    Map<String, String> properties = areObsolete(table) ? Map.of() : getProperties(table);
+    Map<String, String> properties = getProperties(table);
     for (Types.NestedField column : table.schema().columns()) {
       String key = getKey(column.fieldId());
       String text = properties.getOrDefault(key, "");
@@ -52,11 +55,18 @@ public final class DeclaredTypes {
     return declarations;
   }
 
+  /** Applies only to a stored version: a planned one lacks the snapshots of the script's writes. */
+  public static TableMetadata removeObsolete(TableMetadata table) {
+    return areObsolete(table)
+        ? TableChanges.startChange(table).removeProperties(getProperties(table).keySet()).build()
+        : table;
+  }
+
   /**
    * Returns whether another engine has replaced the table since Lineal's last commit. That keeps
    * the properties and field ids, but starts a new ancestry.
    */
-  static boolean areObsolete(TableMetadata table) {
+  private static boolean areObsolete(TableMetadata table) {
     if (getProperties(table).isEmpty()) {
       return false;
     }

@@ -5,6 +5,8 @@ import io.lineal.core.table.DefinitionChange.Structure;
 import io.lineal.core.table.ExportFormat;
 import io.lineal.core.table.TableTarget;
 import io.lineal.table.iceberg.DroppedTables;
+import io.lineal.table.iceberg.RetypedFields;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -21,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies a {@link DefinitionChange} to the metadata that a table has at the commit. */
 public final class DefinitionChanges {
+
+  /** The first sequence number of a table that one commit has dropped and created again. */
+  private static final String RECREATION_PROPERTY = "lineal.recreation-sequence-number";
+
   private DefinitionChanges() {}
 
   /** Returns whether only Lineal itself may set the property. */
@@ -28,6 +34,8 @@ public final class DefinitionChanges {
     return MarkerProperties.isTransactionProperty(key)
         || key.startsWith(DeclaredTypes.PROPERTY_PREFIX)
         || ExportFormat.isFormatProperty(key)
+        || key.startsWith(RetypedFields.PROPERTY_PREFIX)
+        || key.equals(RECREATION_PROPERTY)
         || key.equals(DroppedTables.PROPERTY);
   }
 
@@ -42,7 +50,7 @@ public final class DefinitionChanges {
 
   /**
    * Returns a table without history or columns. A catalog cannot replace a table's UUID atomically,
-   * but each new column gets a new field id, so a write for the dropped table conflicts.
+   * so {@link #isRecreatedAfter} tells the two tables apart.
    */
   public static TableMetadata clearDefinition(TableMetadata table) {
     TableMetadata unpartitioned =
@@ -68,7 +76,14 @@ public final class DefinitionChanges {
                 .filter(key -> !MarkerProperties.isTransactionProperty(key))
                 .collect(Collectors.toSet()))
         .setProperties(TableChanges.DEFAULT_PROPERTIES)
+        .setProperties(Map.of(RECREATION_PROPERTY, Long.toString(table.nextSequenceNumber())))
         .build();
+  }
+
+  /** A number beyond the table's own was copied with the properties of another table. */
+  static boolean isRecreatedAfter(TableMetadata table, long sequenceNumber) {
+    long recreationNumber = table.propertyAsLong(RECREATION_PROPERTY, 0);
+    return recreationNumber > sequenceNumber && recreationNumber <= table.lastSequenceNumber();
   }
 
   /** Applies the parts of {@code change} that follow the definition of the commit's write. */
@@ -77,12 +92,15 @@ public final class DefinitionChanges {
     if (change.structure() != null) {
       setStructure(builder, change.structure(), table.lastColumnId());
     }
-    TableMetadata changed =
-        builder
-            .removeProperties(Set.copyOf(change.properties().removals()))
-            .setProperties(change.properties().updates())
-            .build();
+    TableMetadata changed = applyProperties(builder.build(), change);
     return change.discardsHistory() ? removeEarlierDefinitions(changed) : changed;
+  }
+
+  static TableMetadata applyProperties(TableMetadata table, DefinitionChange change) {
+    return TableChanges.startChange(table)
+        .removeProperties(Set.copyOf(change.properties().removals()))
+        .setProperties(change.properties().updates())
+        .build();
   }
 
   /**

@@ -38,7 +38,8 @@ public record ManifestRewrite(Store store, String metadataDirectory) {
   /** The result has the numbers of rewritten and of added manifests. */
   SnapshotOperator.Applied rewriteManifests(
       TableMetadata table, SnapshotOperation.RewriteManifests rewrite) {
-    PartitionSpec spec = resolveSpec(table, rewrite);
+    TableMetadata writable = TableChanges.addWriterDefaults(table, false);
+    PartitionSpec spec = resolveSpec(writable, rewrite);
     Manifests manifests = new Manifests(store, table);
     Predicate<ManifestFile> isSelected =
         manifest ->
@@ -60,10 +61,7 @@ public record ManifestRewrite(Store store, String metadataDirectory) {
     }
     Snapshot snapshot =
         StagingOperations.createTable(
-                store,
-                TableChanges.addWriterDefaults(table, false),
-                metadataDirectory,
-                StagingOperations.createRandomId())
+                store, writable, metadataDirectory, StagingOperations.createRandomId())
             .rewriteManifests()
             .rewriteIf(isSelected)
             .clusterBy(

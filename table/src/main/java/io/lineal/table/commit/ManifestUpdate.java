@@ -53,7 +53,6 @@ final class ManifestUpdate extends BaseOverwriteFiles {
 
   void replacePartitions(Collection<StructLike> partitions) {
     partitions.forEach(partition -> dropPartition(current().defaultSpecId(), partition));
-    set(SnapshotSummary.REPLACE_PARTITIONS_PROP, "true");
   }
 
   @Override

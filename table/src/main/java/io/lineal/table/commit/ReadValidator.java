@@ -5,7 +5,6 @@ import io.lineal.core.table.DeleteFile;
 import io.lineal.core.table.FileDeletes;
 import io.lineal.core.table.FileList;
 import io.lineal.core.table.InputFile;
-import io.lineal.core.table.RowAddresses;
 import io.lineal.core.table.TableBase;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
@@ -122,7 +121,7 @@ final class ReadValidator {
 
   /** One commit can combine DELETE, UPDATE and MERGE, so each must have snapshot isolation. */
   private boolean ignoresAddedFiles(TableScan scan) {
-    return scan.schema().contains(RowAddresses.FILE_KEY)
+    return scan.isChangeTarget()
         && ISOLATION_PROPERTIES.stream()
             .allMatch(property -> table.property(property, "").equalsIgnoreCase("snapshot"));
   }

@@ -14,8 +14,10 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
@@ -41,6 +43,24 @@ final class ReplacedPartitions {
                         i -> values.get(i) != null,
                         i -> IcebergValues.convertLiteral(Objects.requireNonNull(values.get(i)))))
             .toList());
+  }
+
+  /** Returns whether each PARTITION clause selects one partition, and {@code written} has it. */
+  static boolean areAllWritten(PartitionSpec spec, TableTarget target, Set<StructLike> written) {
+    for (var values : target.clearedPartitions()) {
+      StructLike partition = GenericRecord.create(spec.partitionType());
+      for (int i = 0; i < values.size(); i++) {
+        var value = values.get(i);
+        if (value == null) {
+          return false;
+        }
+        partition.set(i, IcebergValues.convertLiteral(value));
+      }
+      if (!written.contains(partition)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**

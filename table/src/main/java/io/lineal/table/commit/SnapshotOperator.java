@@ -1,9 +1,12 @@
 package io.lineal.table.commit;
 
+import io.lineal.core.table.BranchWrite;
 import io.lineal.core.table.SnapshotOperation;
 import io.lineal.storage.Store;
+import io.lineal.table.iceberg.RetypedFields;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -16,6 +19,7 @@ import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.exceptions.ValidationException;
+import org.apache.iceberg.util.SnapshotUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +43,29 @@ public record SnapshotOperator(Store store, String metadataDirectory) {
    *     operation
    */
   public Applied applyOperation(TableMetadata table, SnapshotOperation operation) {
+    Applied applied = runOperation(table, operation);
+    TableChanges.compareRefs(table, applied.table())
+        .forEach(
+            (name, snapshotId) -> {
+              if (table.snapshot(snapshotId) != null && applied.table().ref(name).isBranch()) {
+                checkRestorable(table, snapshotId);
+              }
+            });
+    return applied;
+  }
+
+  /** A replacement cuts the ancestry, so a branch's ancestor lacks only what ALTER TABLE adds. */
+  private static void checkRestorable(TableMetadata table, long snapshotId) {
+    if (table.refs().values().stream()
+        .noneMatch(
+            ref ->
+                ref.isBranch()
+                    && SnapshotUtil.isAncestorOf(ref.snapshotId(), snapshotId, table::snapshot))) {
+      RetypedFields.checkRestorable(table, table.snapshot(snapshotId));
+    }
+  }
+
+  private Applied runOperation(TableMetadata table, SnapshotOperation operation) {
     return switch (operation) {
       case SnapshotOperation.SetRef set -> new Applied(setRef(table, set));
       case SnapshotOperation.RemoveRef remove -> new Applied(removeRef(table, remove));
@@ -56,7 +83,7 @@ public record SnapshotOperator(Store store, String metadataDirectory) {
       }
       case SnapshotOperation.CherryPick pick -> {
         long sourceId = resolveSource(table, pick);
-        TableMetadata updated = manageSnapshots(table, update -> update.cherrypick(sourceId));
+        TableMetadata updated = pickSnapshot(table, sourceId);
         yield new Applied(updated, sourceId, findSnapshotId(updated, SnapshotRef.MAIN_BRANCH));
       }
       case SnapshotOperation.RewriteManifests rewrite ->
@@ -67,6 +94,22 @@ public record SnapshotOperator(Store store, String metadataDirectory) {
 
   /** Returns the id of the snapshot that {@code pick} applies. */
   public static long resolveSource(TableMetadata table, SnapshotOperation.CherryPick pick) {
+    long sourceId = findSourceId(table, pick);
+    checkRestorable(table, sourceId);
+    return sourceId;
+  }
+
+  private TableMetadata pickSnapshot(TableMetadata table, long sourceId) {
+    Snapshot picked =
+        manageSnapshots(
+                TableChanges.addWriterDefaults(table, true), update -> update.cherrypick(sourceId))
+            .currentSnapshot();
+    return picked.snapshotId() == sourceId
+        ? manageSnapshots(table, update -> update.setCurrentSnapshot(sourceId))
+        : TableChanges.addSnapshot(table, picked, BranchWrite.MAIN, Map.of());
+  }
+
+  private static long findSourceId(TableMetadata table, SnapshotOperation.CherryPick pick) {
     if (pick.snapshotId() != null) {
       ValidationException.check(
           table.snapshot(pick.snapshotId()) != null,

@@ -28,6 +28,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.TableMetadata;
@@ -257,6 +258,10 @@ public final class SnapshotWriter {
         update.overwriteByRowFilter(ReplacedPartitions.createFilter(target));
       }
       update.replacePartitions(written);
+      if (ReplacedPartitions.areAllWritten(metadata.spec(), target, written)) {
+        // This permits a cherry-pick, which validates only the partitions that have new files.
+        update.set(SnapshotSummary.REPLACE_PARTITIONS_PROP, "true");
+      }
     }
     return update;
   }

@@ -5,8 +5,10 @@ import io.lineal.core.table.BranchWrite;
 import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.SnapshotEffects;
 import io.lineal.core.table.TableTarget;
+import io.lineal.table.iceberg.DroppedSources;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.IcebergSchemas;
+import io.lineal.table.iceberg.RetypedFields;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives new table metadata from old, without I/O. */
 public final class TableChanges {
-  static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 2;
   static final Map<String, String> DEFAULT_PROPERTIES =
       Map.of(TableProperties.PARQUET_COMPRESSION, "zstd");
 
@@ -47,9 +49,7 @@ public final class TableChanges {
   /** Only REPLACE changes an existing table; it keeps the properties, tags and other branches. */
   private static TableMetadata applyWriteMode(@Nullable TableMetadata base, TableTarget target) {
     if (base != null && target.mode() != TableTarget.WriteMode.REPLACE) {
-      return DeclaredTypes.areObsolete(base)
-          ? startChange(base).removeProperties(DeclaredTypes.getProperties(base).keySet()).build()
-          : base;
+      return base;
     }
     Schema schema = IcebergSchemas.createSchema(target);
     TableMetadata.Builder builder =
@@ -59,9 +59,13 @@ public final class TableChanges {
                 .setProperties(DEFAULT_PROPERTIES)
             : startChange(base).removeProperties(DeclaredTypes.getProperties(base).keySet());
     if (base != null && !hasDefinition(base, target)) {
+      builder.removeProperties(RetypedFields.listObsoleteKeys(base.schema(), schema));
       // The files of the ancestors do not fit the new definition, so a rollback must not reach
       // them.
       builder.removeRef(SnapshotRef.MAIN_BRANCH);
+      if (!base.snapshots().isEmpty()) {
+        builder.setProperties(RetypedFields.createProperties(base.schema(), schema));
+      }
     }
     try {
       builder.setCurrentSchema(
@@ -124,7 +128,7 @@ public final class TableChanges {
     properties.computeIfPresent(
         TableProperties.MANIFEST_COMPRESSION,
         (_, codec) -> codec.equalsIgnoreCase("snappy") ? "gzip" : codec);
-    return startChange(table).setProperties(properties).build();
+    return DroppedSources.restoreSources(startChange(table).setProperties(properties).build());
   }
 
   /** Returns the snapshot that a write to {@code target} would follow in {@code table}. */
@@ -161,6 +165,7 @@ public final class TableChanges {
       TableMetadata table, Snapshot snapshot, BranchWrite branch, Map<String, String> summary) {
     ObjectNode json = JsonUtil.parse(SnapshotParser.toJson(snapshot), ObjectNode.class::cast);
     json.put("timestamp-ms", Math.max(snapshot.timestampMillis(), table.lastUpdatedMillis()));
+
     new TreeMap<>(summary).forEach(json.withObjectProperty("summary")::put);
     if (branch.isStaged()) {
       json.withObjectProperty("summary").put(SnapshotSummary.STAGED_WAP_ID_PROP, branch.wapId());
@@ -169,6 +174,17 @@ public final class TableChanges {
     return startChange(table)
         .setBranchSnapshot(SnapshotParser.fromJson(json.toString()), branch.name())
         .build();
+  }
+
+  /** Returns {@code changed} as if it were stored in the metadata file of {@code stored}. */
+  @SuppressWarnings("ReferenceEquality") // A builder without changes returns its base.
+  public static TableMetadata keepLocation(TableMetadata changed, TableMetadata stored) {
+    return changed == stored
+        ? stored
+        : TableMetadata.buildFrom(changed)
+            .discardChanges()
+            .withMetadataLocation(stored.metadataFileLocation())
+            .build();
   }
 
   /** Iceberg rejects timestamps that go back, so a slow clock reuses the last update's time. */

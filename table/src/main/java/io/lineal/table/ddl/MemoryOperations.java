@@ -1,5 +1,6 @@
 package io.lineal.table.ddl;
 
+import io.lineal.table.commit.TableChanges;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.io.FileIO;
@@ -26,11 +27,7 @@ final class MemoryOperations implements TableOperations {
   /** Keeps the location of the metadata file, by which a scan recognizes a moved table. */
   @Override
   public void commit(TableMetadata base, TableMetadata updated) {
-    metadata =
-        TableMetadata.buildFrom(updated)
-            .discardChanges()
-            .withMetadataLocation(base.metadataFileLocation())
-            .build();
+    metadata = TableChanges.keepLocation(updated, base);
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.lineal.table.commit.DeclaredTypes;
 import io.lineal.table.commit.DefinitionChanges;
 import io.lineal.table.commit.WritePlanner;
 import io.lineal.table.iceberg.IcebergColumns;
+import io.lineal.table.iceberg.NameMappings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,9 @@ public final class TableAlterer {
     } catch (IllegalArgumentException | ValidationException e) {
       throw new LinealException(
           ErrorCode.SQL_INVALID, "Cannot alter table %s: %s".formatted(name, e.getMessage()), e);
+    }
+    if (!(alteration instanceof TableAlteration.ChangeProperties)) {
+      NameMappings.checkNamesKept(name, metadata, alterer.operations.current());
     }
     return alterer.operations.current();
   }

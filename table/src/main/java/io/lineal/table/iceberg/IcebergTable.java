@@ -18,7 +18,6 @@ import io.lineal.storage.Store;
 import io.lineal.table.files.ReadableSample;
 import java.time.ZoneOffset;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,18 +29,12 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.mapping.MappedField;
-import org.apache.iceberg.mapping.MappedFields;
-import org.apache.iceberg.mapping.NameMapping;
-import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
@@ -97,12 +90,14 @@ public final class IcebergTable implements Catalog.Table {
                 .toList());
     this.schema = IcebergSchemas.convertSchema(name, visibleSchema);
     this.fieldIds = IcebergSchemas.getFieldIds(visibleSchema);
-    this.scanOptions = VendedCredentials.addScanOptions(createScanOptions(visibleSchema), metadata);
+    this.scanOptions =
+        VendedCredentials.addScanOptions(createScanOptions(metadata, visibleSchema), metadata);
     this.manifests = new Manifests(store, metadata, fullSchema, true);
     this.liveManifests = manifests.listLiveManifests(snapshot, ManifestContent.DATA);
     this.deleteManifests = manifests.listLiveManifests(snapshot, ManifestContent.DELETES);
     this.pruner = new FilePruner(schema, visibleSchema.columns(), metadata);
-    checkNameMapping();
+    NameMappings.checkReadable(name, metadata, visibleSchema);
+    RetypedFields.checkReadable(name, metadata, visibleSchema, liveManifests);
   }
 
   public static Snapshot getSnapshot(String name, TableMetadata metadata, long snapshotId) {
@@ -230,13 +225,21 @@ public final class IcebergTable implements Catalog.Table {
     return files.withDeleteGroups(deleteIndex.selectGroups(files));
   }
 
-  private static Map<String, String> createScanOptions(Schema schema) {
+  private static Map<String, String> createScanOptions(TableMetadata table, Schema schema) {
     String requiredIds =
         IcebergSchemas.indexFields(schema).values().stream()
             .filter(Types.NestedField::isRequired)
             .map(field -> Integer.toString(field.fieldId()))
             .collect(Collectors.joining(","));
-    return requiredIds.isEmpty() ? Map.of() : Map.of(TableScan.REQUIRED_FIELD_IDS, requiredIds);
+    Map<String, String> options = new TreeMap<>();
+    options.put(TableScan.REQUIRED_FIELD_IDS, requiredIds);
+    options.put(
+        TableScan.UNMAPPED_FIELD_IDS,
+        NameMappings.listUnmappedIds(table, schema).stream()
+            .map(String::valueOf)
+            .collect(Collectors.joining(",")));
+    options.values().removeIf(String::isEmpty);
+    return options;
   }
 
   /** Format version 1 does not require the counts of a manifest. */
@@ -314,50 +317,5 @@ public final class IcebergTable implements Catalog.Table {
     }
     return new InputFile(
         uri, file.fileSizeInBytes(), null, pruner.getPartitionValues(file), deletes);
-  }
-
-  /** Returns the ids of the fields that have a sibling's name in another letter case. */
-  private static Set<Integer> findAmbiguousIds(MappedFields fields) {
-    Set<Integer> ids = new HashSet<>();
-    Map<String, MappedField> fieldsByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    for (MappedField field : fields.fields()) {
-      for (String fieldName : field.names()) {
-        MappedField other = fieldsByName.put(fieldName, field);
-        if (other != null && !Objects.equals(other.id(), field.id())) {
-          Stream.of(other.id(), field.id()).filter(Objects::nonNull).forEach(ids::add);
-        }
-      }
-      if (field.nestedMapping() != null) {
-        ids.addAll(findAmbiguousIds(field.nestedMapping()));
-      }
-    }
-    return ids;
-  }
-
-  private void checkNameMapping() {
-    String mappingJson = metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
-    if (mappingJson == null) {
-      return;
-    }
-    // Imported files have no field ids and are matched by current name, which a rename breaks.
-    NameMapping mapping = NameMappingParser.fromJson(mappingJson);
-    Set<Integer> ambiguousIds = findAmbiguousIds(mapping.asMappedFields());
-    IcebergSchemas.indexFields(visibleSchema)
-        .forEach(
-            (path, field) -> {
-              MappedField mapped = mapping.find(field.fieldId());
-              if (ambiguousIds.contains(field.fieldId())) {
-                throw IcebergErrors.createUnsupportedException(
-                    name,
-                    "maps the name of column %s, in another letter case, to another column of imported files; rewrite those files and remove the property %s"
-                        .formatted(path, TableProperties.DEFAULT_NAME_MAPPING));
-              }
-              if (mapped != null && !mapped.names().equals(Set.of(field.name()))) {
-                throw IcebergErrors.createUnsupportedException(
-                    name,
-                    "maps column %s of imported files to the names %s; rewrite those files and remove the property %s"
-                        .formatted(path, mapped.names(), TableProperties.DEFAULT_NAME_MAPPING));
-              }
-            });
   }
 }

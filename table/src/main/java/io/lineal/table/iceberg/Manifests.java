@@ -96,8 +96,7 @@ public final class Manifests {
       Schema source =
           schema.findField(id) != null ? schema : IcebergSchemas.findLatestSchema(metadata, id);
       if (source != null) {
-        // A column's own name could clash with a partition field of another source.
-        columns.add(Types.NestedField.optional(id, "<field " + id + ">", source.findType(id)));
+        columns.add(DroppedSources.createColumn(source, id));
       }
     }
     return spec.toUnbound().bind(new Schema(columns), true);

@@ -7,6 +7,7 @@ import io.lineal.core.table.OutputManifest;
 import io.lineal.storage.Store;
 import io.lineal.table.commit.ConsistencyRecord;
 import io.lineal.table.commit.ConsistencyRecord.OutputFile;
+import io.lineal.table.iceberg.DroppedSources;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.Relocation;
 import java.nio.ByteBuffer;
@@ -186,6 +187,9 @@ final class SnapshotVerifier {
     }
     Map<Integer, String> actual = new TreeMap<>(schema.idToName());
     Map<Integer, String> expected = new TreeMap<>(manifests.readWriteSchema(manifest).idToName());
+    expected
+        .entrySet()
+        .removeIf(field -> field.getValue().equals(DroppedSources.formatName(field.getKey())));
     return actual.equals(expected)
         ? Optional.empty()
         : Optional.of(

@@ -3,6 +3,7 @@ package io.lineal.testing.tables;
 import io.lineal.cli.launch.Engine;
 import io.lineal.cli.launch.ScratchDirectory;
 import io.lineal.cli.launch.StandaloneEngine;
+import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
@@ -69,6 +70,12 @@ public final class LinealWarehouse implements AutoCloseable {
           Objects.requireNonNull(status.errorCode()), String.valueOf(status.errorMessage()));
     }
     return status;
+  }
+
+  /** Throws the error with which a submit would be refused. */
+  public void planJob(String sql) {
+    var _ =
+        engine.getJobService().explainJob(new JobRequest(sql, Map.of(), uri), ExplainFormat.TEXT);
   }
 
   /** Returns the sorted rows, each with {@code |} between its values. */

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogViewTest extends CatalogFixture {
   @BeforeEach
@@ -131,5 +132,47 @@ class CatalogViewTest extends CatalogFixture {
         .containsIgnoringCase("view");
 
     assertThat(loadMetadata("v")).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"w", "w (price, cost, rounded)"})
+  void viewKeepsItsColumnsIfANameHasAComma(String view) {
+    runJob(
+        "CREATE TABLE items AS SELECT 10 price, 3 cost; CREATE VIEW %s AS SELECT *, round(price, -1) FROM items"
+            .formatted(view));
+    runJob("ALTER TABLE items ALTER COLUMN cost FIRST");
+
+    assertThat(readRows("SELECT price, cost FROM w")).containsExactly("10|3");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '"',
+      textBlock =
+          """
+      1 `unit price`, 2 c               => 3 other, 2 c
+      1 `a,b`, 2 c                      => 2 c, 1 `a,b`
+      7L a, 2 c                         => '007' a, 2 c
+      array(DATE '2027-01-09') a, 2 c   => array('2027-01-09 23:30:00') a, 2 c
+      1.5D a, 2 c                       => 1.5 a, 2 c
+      named_struct('x', 1, 'y', 2) a, 2 => named_struct('y', 2, 'x', 1) a, 2
+      """)
+  void viewIsRefusedIfAColumnWouldHaveOtherValues(String oldColumns, String newColumns) {
+    runJob("CREATE TABLE u AS SELECT %s; CREATE VIEW w (p, q) AS TABLE u".formatted(oldColumns));
+    assertThat(readRows("SELECT q FROM w")).containsExactly("2");
+    runJob("CREATE OR REPLACE TABLE u AS SELECT " + newColumns);
+
+    assertFailure("TABLE w", ErrorCode.SQL_INVALID, "define it again");
+  }
+
+  @Test
+  void definitionOfAJobDoesNotReplaceTheTableOfAView() {
+    String delivery = directory.resolve("delivery").toString();
+    runJob("INSERT OVERWRITE DIRECTORY '%s' USING parquet SELECT 7 a".formatted(delivery));
+    Map<String, String> tables = Map.of("t", delivery);
+
+    assertThat(warehouse.readRows(expandScript("SELECT a, b FROM t, v"), tables))
+        .containsExactly("7|2");
   }
 }

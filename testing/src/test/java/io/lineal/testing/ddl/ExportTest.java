@@ -243,7 +243,7 @@ class ExportTest extends CatalogFixture {
             () ->
                 runExport(
                     "csv",
-                    "SELECT 2 a; CREATE TABLE t AS SELECT 1 a; COMMIT; SELECT assert_true(id > 0) FROM range(2)"))
+                    "SELECT 2 a; CREATE TABLE t AS SELECT 1 a; SELECT assert_true(id > 0) FROM range(2)"))
         .hasMessageContaining("assert");
     runExport("csv OPTIONS (if_exists 'ignore')", "SELECT 3 a; SELECT 1");
 

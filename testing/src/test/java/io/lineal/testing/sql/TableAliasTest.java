@@ -65,8 +65,7 @@ class TableAliasTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {"t.branch_main", "t.snapshots", "t VERSION AS OF 'main'", "u.files", "link"})
+  @ValueSource(strings = {"t.tag_main", "t.snapshots", "t VERSION AS OF 'main'", "u.files", "link"})
   void refusesAStaleReadAfterAWrite(String relation, @TempDir Path linkDirectory)
       throws IOException {
     Path link =

@@ -82,7 +82,7 @@ class TableVersionTest {
           SELECT * FROM t.files VERSION AS OF 'v1' ==> cannot be read with AS OF
           INSERT INTO t.tag_v1 SELECT 3, 'c' ==> cannot be written
           DELETE FROM t.tag_v1 ==> cannot be written
-          INSERT INTO t SELECT 3, 'c'; SELECT * FROM t.branch_main ==> after an earlier statement
+          INSERT INTO t SELECT 3, 'c'; SELECT * FROM t.tag_main ==> after an earlier statement
           INSERT INTO t SELECT 3, 'c'; SELECT * FROM t TIMESTAMP AS OF '2999-01-01' ==> after an earlier statement
           INSERT INTO t SELECT 3, 'c'; SELECT * FROM t.snapshots ==> after an earlier statement
           """)

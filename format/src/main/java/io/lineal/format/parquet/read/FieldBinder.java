@@ -169,6 +169,9 @@ final class FieldBinder {
 
   private @Nullable FileField findField(List<FileField> candidates, String name, String path) {
     Integer id = fieldIds.get(path);
+    if (id == null && scan.isUnmapped(path)) {
+      return null;
+    }
     List<FileField> matches =
         candidates.stream()
             .filter(

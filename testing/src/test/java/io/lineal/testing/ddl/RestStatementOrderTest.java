@@ -1,0 +1,63 @@
+package io.lineal.testing.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.error.ErrorCode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Adds the renames, which only a REST catalog has. */
+class RestStatementOrderTest extends StatementOrderTest {
+  @Override
+  boolean isRest() {
+    return true;
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE u AS TABLE t; ALTER TABLE t RENAME TO old; ALTER TABLE u RENAME TO t",
+        "CREATE TABLE u AS TABLE t; COMMIT; ALTER TABLE t RENAME TO old; ALTER TABLE u RENAME TO t",
+        "ALTER TABLE t RENAME TO old; CREATE TABLE u AS TABLE old; ALTER TABLE u RENAME TO t; COMMIT"
+      })
+  void renameValidatesTheReadsOfItsTable(String script) {
+    assertConflict(script, "INSERT INTO t VALUES (9, 1)");
+
+    runJob("DROP TABLE IF EXISTS u");
+    runJob(script);
+    assertThat(readRows("SELECT id FROM t")).containsExactlyInAnyOrder("1", "2", "3", "4", "9");
+  }
+
+  @Test
+  void renameOfAnUnreadTableKeepsAConcurrentAppend() {
+    runAroundAction(
+        "INSERT INTO t VALUES (5, 1); ALTER TABLE t RENAME TO u",
+        () -> runJob("INSERT INTO t VALUES (9, 1)"));
+
+    assertThat(readRows("SELECT count(*) FROM u")).containsExactly("6");
+  }
+
+  @Test
+  void nameDenotesTheTableThatHasItLast() {
+    runJob("CREATE TABLE u AS SELECT 7 id");
+    runJob(
+        "ALTER TABLE t RENAME TO live; DROP TABLE live; ALTER TABLE u RENAME TO live; INSERT INTO live VALUES (8)");
+    runJob("CREATE TABLE x AS SELECT 1 a; ALTER TABLE x RENAME TO y; DROP TABLE y");
+
+    assertThat(readRows("SHOW TABLES")).containsExactly("$N|live|false");
+    assertThat(readRows("TABLE live")).containsExactlyInAnyOrder("7", "8");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t RENAME TO x; ALTER TABLE x RENAME TO y; CREATE TABLE x AS SELECT 1 a",
+        "ALTER TABLE t RENAME TO x; INSERT INTO u SELECT 1 a; COMMIT; INSERT INTO u SELECT 2"
+      })
+  void renameThatCannotTakeEffectAtItsPositionIsRefused(String script) {
+    assertFailure(script, ErrorCode.SQL_UNSUPPORTED, "RENAME TO");
+
+    assertThat(readRows("SHOW TABLES")).containsExactly("$N|t|false");
+  }
+}
