@@ -35,6 +35,24 @@ class OrderTest(SessionTest):
         for first in report, report.coalesce(1):
             self.assertEqual([row.price for row in first.unionByName(total).union(report).collect()], [30, 20, 10, 60, 30, 20, 10])
 
+    def test_a_local_sort_keeps_the_ranges(self):
+        rows = self.spark.range(0, 600, 1, 4).withColumn("key", F.col("id") % 20).repartitionByRange(3, "key").sortWithinPartitions("key", "id")
+        keep_first = lambda batches: (pd.concat(frames).drop_duplicates("key") for frames in [list(batches)] if frames)
+        self.assertEqual([row.id for row in rows.mapInPandas(keep_first, rows.schema).collect()], list(range(20)))
+        self.assertEqual([row.id for row in rows.limit(2).collect()], [0, 20])
+
+    def test_draws_after_a_map_depend_on_neither_filters_nor_tasks(self):
+        rows = self.spark.range(0, 600, 1, 4).select((F.col("id") % 20).alias("key"), F.create_map(F.lit(1), F.lit(2)).alias("entries"))
+        for mapped in rows.mapInPandas(lambda batches: batches, rows.schema), rows.groupBy("key").applyInPandas(lambda group: group, rows.schema):
+            drawn = mapped.select("key", F.rand(7).alias("draw"))
+            self.set_property("spark.lineal.shuffle.partitions", "3")
+            expected = drawn.collect()
+            self.assertEqual(len({row.draw for row in expected}), 600)
+            self.set_property("spark.lineal.shuffle.partitions", "5")
+            self.assertCountEqual(drawn.where("key > 9").collect(), [row for row in expected if row.key > 9])
+        in_order = rows.mapInPandas(lambda batches: batches, rows.schema).withColumn("draw", F.rand(7))
+        self.assertEqual([row.key for row in in_order.collect()], list(range(20)) * 30)
+
     def test_each_side_of_a_cogroup_keeps_its_order(self):
         rows = self.spark.range(0, 6, 1, 3).withColumn("key", F.col("id") % 2)
         describe = lambda key, left, right: pd.DataFrame([[key[0], str([*left.id, *right.id])]])

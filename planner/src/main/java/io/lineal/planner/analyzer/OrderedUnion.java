@@ -64,8 +64,7 @@ final class OrderedUnion {
     }
     boolean isGlobal =
         orders.stream()
-            .anyMatch(
-                order -> order.isGlobal() || order.scope() == RowOrder.Scope.SINGLE_PARTITION);
+            .anyMatch(order -> order.isGlobal() || order.scope() == RowOrder.Scope.ORDERED_TASKS);
     return Relation.create(
         new LogicalNode.Sort(union.plan(), orderings, isGlobal),
         names,

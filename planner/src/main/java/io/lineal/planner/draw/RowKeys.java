@@ -29,7 +29,9 @@ import io.lineal.planner.logical.LogicalNode.Values;
 import io.lineal.planner.logical.LogicalNode.Window;
 import io.lineal.planner.logical.Ordering;
 import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.RowOrder;
 import io.lineal.planner.logical.SharedPlan;
+import io.lineal.planner.logical.WindowFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -146,17 +148,7 @@ final class RowKeys {
       case Aggregate aggregate -> addToAggregate(aggregate, computeKey(input, input.key()));
       case Explode explode ->
           addToCopies(explode, input, explode.withInputs(List.of(input.plan())), explode.index());
-      // The function forms new rows, which no other run need repeat.
-      case LogicalNode.PythonMap map -> {
-        Assignment index =
-            new Assignment(
-                createKeyColumn(),
-                factory.createCall("monotonically_increasing_id", List.of(), map.call().callId()));
-        yield createSource(
-            Plans.addColumns(map.withInputs(List.of(input.plan())), List.of(index)),
-            index.column(),
-            KeyOrigins.hashValues("python", shapes.getShapeId(map)));
-      }
+      case LogicalNode.PythonMap map -> addToPythonMap(map, input);
       case Expand expand -> {
         ColumnReference index = createKeyColumn();
         Expand indexed =
@@ -168,6 +160,45 @@ final class RowKeys {
       }
       default -> throw new IllegalStateException("The analyzer does not create " + node.getClass());
     };
+  }
+
+  /**
+   * The function forms new rows, whose positions depend on the division into tasks. So a key is a
+   * hash of the row's values and of its number among equal rows. The rows then return to their
+   * tasks and positions, if anything observes those.
+   */
+  private KeyedPlan addToPythonMap(LogicalNode.PythonMap map, KeyedPlan input) {
+    List<Expression> values = new ArrayList<>(List.of(Expressions.TRUE));
+    // The hash function skips NULL, so it would not distinguish (1, NULL) from (NULL, 1).
+    map.columns()
+        .forEach(
+            column ->
+                values.addAll(List.of(column, Expressions.createPredicate("is_null", column))));
+    List<Assignment> assignments = new ArrayList<>();
+    List<ColumnReference> columns =
+        Lists.map(
+            List.of(
+                factory.createInternalCall("xxhash64", values),
+                factory.createCall("spark_partition_id", List.of(), map.call().callId()),
+                factory.createCall(RowOrder.POSITION_FUNCTION, List.of(), map.call().callId())),
+            value -> registry.assignColumn(value, assignments));
+    WindowFunction number = WindowFunction.createRowNumber(registry, SourcePosition.NONE);
+    Window numbered =
+        new Window(
+            Plans.addColumns(map.withInputs(List.of(input.plan())), assignments),
+            columns.subList(0, 1),
+            List.of(),
+            List.of(number));
+    List<Ordering> orderings = Lists.map(columns.subList(1, 3), Ordering::createAscending);
+    Assignment index =
+        new Assignment(
+            createKeyColumn(), factory.createCall("xxhash64", columns.getFirst(), number.column()));
+    return createSource(
+        Plans.addColumns(
+            new Sort(new Sort(numbered, orderings.subList(0, 1), true), orderings, false),
+            List.of(index)),
+        index.column(),
+        KeyOrigins.hashValues("python", shapes.getShapeId(map)));
   }
 
   /** The least key of a group is cheaper to shuffle than its values, which digests can replace. */

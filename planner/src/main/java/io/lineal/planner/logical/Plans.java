@@ -103,6 +103,12 @@ public final class Plans {
     return node.getExpressions().stream().anyMatch(Expressions::isVolatile);
   }
 
+  /** Returns whether the operator numbers its rows, so that no row may be removed below it. */
+  public static boolean numbersRows(LogicalNode node) {
+    return Expressions.findVolatileCalls(node.getExpressions()).stream()
+        .anyMatch(call -> call.function().equals(RowOrder.POSITION_FUNCTION));
+  }
+
   /** Returns whether the operator itself gives the same rows each time that it is evaluated. */
   public static boolean isRepeatable(LogicalNode node) {
     return switch (node) {

@@ -12,6 +12,7 @@ import io.lineal.planner.logical.LogicalNode.PythonMap;
 import io.lineal.planner.logical.LogicalNode.Repartition;
 import io.lineal.planner.logical.LogicalNode.Sort;
 import io.lineal.planner.logical.LogicalNode.TopN;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
@@ -30,14 +31,14 @@ public record RowOrder(List<Ordering> keys, Scope scope, boolean isExact) {
     NONE,
     /** Those of each task, as after SORT BY. */
     TASK,
-    /** All rows, because the query has asked for a single partition. */
-    SINGLE_PARTITION,
+    /** All rows, after a SORT BY of a single partition or of ranges of its first keys. */
+    ORDERED_TASKS,
     /** All rows, in the order of their tasks. */
     GLOBAL
   }
 
   private static final RowOrder NONE = new RowOrder(List.of(), Scope.NONE, false);
-  private static final String POSITION_FUNCTION = "monotonically_increasing_id";
+  public static final String POSITION_FUNCTION = "monotonically_increasing_id";
 
   /** Returns whether the operator emits the results of its input's rows in their order. */
   public static boolean keepsOrder(LogicalNode node) {
@@ -50,10 +51,10 @@ public record RowOrder(List<Ordering> keys, Scope scope, boolean isExact) {
 
   public static RowOrder findOrder(LogicalNode plan) {
     if (plan instanceof Sort sort) {
-      boolean isSingle = sort.input() instanceof Repartition input && input.partitionCount() == 1;
+
       return new RowOrder(
           sort.orderings(),
-          sort.global() ? Scope.GLOBAL : isSingle ? Scope.SINGLE_PARTITION : Scope.TASK,
+          sort.global() ? Scope.GLOBAL : hasOrderedTasks(sort) ? Scope.ORDERED_TASKS : Scope.TASK,
           true);
     }
     if (plan instanceof TopN top && top.partitionKeys().isEmpty()) {
@@ -74,6 +75,14 @@ public record RowOrder(List<Ordering> keys, Scope scope, boolean isExact) {
       case PythonMap _ -> input.withKeys(List.of());
       default -> input;
     };
+  }
+
+  private static boolean hasOrderedTasks(Sort sort) {
+    if (sort.input() instanceof Repartition repartition) {
+      return repartition.partitionCount() == 1;
+    }
+    List<Ordering> ranges = findOrder(sort.input()).getGlobalKeys();
+    return !ranges.isEmpty() && Collections.indexOfSubList(sort.orderings(), ranges) == 0;
   }
 
   /** Returns {@code plan} with the further columns that its order needs to have keys. */

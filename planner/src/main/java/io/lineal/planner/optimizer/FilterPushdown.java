@@ -59,9 +59,13 @@ record FilterPushdown(ExpressionFactory factory) {
                 all,
                 filter.input(),
                 false,
-                conjunct -> !Expressions.isVolatile(conjunct) && !pinned.contains(conjunct));
+                conjunct ->
+                    !Expressions.isVolatile(conjunct)
+                        && !pinned.contains(conjunct)
+                        && !Plans.numbersRows(filter));
         yield Plans.addFilter(pushFilters(filter.input(), split.pushed()), split.kept());
       }
+      case Project _ when Plans.numbersRows(plan) -> pushOnColumns(plan, conjuncts, List.of());
       case Project project -> pushIntoProject(project, conjuncts);
       case Join join -> new JoinPushdown(this).pushFilters(join, conjuncts);
       case Union union -> pushIntoUnion(union, conjuncts);

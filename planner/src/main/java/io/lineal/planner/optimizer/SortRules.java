@@ -21,7 +21,9 @@ record SortRules(ColumnRegistry registry) {
   LogicalNode rewritePlan(LogicalNode plan, boolean ordered) {
     return switch (plan) {
       case Sort sort when !ordered && sort.global() -> rewritePlan(sort.input(), false);
-      case Sort sort when isRedundant(sort) -> rewritePlan(sort.input(), true);
+      case Sort sort when isRedundant(sort) -> rewritePlan(sort.input(), ordered);
+      // After repartitionByRange, a SORT BY shows which task has which keys.
+      case Sort sort when !sort.global() -> sort.mapInputs(input -> rewritePlan(input, ordered));
       case Limit limit -> pushLimit(limit, rewritePlan(limit.input(), true));
       // A volatile call, such as monotonically_increasing_id() or a Python function, observes it
       // too.
@@ -45,13 +47,14 @@ record SortRules(ColumnRegistry registry) {
     if (limit.limit() == 0) {
       return new Values(List.of(), input.getColumns());
     }
-    if (input instanceof Project || input instanceof BroadcastHint) {
+    if ((input instanceof Project || input instanceof BroadcastHint)
+        && !(limit.offset() > 0 && Plans.numbersRows(input))) {
       return input.mapInputs(rows -> pushLimit(limit, rows));
     }
     // A filter or generator above a sort keeps its order, but the gathering of its tasks does not.
-    if (RowOrder.keepsOrder(input)
-        && !(input instanceof Limit)
-        && RowOrder.findOrder(input).isGlobal()) {
+    RowOrder order = RowOrder.findOrder(input);
+    if (order.scope() == RowOrder.Scope.ORDERED_TASKS
+        || (order.isGlobal() && RowOrder.keepsOrder(input) && !(input instanceof Limit))) {
       LogicalNode keyed = RowOrder.exposeKeys(input, registry);
       return pushLimit(limit, new Sort(keyed, RowOrder.findOrder(keyed).keys(), true));
     }

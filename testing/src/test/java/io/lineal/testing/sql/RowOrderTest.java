@@ -57,6 +57,23 @@ class RowOrderTest {
         .isEqualTo(LongStream.range(0, 3000).mapToObj(index -> 2 * (2999 - index)).toList());
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT n FROM numbered WHERE id > 6",
+        "SELECT n FROM (SELECT * FROM numbered WHERE n > 1) WHERE id > 6",
+        "SELECT n FROM numbered OFFSET 7",
+        "SELECT id FROM (SELECT * FROM range(0, 9, 1, 1) WHERE monotonically_increasing_id() > 6) WHERE id > 1",
+        "SELECT min(n) % 16 FROM numbered JOIN (SELECT * FROM range(7, 9) WHERE id > 0) USING (id) GROUP BY id"
+      })
+  void laterOperatorsDoNotRenumberRows(String query) {
+    assertThat(
+            readValues(
+                "WITH numbered AS (SELECT id, monotonically_increasing_id() n FROM range(0, 9, 1, 1)) "
+                    + query))
+        .containsExactlyInAnyOrder(7L, 8L);
+  }
+
   @Test
   void limitReadsEveryPartitionOfALongChain() {
     String sql =
