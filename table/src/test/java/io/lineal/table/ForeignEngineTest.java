@@ -153,6 +153,33 @@ class ForeignEngineTest {
   }
 
   @Test
+  void pinsTheVersionOfAnImportedFile() throws IOException {
+    Path file = Files.writeString(directory.resolve("imported.parquet"), "7");
+    warehouse.commitForeignSnapshot(
+        table ->
+            table
+                .newAppend()
+                .appendFile(
+                    DataFiles.builder(table.spec())
+                        .withPath(file.toString())
+                        .withFileSizeInBytes(1)
+                        .withRecordCount(1)
+                        .build()));
+    setProperty(TableProperties.DEFAULT_NAME_MAPPING, "[]");
+
+    assertThat(
+            warehouse
+                .createCatalog()
+                .findTable("t", null)
+                .planScan(List.of(0), null)
+                .getFileList()
+                .streamFiles())
+        .filteredOn(input -> input.version() != null)
+        .singleElement()
+        .matches(input -> input.uri().endsWith("imported.parquet"));
+  }
+
+  @Test
   void metricsPruneOnlyIfConsistentAndNotImported() {
     Expression predicate = TestWarehouse.createComparison("=", 0, DataType.BIGINT, "7");
     appendForeignFile(7, new Metrics(1L, null, null, Map.of(1, 2L), null));

@@ -150,7 +150,10 @@ public final class IcebergTable implements Catalog.Table {
   public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
     FileList files =
         filesByPredicate.computeIfAbsent(
-            pruningPredicate, _ -> listFiles(pruningPredicate, (_, _) -> true));
+            pruningPredicate,
+            _ ->
+                ImportedFiles.pinVersions(
+                    store, metadata, listFiles(pruningPredicate, (_, _) -> true)));
     return createScan(files, columns, pruningPredicate);
   }
 
