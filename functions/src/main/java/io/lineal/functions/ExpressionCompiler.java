@@ -7,6 +7,7 @@ import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.plan.Lambdas;
+import io.lineal.core.plan.ZonedCalls;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.cast.Casts;
 import io.lineal.functions.cast.ColumnCasts;
@@ -30,6 +31,7 @@ import io.lineal.functions.kernel.CallSite;
 import io.lineal.functions.kernel.CompilationContext;
 import io.lineal.functions.kernel.Environment;
 import io.lineal.functions.scalar.KeyedHashNode;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -61,6 +63,10 @@ final class ExpressionCompiler {
   private final Map<Call, Integer> useCounts = new HashMap<>();
   private final Map<Call, Compiled> sharedCalls = new HashMap<>();
   private final Map<Object, SharedNode> sharedNodes = new HashMap<>();
+
+  /** Of the next call alone, and not of its arguments. */
+  private Environment callEnvironment;
+
   private int slotCount;
   private boolean hasVolatileCall;
   private boolean isInConditional;
@@ -68,6 +74,7 @@ final class ExpressionCompiler {
   ExpressionCompiler(Function<String, SqlFunction> functions, Environment environment) {
     this.functions = functions;
     this.environment = environment;
+    this.callEnvironment = environment;
   }
 
   CompiledProgram compileProgram(List<Expression> expressions) {
@@ -121,7 +128,8 @@ final class ExpressionCompiler {
     if (compiled != null) {
       return compiled;
     }
-    compiled = compileCall(call);
+    compiled =
+        call.function().equals(ZonedCalls.FUNCTION) ? compileZonedCall(call) : compileCall(call);
     if (compiled.inputs() == SEVERAL_COLUMNS && FlagNode.isFlagExpression(call)) {
       compiled =
           new Compiled(new FlagNode(call, compiled.node(), this::getColumnSlot), SEVERAL_COLUMNS);
@@ -134,6 +142,11 @@ final class ExpressionCompiler {
       sharedCalls.put(call, compiled);
     }
     return compiled;
+  }
+
+  private Compiled compileZonedCall(Call zoned) {
+    callEnvironment = environment.withTimeZone(ZonedCalls.getZone(zoned));
+    return compileCall(ZonedCalls.unwrapCall(zoned));
   }
 
   private Compiled compileCall(Call call) {
@@ -187,7 +200,12 @@ final class ExpressionCompiler {
             call.callId(),
             call.site());
     if (!bound.type().equals(call.type())) {
-      return compileExpression(castIfNeeded(bound, call.type()));
+      ZoneId zone = callEnvironment.timeZone();
+      callEnvironment = environment;
+      return compileExpression(
+          castIfNeeded(
+              zone.equals(environment.timeZone()) ? bound : ZonedCalls.bindZone(bound, zone),
+              call.type()));
     }
     boolean isDeterministic =
         resolution.overload().getDeterminism() == Determinism.DETERMINISTIC
@@ -222,6 +240,8 @@ final class ExpressionCompiler {
 
   private Compiled compileArguments(
       Call call, boolean nullOnError, int ownInputs, Function<CallSite, Node> nodeFactory) {
+    Environment siteEnvironment = callEnvironment;
+    callEnvironment = environment;
     List<Compiled> arguments = new ArrayList<>();
     int inputs = ownInputs;
     boolean isCallInConditional = isInConditional;
@@ -245,9 +265,9 @@ final class ExpressionCompiler {
             call.arguments(),
             nodes,
             call.type(),
-            environment,
+            siteEnvironment,
             nullOnError,
-            new Context(inputs != VOLATILE, isCallInConditional));
+            new Context(inputs != VOLATILE, isCallInConditional, siteEnvironment.timeZone()));
     Node node = nodeFactory.apply(site);
     return new Compiled(
         call.site().isKnown() ? new ErrorSiteNode(node, call.site()) : node, inputs);
@@ -279,8 +299,10 @@ final class ExpressionCompiler {
   private final class Context implements CompilationContext {
     private final boolean isDeterministic;
     private final boolean isCallInConditional;
+    private final ZoneId zone;
 
-    Context(boolean isDeterministic, boolean isCallInConditional) {
+    Context(boolean isDeterministic, boolean isCallInConditional, ZoneId zone) {
+      this.zone = zone;
       this.isDeterministic = isDeterministic;
       this.isCallInConditional = isCallInConditional;
     }
@@ -303,7 +325,7 @@ final class ExpressionCompiler {
     @Override
     public SharedNode shareNode(Object key, Supplier<Node> nodeFactory) {
       return sharedNodes.computeIfAbsent(
-          isDeterministic ? key : List.of(this, key),
+          List.of(isDeterministic ? zone : this, key),
           _ -> new SharedNode(nodeFactory.get(), allocateSlot()));
     }
   }

@@ -6,6 +6,7 @@ import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Lambdas;
 import io.lineal.core.plan.PythonFunction;
+import io.lineal.core.plan.ZonedCalls;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.catalog.Accumulator;
 import io.lineal.functions.catalog.Binding;
@@ -41,7 +42,8 @@ public final class FunctionRegistry implements Functions, AutoCloseable {
           "keyed_hash",
           "bloom_mask",
           "single_match",
-          "first_rank");
+          "first_rank",
+          ZonedCalls.FUNCTION);
 
   private final List<Path> jars;
   private Map<String, SqlFunction> userFunctions = Map.of();
@@ -192,6 +194,9 @@ public final class FunctionRegistry implements Functions, AutoCloseable {
   }
 
   static boolean isUserCall(Expression.Call call) {
+    if (call.function().equals(ZonedCalls.FUNCTION)) {
+      return isUserCall(ZonedCalls.unwrapCall(call));
+    }
     return !isSpecialForm(call) && BuiltInFunctions.findFunction(call.function()) == null;
   }
 

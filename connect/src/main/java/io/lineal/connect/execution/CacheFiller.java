@@ -25,7 +25,7 @@ record CacheFiller(Operation operation) {
     while (true) {
       operation.checkNotInterrupted();
       SessionRecord record = session.getRecord();
-      SessionState state = session.createSqlState(record);
+      SessionState state = session.createSqlState(record, sql);
       CacheUsage.Missing missing =
           record.caches().values().stream().anyMatch(entry -> entry.layout() == null)
               ? operation

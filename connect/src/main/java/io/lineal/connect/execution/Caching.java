@@ -9,6 +9,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.planner.session.CacheUsage;
 import java.util.HexFormat;
+import java.util.function.Predicate;
 import org.apache.spark.connect.proto.CachedRemoteRelation;
 import org.apache.spark.connect.proto.Relation;
 import org.apache.spark.connect.proto.StorageLevel;
@@ -99,23 +100,46 @@ record Caching(Operation operation) {
 
   /**
    * The parts of one call must share their rows, and a call after a change of a source needs new
-   * ones. Only plan ids tell equal calls apart: those of one call are consecutive, and the request
-   * for the change takes at least one more.
+   * ones. Only plan ids tell equal calls apart: those of one call are consecutive, with rising
+   * bounds, and the request for the change takes at least one more.
    */
-  String registerSplitPart(String prefix, long planId, boolean isLastPart) {
+  String registerSplitPart(String prefix, long planId, double lowerBound, double upperBound) {
     for (int generation = 0; ; generation++) {
       String key = prefix + generation;
       CacheEntry known = operation.session.getRecord().caches().get(key);
       if (known == null || known.kind() == Kind.SPLIT || planId <= known.maxPartId()) {
+        boolean isLast = upperBound == 1;
+        long maxPartId = planId + (isLast ? 1 : 2);
         operation.session.updateCaches(
-            entries ->
-                entries.put(
-                    key,
-                    entries
-                        .getOrDefault(key, CacheEntry.createEmpty(Kind.SPLIT, "", null))
-                        .includePart(planId + (isLastPart ? 1 : 2))));
+            entries -> {
+              CacheEntry entry =
+                  entries.getOrDefault(key, CacheEntry.createEmpty(Kind.SPLIT, "", null));
+              boolean extendsParts =
+                  maxPartId > entry.maxPartId()
+                      && (entry.kind() == Kind.SPLIT || entry.openBound() > 0);
+              entries.put(
+                  key, extendsParts ? entry.withParts(maxPartId, isLast ? 0 : upperBound) : entry);
+            });
         return key;
       }
+      if (known.openBound() > 0 && lowerBound > known.openBound()) {
+        throw new LinealException(
+            ErrorCode.SQL_UNSUPPORTED,
+            "The session has changed a source of randomSplit, and the part from %s may belong to the call before or after that change. Read the parts in their order, or give the later call another seed"
+                .formatted(lowerBound));
+      }
+    }
+  }
+
+  /** A DataFrame with {@code planId} exists, and is no part. So all earlier calls have ended. */
+  void closeSplits(long planId) {
+    Predicate<CacheEntry> isClosed =
+        entry -> entry.kind() == Kind.SPLIT && entry.openBound() > 0 && planId > entry.maxPartId();
+    if (operation.session.getRecord().caches().values().stream().anyMatch(isClosed)) {
+      operation.session.updateCaches(
+          entries ->
+              entries.replaceAll(
+                  (_, entry) -> isClosed.test(entry) ? entry.withParts(planId, 0) : entry));
     }
   }
 

@@ -70,7 +70,7 @@ final class Operation implements QueryRunner {
 
   ScriptAnalysis analyzeScript(String sql) {
     return jobs.analyzeScript(
-        session.createRequest(sql), session.createSqlState(session.getRecord()));
+        session.createRequest(sql), session.createSqlState(session.getRecord(), sql));
   }
 
   /** Returns the job that an earlier copy of the operation's request has started, or null. */
@@ -178,8 +178,14 @@ final class Operation implements QueryRunner {
   }
 
   @Override
-  public String registerSplitPart(String prefix, long planId, boolean isLastPart) {
-    return new Caching(this).registerSplitPart(prefix, planId, isLastPart);
+  public String registerSplitPart(
+      String prefix, long planId, double lowerBound, double upperBound) {
+    return new Caching(this).registerSplitPart(prefix, planId, lowerBound, upperBound);
+  }
+
+  @Override
+  public void closeSplits(long planId) {
+    new Caching(this).closeSplits(planId);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.lineal.connect.execution;
 import io.lineal.client.JobStatus;
 import io.lineal.connect.arrow.ArrowReader;
 import io.lineal.connect.arrow.ArrowRows;
+import io.lineal.connect.session.QueryScope;
 import io.lineal.connect.translation.PlanTranslator;
 import io.lineal.coordinator.common.Threads;
 import io.lineal.core.error.ErrorCode;
@@ -14,6 +15,7 @@ import io.lineal.planner.parser.Statement;
 import io.lineal.planner.parser.TableStatement;
 import io.lineal.planner.parser.ViewStatement;
 import io.lineal.planner.session.CacheUsage;
+import io.lineal.planner.session.SessionState;
 import java.util.List;
 import java.util.Locale;
 import org.apache.spark.connect.proto.CachedRemoteRelation;
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the plan of an operation: as a job, as a change of the session, or from the catalog. */
 record PlanExecutor(Operation operation, Responses responses, PlanTranslator translator) {
+  private static final String QUERY_NAME = "(query)";
+
   sealed interface Outcome {}
 
   private record Checkpoint(CachedRemoteRelation relation) implements Outcome {}
@@ -133,6 +137,9 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
   }
 
   private Outcome startQuery(Relation relation) {
+    if (relation.hasCatalog()) {
+      operation.closeSplits(relation.getCommon().getPlanId());
+    }
     ArrowRows rows =
         relation.hasCatalog()
             ? operation.readCatalog(relation.getCatalog())
@@ -148,6 +155,7 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
   }
 
   private Outcome startSql(Relation input) {
+    operation.closeSplits(input.getCommon().getPlanId());
     ArrowRows properties =
         PropertyStatements.tryExecute(operation.session, input.getSql().getQuery());
     if (properties != null) {
@@ -159,8 +167,7 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
       throw createRefusal("A variable that outlasts its statement, unlike the args of spark.sql,");
     }
     if (isQuery(statements)) {
-      operation.analyzeScript(sql);
-      return new LazyQuery(input);
+      return new LazyQuery(bindNames(input, sql));
     }
     if (statements.size() == 1 && statements.getFirst() instanceof Statement.Inspect) {
       return new Rows(new CatalogRequests(operation).inspectCatalog(sql));
@@ -177,6 +184,28 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
       throw new LinealException(ErrorCode.SQL_SYNTAX, "The text must be exactly one statement");
     }
     return startCommand(PlanTranslator.requireTarget(sql, statements.getFirst()), statements);
+  }
+
+  /** Checks the query {@code sql}, and returns its relation with the scope of its names. */
+  private Relation bindNames(Relation input, String sql) {
+    SessionState state;
+    try {
+      state =
+          operation
+              .analyzeScript(
+                  "CREATE OR REPLACE TEMPORARY VIEW `%s` AS %s".formatted(QUERY_NAME, sql))
+              .session();
+    } catch (LinealException e) {
+      // Only the client's own text has the position of the error.
+      if (input.hasSql() && e.getCode().getCategory() == ErrorCode.Category.USAGE) {
+        operation.analyzeScript(translator.bindArguments(input.getSql()));
+      }
+      throw e;
+    }
+    QueryScope scope = QueryScope.captureView(QUERY_NAME, state);
+    return scope == null
+        ? input
+        : PlanTranslator.addScope(input, operation.session.storeScope(scope));
   }
 
   private String translateSql(Relation input) {

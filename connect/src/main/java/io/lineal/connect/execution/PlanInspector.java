@@ -97,10 +97,11 @@ record PlanInspector(Operation operation) {
   }
 
   private String explainRelation(Relation relation) {
+    String sql = translateRelation(relation);
     return Explainer.formatText(
         operation.jobs.previewPlan(
-            operation.session.createRequest(translateRelation(relation)),
-            operation.session.createSqlState(operation.session.getRecord()),
+            operation.session.createRequest(sql),
+            operation.session.createSqlState(operation.session.getRecord(), sql),
             Instant.now()));
   }
 

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param sources what the rows derive from, which is known before their job starts
  * @param layout null until the table has the rows
  * @param maxPartId of a split: a part with at most this plan id precedes any change of the sources
+ * @param openBound of a split: the upper bound of its latest part while parts above {@code
+ *     maxPartId} may belong to the same call, and otherwise 0
  */
 public record CacheEntry(
     String id,
@@ -22,7 +24,8 @@ public record CacheEntry(
     @Nullable String ownerName,
     Set<String> sources,
     @Nullable Layout layout,
-    long maxPartId) {
+    long maxPartId,
+    double openBound) {
   public enum Kind {
     CACHE,
     SPLIT,
@@ -35,12 +38,12 @@ public record CacheEntry(
 
   public static CacheEntry createEmpty(Kind kind, String storageLevel, @Nullable String ownerName) {
     return new CacheEntry(
-        UUID.randomUUID().toString(), kind, storageLevel, ownerName, Set.of(), null, 0);
+        UUID.randomUUID().toString(), kind, storageLevel, ownerName, Set.of(), null, 0, 0);
   }
 
   /** Returns an entry that the next read fills again. */
   public CacheEntry discardRows() {
-    return createEmpty(kind, storageLevel, ownerName).includePart(maxPartId);
+    return createEmpty(kind, storageLevel, ownerName).withParts(maxPartId, openBound);
   }
 
   public CacheEntry handleSourceChange() {
@@ -51,16 +54,18 @@ public record CacheEntry(
     };
   }
 
-  public CacheEntry includePart(long partId) {
+  public CacheEntry withParts(long newMaxPartId, double newOpenBound) {
     return new CacheEntry(
-        id, kind, storageLevel, ownerName, sources, layout, Math.max(maxPartId, partId));
+        id, kind, storageLevel, ownerName, sources, layout, newMaxPartId, newOpenBound);
   }
 
   public CacheEntry withKind(Kind newKind) {
-    return new CacheEntry(id, newKind, storageLevel, ownerName, sources, layout, maxPartId);
+    return new CacheEntry(
+        id, newKind, storageLevel, ownerName, sources, layout, maxPartId, openBound);
   }
 
   public CacheEntry withContent(Set<String> newSources, @Nullable Layout newLayout) {
-    return new CacheEntry(id, kind, storageLevel, ownerName, newSources, newLayout, maxPartId);
+    return new CacheEntry(
+        id, kind, storageLevel, ownerName, newSources, newLayout, maxPartId, openBound);
   }
 }

@@ -62,8 +62,13 @@ public record Session(SessionStore store, String id, String key, String serverId
     updateRecord(record -> record.removeRetiredCaches(retiredIds));
   }
 
-  /** Returns what the planner needs of {@code record}. */
-  public SessionState createSqlState(SessionRecord record) {
+  /** Stores {@code scope} for the rest of the session, and returns its id. */
+  public String storeScope(QueryScope scope) {
+    return scope.formatId(store.writeScope(this, scope));
+  }
+
+  /** Returns what the planner needs of {@code record} for {@code sql}. */
+  public SessionState createSqlState(SessionRecord record, String sql) {
 
     JobRequest request =
         SparkProperties.createRequest("", record.properties(), store.getDefaultWarehouse());
@@ -79,6 +84,9 @@ public record Session(SessionStore store, String id, String key, String serverId
             });
     return record
         .sqlState()
+        .withScopes(
+            QueryScope.resolveScopes(
+                sql, record.sqlState().temporaryViews(), digest -> store.findScope(this, digest)))
         .withPython(record.sqlState().python().withCodeDirectory(store.getCodeDirectory(this)))
         .withCaches(
             new CacheState(

@@ -255,9 +255,6 @@ public record SessionRecord(
   }
 
   private static boolean hasViewWith(String text, Map<String, SessionState.TemporaryView> views) {
-    return views.values().stream()
-        .anyMatch(
-            view ->
-                view.definition().sql().contains(text) || hasViewWith(text, view.replacedViews()));
+    return QueryScope.streamTexts(views).anyMatch(sql -> sql.contains(text));
   }
 }

@@ -45,6 +45,8 @@ public final class SessionStore {
   private record Version(
       long epoch, long number, long writeTimeMillis, int byteCount, SessionRecord record) {}
 
+  private record StoredScope(int byteCount, QueryScope scope) {}
+
   private final Store store;
   private final String directoryUri;
   private final CacheFiles cacheFiles;
@@ -58,6 +60,13 @@ public final class SessionStore {
           .concurrencyLevel(1)
           .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
           .<String, Version>weigher((_, version) -> 1024 + version.byteCount())
+          .build();
+
+  private final Cache<String, StoredScope> scopes =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(Runtime.getRuntime().maxMemory() / 64)
+          .<String, StoredScope>weigher((_, stored) -> 1024 + stored.byteCount())
           .build();
 
   public SessionStore(
@@ -206,6 +215,24 @@ public final class SessionStore {
           ErrorCode.CORRUPT_INPUT, "The session's upload %s is missing or damaged".formatted(hash));
     }
     return content;
+  }
+
+  /** Returns the digest under which {@code scope} is stored. */
+  String writeScope(Session session, QueryScope scope) {
+    byte[] json = StoredJson.encodeObject(scope);
+    String digest = Digests.computeDigest(json);
+    return findScope(session, digest) != null ? digest : writeArtifact(session, json);
+  }
+
+  @Nullable QueryScope findScope(Session session, String digest) {
+    String uri = getArtifactUri(session, digest);
+    StoredScope stored = scopes.getIfPresent(session.serverId() + uri);
+    if (stored == null && hasArtifact(session, digest)) {
+      byte[] json = readArtifact(session, digest);
+      stored = new StoredScope(json.length, StoredJson.decodeObject(uri, json, QueryScope.class));
+      scopes.put(session.serverId() + uri, stored);
+    }
+    return stored == null ? null : stored.scope();
   }
 
   CacheFiles getCacheFiles() {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -52,6 +53,7 @@ final class ExpressionTranslator {
   private final StepList steps;
   private final Function<CommonInlineUserDefinedFunction, String> userCallTranslator;
   private final LongFunction<String> subqueryReader;
+  private long nextDrawNumber;
 
   /** {@code subqueryReader} returns the step of the relation with a plan id. */
   ExpressionTranslator(
@@ -61,6 +63,15 @@ final class ExpressionTranslator {
     this.userCallTranslator = userCallTranslator;
     this.steps = steps;
     this.subqueryReader = subqueryReader;
+  }
+
+  /** Numbers the random calls of one relation alike in all plans that contain it. */
+  Step translateInRelation(long planId, Supplier<Step> translation) {
+    long outerNumber = nextDrawNumber;
+    nextDrawNumber = planId << 24;
+    Step step = translation.get();
+    nextDrawNumber = outerNumber;
+    return step;
   }
 
   List<String> translateItems(List<Expression> expressions) {
@@ -256,7 +267,7 @@ final class ExpressionTranslator {
                     : translateExpression(operand));
     if (SEEDED_FUNCTIONS.getOrDefault(name, -1) == operands.size()
         && Math.abs(operands.getLast().getLiteral().getLong()) >= MIN_GENERATED_SEED) {
-      arguments.add("generated_seed(" + arguments.removeLast() + ")");
+      arguments.add("generated_seed(%s, %d)".formatted(arguments.removeLast(), nextDrawNumber++));
     }
     if (call.getIsDistinct() && !arguments.isEmpty()) {
       arguments.set(0, "DISTINCT " + arguments.getFirst());

@@ -12,7 +12,9 @@ import org.apache.spark.connect.proto.Command;
 import org.apache.spark.connect.proto.CommonInlineUserDefinedFunction;
 import org.apache.spark.connect.proto.CreateDataFrameViewCommand;
 import org.apache.spark.connect.proto.ExecutePlanResponse.ObservedMetrics;
+import org.apache.spark.connect.proto.Expression;
 import org.apache.spark.connect.proto.Relation;
+import org.apache.spark.connect.proto.SQL;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,30 @@ public final class PlanTranslator {
       }
     }
     return relations.formatQuery(relations.addRelation(relation));
+  }
+
+  /** Returns the text of {@code sql} with the values of its arguments. */
+  public String bindArguments(SQL sql) {
+    return relations.bindArguments(sql);
+  }
+
+  /**
+   * Returns a {@code sql} relation whose names denote what they do in the scope {@code scopeId}.
+   */
+  public static Relation addScope(Relation relation, String scopeId) {
+    if (relation.hasWithRelations()) {
+      var references = relation.getWithRelations();
+      return relation.toBuilder()
+          .setWithRelations(references.toBuilder().setRoot(addScope(references.getRoot(), scopeId)))
+          .build();
+    }
+    var argument =
+        Expression.newBuilder().setLiteral(Expression.Literal.newBuilder().setString(scopeId));
+    return relation.toBuilder()
+        .setSql(
+            relation.getSql().toBuilder()
+                .putNamedArguments(RelationTranslator.SCOPE_ARGUMENT, argument.build()))
+        .build();
   }
 
   /** Returns a query whose result has the cache key {@code key}. */

@@ -25,7 +25,10 @@ public interface QueryRunner {
   Set<String> listCacheKeys();
 
   /** Returns the key, after {@code prefix}, of the rows that a part of a split reads. */
-  String registerSplitPart(String prefix, long planId, boolean isLastPart);
+  String registerSplitPart(String prefix, long planId, double lowerBound, double upperBound);
+
+  /** Reports the id of a relation that is no part of a split. */
+  void closeSplits(long planId);
 
   /** Returns the data that the client has uploaded under the SHA-256 {@code hash}. */
   byte[] readArtifact(String hash);

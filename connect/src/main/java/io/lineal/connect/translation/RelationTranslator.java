@@ -33,6 +33,9 @@ final class RelationTranslator {
   /** An {@code observe} call, whose metrics are the single row of the step {@code stepId}. */
   record Observation(String name, long planId, String stepId) {}
 
+  /** Has the id of a query's scope. No marker can have this name. */
+  static final String SCOPE_ARGUMENT = "(scope)";
+
   private final StepList steps = new StepList();
   private final ExpressionTranslator expressions =
       new ExpressionTranslator(
@@ -86,8 +89,16 @@ final class RelationTranslator {
     if (!relation.getCommon().hasPlanId()) {
       return addStep(createStep(relation));
     }
-    String id = steps.getId(relation.getCommon().getPlanId());
-    return steps.hasStep(id) ? id : steps.putStep(id, addCacheKey(createStep(relation), relation));
+    long planId = relation.getCommon().getPlanId();
+    String id = steps.getId(planId);
+    if (steps.hasStep(id)) {
+      return id;
+    }
+    Step step = expressions.translateInRelation(planId, () -> createStep(relation));
+    if (!relation.hasSample()) {
+      runner.closeSplits(planId);
+    }
+    return steps.putStep(id, addCacheKey(step, relation));
   }
 
   /** A view's steps need keys, because the client can cache any of them later. */
@@ -126,7 +137,7 @@ final class RelationTranslator {
                           relation.getCachedRemoteRelation().getRelationId())));
       case CATALOG -> LocalRows.createStep(runner.readCatalog(relation.getCatalog()));
       case RANGE -> translateRange(relation.getRange());
-      case SQL -> Step.createQuery(getQuery(relation.getSql()));
+      case SQL -> createQuery(getQuery(relation.getSql()), relation.getSql());
       case WITH_RELATIONS -> translateWithRelations(relation);
       case UNRESOLVED_TABLE_VALUED_FUNCTION -> {
         var function = relation.getUnresolvedTableValuedFunction();
@@ -298,10 +309,17 @@ final class RelationTranslator {
                     .formatted(
                         Names.quoteName(named.getSubqueryAlias().getAlias()), addRelation(named)));
     String query = getQuery(root.getSql());
-    return Step.createQuery(
+    return createQuery(
         definitions.isEmpty()
             ? query
-            : "WITH %s SELECT * FROM (%s)".formatted(String.join(", ", definitions), query));
+            : "WITH %s SELECT * FROM (%s)".formatted(String.join(", ", definitions), query),
+        root.getSql());
+  }
+
+  private static Step createQuery(String query, SQL sql) {
+    Expression scope = sql.getNamedArgumentsMap().get(SCOPE_ARGUMENT);
+    Step step = Step.createQuery(query);
+    return scope == null ? step : step.addStrings(List.of(scope.getLiteral().getString()));
   }
 
   @SuppressWarnings("deprecation") // Clients before 4.0 send a map.

@@ -39,7 +39,8 @@ record SampleTranslator(RelationTranslator relations, QueryRunner runner) {
                     runner.registerSplitPart(
                         CacheKeys.formatSplitPrefix(sample.getInput(), sample.getSeed()),
                         planId,
-                        upperBound > 1 - ROUNDING_ERROR))
+                        sample.getLowerBound(),
+                        upperBound > 1 - ROUNDING_ERROR ? 1 : upperBound))
                 .addList(draw + " AS `(draw)`"));
     String part =
         relations.addStep(

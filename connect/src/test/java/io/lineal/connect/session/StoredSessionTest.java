@@ -90,7 +90,9 @@ class StoredSessionTest {
                 Map.of("comment", "A sample")),
             Set.of("t"),
             Set.of(),
-            Map.of());
+            Map.of(),
+            Map.of(),
+            null);
     CacheEntry cacheEntry =
         new CacheEntry(
             "current-cache",
@@ -100,7 +102,8 @@ class StoredSessionTest {
             Set.of(CacheUsage.VIEW_PREFIX + "v"),
             new CacheState.Layout(
                 columns, 2, List.of(new CacheState.SortKey(0, true, false)), true),
-            7);
+            7,
+            0);
     PythonFunction function =
         new PythonFunction(
             "increment",

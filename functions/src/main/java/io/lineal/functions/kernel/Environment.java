@@ -41,6 +41,10 @@ public record Environment(
         python);
   }
 
+  public Environment withTimeZone(ZoneId zone) {
+    return new Environment(zone, submitTimeMicros, stageAttemptId, nextRowId, taskIndex, python);
+  }
+
   public Environment withPython(PythonEvaluator evaluator) {
     return new Environment(
         timeZone, submitTimeMicros, stageAttemptId, nextRowId, taskIndex, evaluator);

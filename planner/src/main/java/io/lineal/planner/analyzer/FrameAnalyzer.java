@@ -108,7 +108,14 @@ final class FrameAnalyzer {
     QueryContext context = step.context();
     return switch (step.syntax().operator()) {
       case "query" ->
-          createLeaf(QueryAnalyzer.analyzeQuery(step.getExpression(1, 0), context), context);
+          createLeaf(
+              step.getItems(2).isEmpty()
+                  ? QueryAnalyzer.analyzeQuery(step.getExpression(1, 0), context)
+                  : context
+                      .namespace()
+                      .getViews()
+                      .analyzeInScope(step.getString(2, 0), step.getExpression(1, 0), context),
+              context);
       case "files" ->
           createLeaf(
               context

@@ -1,11 +1,8 @@
 package io.lineal.planner.analyzer;
 
-import io.lineal.core.column.JavaValues;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.Expression.Literal;
 import io.lineal.functions.Functions;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
@@ -13,7 +10,6 @@ import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.Ordering;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.RowOrder;
-import io.lineal.planner.logical.SeededCalls;
 import io.lineal.planner.logical.WindowFunction;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Syntax;
@@ -123,13 +119,6 @@ final class FrameRowOperators {
           SqlErrors.getPosition(step.getNode()),
           "%s needs the same rows in several jobs, but its input depends on %s. Cache the input first"
               .formatted(step.getString(1, 0), origin));
-    }
-    List<LogicalNode> nodes = Plans.listAllNodes(List.of(input.getPlan()));
-    for (Call call : SeededCalls.findCalls(Lists.flatMap(nodes, LogicalNode::getExpressions))) {
-      if (call.arguments().getFirst() instanceof Literal seed
-          && JavaValues.getValue(seed) instanceof Long value) {
-        step.context().namespace().getSeeds().requireSeed(value);
-      }
     }
     return input;
   }

@@ -135,6 +135,9 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
       throw SqlErrors.createInvalid(
           node, call.name() + " must be a whole select item or a LATERAL VIEW");
     }
+    if (SeededFunctions.findGeneratedSeed(call) instanceof Syntax.FunctionCall generated) {
+      return new SeededFunctions(analyzer, call, node).analyzeGeneratedDraw(generated);
+    }
     if (DerivedFunctions.isDefined(call)) {
       return DerivedFunctions.analyzeCall(this);
     }
@@ -150,7 +153,7 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
       case "decode" -> call.arguments().size() > 2 ? analyzeDecode() : analyzeScalar();
       case "arrays_zip" -> analyzeZip();
       case "with_field", "drop_field" -> StructUpdates.analyzeCall(this);
-      case "generated_seed" -> new SeededFunctions(analyzer, call, node).analyzeGeneratedSeed();
+
       case "uuid" ->
           call.arguments().size() == 1
               ? new SeededFunctions(analyzer, call, node).analyzeUuid()

@@ -9,6 +9,7 @@ import io.lineal.core.table.TableVersion;
 import io.lineal.core.table.ViewDefinition;
 import io.lineal.core.type.Field;
 import io.lineal.planner.logical.ColumnRegistry;
+import io.lineal.planner.logical.GeneratedSeeds;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.parser.PathTables;

@@ -41,7 +41,14 @@ final class PythonCalls {
   /** Returns the inline or registered function of {@code call}, or null. */
   static @Nullable PythonFunction findFunction(Syntax.FunctionCall call, QueryContext context) {
     PythonFunction inline = findInlineFunction(call);
-    return inline != null ? inline : context.namespace().getPython().functions().get(call.name());
+    if (inline != null) {
+      return inline;
+    }
+    PythonState python = context.namespace().getPython();
+    View reader = context.namespace().getViews().findOpenView();
+    return reader == null
+        ? python.functions().get(call.name())
+        : reader.findFunction(call.name(), python);
   }
 
   /** Returns those of {@code items}, one per argument of {@code call}, that the function gets. */

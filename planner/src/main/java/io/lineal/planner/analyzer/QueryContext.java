@@ -9,6 +9,7 @@ import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.parser.SourceText;
 import io.lineal.planner.parser.SqlErrors;
+import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -33,6 +34,11 @@ record QueryContext(
     @Nullable FrameAnalyzer frame) {
   QueryContext withFrame(FrameAnalyzer newFrame) {
     return new QueryContext(source, registry, factory, namespace, commonTables, outer, newFrame);
+  }
+
+  QueryContext withTimeZone(ZoneId zone) {
+    return new QueryContext(
+        source, registry, factory.withTimeZone(zone), namespace, commonTables, outer, frame);
   }
 
   QueryContext withOuter(Scope scope) {

@@ -13,6 +13,7 @@ import io.lineal.core.type.Field;
 import io.lineal.planner.inspection.ResultRows;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
+import io.lineal.planner.logical.GeneratedSeeds;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.QueryOutput;
@@ -31,7 +32,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -163,11 +163,8 @@ public final class ScriptAnalyzer {
         : Nullability.describeColumns(resultRows, context.namespace());
   }
 
-  /**
-   * Returns the seeds that a client has inserted where its user gave none, and that may be removed.
-   */
-  public Set<Long> getGeneratedSeeds() {
-    return context.namespace().getSeeds().listRemovableSeeds();
+  public GeneratedSeeds getGeneratedSeeds() {
+    return context.namespace().getSeeds();
   }
 
   /** Returns the state after the statements so far. */

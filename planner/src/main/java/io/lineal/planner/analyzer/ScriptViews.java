@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
 /** The views that a script defines or reads, and the tables and views on which each depends. */
@@ -24,6 +25,7 @@ final class ScriptViews {
   private final Consumer<String> readListener;
   private final Consumer<Dependency> readCheck;
   private final Map<String, View> views = new HashMap<>();
+  private final Map<String, SessionState.TemporaryView> scopes;
   private final Map<String, View> persistentViews = new HashMap<>();
   private final Map<View, ResolvedView> resolvedViews = new HashMap<>();
   private final SequencedMap<View, Set<Dependency>> dependenciesOfOpenViews = new LinkedHashMap<>();
@@ -44,6 +46,7 @@ final class ScriptViews {
     this.names = names;
     this.readListener = readListener;
     this.readCheck = readCheck;
+    this.scopes = session.scopes();
     session.temporaryViews().forEach((key, view) -> views.put(key, View.restoreView(key, view)));
   }
 
@@ -180,6 +183,23 @@ final class ScriptViews {
           .sorted()
           .forEach(readListener);
     }
+  }
+
+  /**
+   * Analyzes a query in place, but with the names that it would see as the view {@code scopeId}.
+   */
+  Relation analyzeInScope(String scopeId, SqlNode query, QueryContext context) {
+    SessionState.TemporaryView stored = scopes.get(scopeId);
+    if (stored == null) {
+      throw SqlErrors.createInvalid(query, "The query belongs to another session");
+    }
+    View scope = View.restoreView(scopeId, stored);
+    Set<Dependency> dependencies = new HashSet<>();
+    dependenciesOfOpenViews.put(scope, dependencies);
+    Relation rows = QueryAnalyzer.analyzeQuery(query, context);
+    dependenciesOfOpenViews.remove(scope);
+    addDependencies(dependencies);
+    return rows;
   }
 
   Relation readPersistentView(SqlIdentifier name, ViewDefinition definition, QueryContext context) {

@@ -3,6 +3,7 @@ package io.lineal.planner.analyzer;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.PythonFunction;
 import io.lineal.core.table.ColumnDescription;
 import io.lineal.core.table.ViewDefinition;
 import io.lineal.core.type.DataType;
@@ -12,7 +13,9 @@ import io.lineal.planner.parser.ScriptParser;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Statement;
 import io.lineal.planner.parser.Syntax;
+import io.lineal.planner.session.PythonState;
 import io.lineal.planner.session.SessionState;
+import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -41,6 +44,8 @@ final class View {
   /** As in Spark, the view of a DataFrame keeps the views that it was defined on. */
   final Map<String, View> replacedViews = new HashMap<>();
 
+  private final Map<String, PythonFunction> functions = new HashMap<>();
+
   /** Of the unqualified names in the query; null for the warehouse's default. */
   final @Nullable List<String> namespace;
 
@@ -48,6 +53,7 @@ final class View {
   private final String text;
   private final List<String> columnNames;
   private final boolean isInScript;
+  private @Nullable String timeZone;
   private @Nullable SqlNode query;
   private @Nullable List<String> queryNames;
   private @Nullable List<DataType> queryTypes;
@@ -81,6 +87,8 @@ final class View {
         new View(new SqlIdentifier(key, new SqlParserPos(1, 1)), stored.definition(), false);
     view.tableKeys.addAll(stored.tableKeys());
     view.viewKeys.addAll(stored.viewKeys());
+    view.functions.putAll(stored.functions());
+    view.timeZone = stored.timeZone();
     stored
         .replacedViews()
         .forEach((name, old) -> view.replacedViews.put(name, restoreView(name, old)));
@@ -92,7 +100,7 @@ final class View {
     replacedViews.forEach(
         (key, old) -> replaced.put(key, old.describeTemporaryView(defaultNamespace)));
     return new SessionState.TemporaryView(
-        createDefinition(defaultNamespace), tableKeys, viewKeys, replaced);
+        createDefinition(defaultNamespace), tableKeys, viewKeys, replaced, functions, timeZone);
   }
 
   /**
@@ -109,6 +117,13 @@ final class View {
     if (text.startsWith("TABLE DATAFRAME")) {
       replacedViews.putIfAbsent(key, old);
     }
+  }
+
+  /** As in Spark, the view of a DataFrame keeps a function whose name is registered again. */
+  @Nullable PythonFunction findFunction(String functionName, PythonState python) {
+    return text.startsWith("TABLE DATAFRAME")
+        ? functions.computeIfAbsent(functionName, python.functions()::get)
+        : python.functions().get(functionName);
   }
 
   /** Returns the cache key of the DataFrame that defines the view, or null for another view. */
@@ -143,9 +158,16 @@ final class View {
       if (query == null) {
         query = ScriptParser.parseQuery(text, context.source());
       }
+      if (isInScript) {
+        timeZone = context.factory().getTimeZone().getId();
+      }
+      QueryContext viewContext =
+          timeZone == null
+              ? context.getTopLevel()
+              : context.getTopLevel().withTimeZone(ZoneId.of(timeZone));
       Relation rows =
           selectColumns(
-              QueryAnalyzer.analyzeQuery(query, context.getTopLevel()),
+              QueryAnalyzer.analyzeQuery(query, viewContext),
               context.namespace().getViews().getExpressionNames());
       return castColumns(rows, context).withNames(columnNames, name);
     } catch (LinealException e) {

@@ -3,6 +3,7 @@ package io.lineal.planner.draw;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.JoinKind;
@@ -137,7 +138,7 @@ final class DrawBinder {
       case Filter filter -> addKeyToFilter(filter);
       case Project project -> addKeyToProject(project);
       case Union union -> addKeyToUnion(union);
-      case Join join -> addKeyToJoin(join);
+      case Join join -> sequence.isBindableIn(join) ? bindConditions(join) : addKeyToJoin(join);
       default -> addKeyToUnary(plan, addKey(plan.getInputs().getFirst()));
     };
   }
@@ -186,6 +187,25 @@ final class DrawBinder {
   private KeyedPlan addKeyToUnion(Union union) {
     KeyedPlan result = keys.addToUnion(union, Lists.map(union.inputs(), this::addKey));
     union.inputColumns().forEach(sources -> markDrawnColumns(union.columns(), sources));
+    return result;
+  }
+
+  /** A pair of rows draws by both keys. */
+  private KeyedPlan bindConditions(Join join) {
+    KeyedPlan left = addKey(join.left());
+    KeyedPlan right = addKey(join.right());
+    Expression key = Expressions.createCall("xxhash64", DataType.BIGINT, left.key(), right.key());
+    // The inputs must not get a second key.
+    List<KeyedPlan> added =
+        Lists.filter(
+            List.of(left, right), input -> commonKeys.putIfAbsent(input.plan(), input) == null);
+    KeyedPlan result =
+        addKeyToJoin(
+            join.with(
+                left.plan(),
+                right.plan(),
+                Lists.map(join.conditions(), condition -> sequence.bindCalls(condition, key))));
+    added.forEach(input -> commonKeys.remove(input.plan()));
     return result;
   }
 
@@ -322,7 +342,7 @@ final class DrawBinder {
 
   private Expression bindCalls(Expression expression, KeyedPlan input) {
     List<Call> calls = sequence.findCalls(List.of(expression));
-    calls.forEach(call -> repeatedSeeds.addCall(call, input));
+    calls.forEach(call -> repeatedSeeds.addCall(call, input, sequence.isGenerated()));
     calls.forEach(call -> replacedRows.addCall(call, input));
     return calls.isEmpty() ? expression : sequence.bindCalls(expression, input.key());
   }

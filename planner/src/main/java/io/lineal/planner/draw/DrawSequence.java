@@ -7,41 +7,51 @@ import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.plan.Lambdas;
 import io.lineal.core.type.DataType;
+import io.lineal.core.type.TypeKind;
 import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.GeneratedSeeds;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.SeededCalls;
 import io.lineal.planner.parser.SqlErrors;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 
-/** The calls of one function with one seed, which Spark serves from equal generators. */
-record DrawSequence(String function, long seed) {
+/**
+ * The calls of one function with one seed, which Spark serves from equal generators.
+ *
+ * @param isGenerated whether the seed is one of {@link GeneratedSeeds}
+ */
+record DrawSequence(String function, long seed, boolean isGenerated) {
   /** Contains no call. */
-  static final DrawSequence EMPTY = new DrawSequence("", 0);
+  static final DrawSequence EMPTY = new DrawSequence("", 0, false);
 
-  /** As in Spark, a NULL seed is 0. */
-  static DrawSequence create(Call call) {
-    String seed = ((Literal) call.arguments().getFirst()).value();
-    return new DrawSequence(call.function(), seed == null ? 0 : Long.parseLong(seed));
+  /** Below the ids of the script's parameters, and of those of {@code let}. */
+  private static final int FIRST_INDEX_ID = -1000;
+
+  static DrawSequence create(Call call, GeneratedSeeds generatedSeeds) {
+    long seed = SeededCalls.getSeed(call);
+    return new DrawSequence(call.function(), seed, generatedSeeds.isGenerated(seed));
   }
 
   static LinealException createError(Call call, String problem) {
     return new SeedConflict(
-        create(call),
+        call,
         SqlErrors.create(
             ErrorCode.SQL_UNSUPPORTED,
             Objects.requireNonNull(call.callId()).position(),
-            "%s(%d) %s".formatted(call.function(), create(call).seed(), problem)));
+            "%s(%d) %s".formatted(call.function(), SeededCalls.getSeed(call), problem)));
   }
 
   /** Returns whether {@code expression} is a call of this sequence that still has its seed. */
   boolean containsCall(Expression expression) {
     return SeededCalls.isSeeded(expression)
         && SeededCalls.hasConstantSeed((Call) expression)
-        && create((Call) expression).equals(this);
+        && Expressions.isCall(expression, function)
+        && SeededCalls.getSeed((Call) expression) == seed;
   }
 
   List<Call> findCalls(List<Expression> expressions) {
@@ -49,43 +59,92 @@ record DrawSequence(String function, long seed) {
   }
 
   boolean isBindableIn(LogicalNode node) {
-    return (node instanceof LogicalNode.Filter || node instanceof LogicalNode.Project)
+    return (node instanceof LogicalNode.Filter
+            || node instanceof LogicalNode.Project
+            || (isGenerated && node instanceof LogicalNode.Join))
         && !findCalls(node.getExpressions()).isEmpty();
   }
 
-  /** Replaces the seed by a value for each row. A lambda runs per element, so it is skipped. */
+  /** Replaces the seed by a value for each row. A lambda is skipped if the seed is the user's. */
   Expression bindCalls(Expression expression, Expression rowKey) {
+    return bindCalls(expression, rowKey, FIRST_INDEX_ID);
+  }
+
+  private Expression bindCalls(Expression expression, Expression key, int indexId) {
     if (containsCall(expression)) {
       Literal salt = Expressions.createBigint(KeyOrigins.hashValues(function, seed));
       return Expressions.mapArguments(
-          expression, _ -> Expressions.createCall("^", DataType.BIGINT, rowKey, salt));
+          expression, _ -> Expressions.createCall("^", DataType.BIGINT, key, salt));
     }
     boolean isLet = Expressions.isCall(expression, "let");
-    return Expressions.mapArguments(
-        expression,
-        argument -> Lambdas.isLambda(argument) && !isLet ? argument : bindCalls(argument, rowKey));
+    Expression bound =
+        Expressions.mapArguments(
+            expression,
+            argument ->
+                Lambdas.isLambda(argument) && !isLet
+                    ? argument
+                    : bindCalls(argument, key, indexId));
+    return isGenerated
+            && bound instanceof Call call
+            && call.arguments().size() == 2
+            && Lambdas.isLambda(call.arguments().getLast())
+            && !findCalls(call.arguments().subList(1, 2)).isEmpty()
+        ? bindElements(call, key, indexId)
+        : bound;
   }
 
-  /** Turns the calls of this sequence in {@code node} into unseeded ones. */
-  LogicalNode removeSeed(LogicalNode node) {
-    UnaryOperator<List<Expression>> removal = values -> Lists.map(values, this::removeSeed);
+  /** Each element of an array draws by its index, and each entry of a map by its key. */
+  private Expression bindElements(Call call, Expression key, int indexId) {
+    Expression input = call.arguments().getFirst();
+    Expression lambda = call.arguments().getLast();
+    List<Expression> parameters = new ArrayList<>(Lambdas.getParameters(lambda));
+    switch (call.function()) {
+      case "exists", "forall" -> {
+        Call tests =
+            Expressions.createCall("transform", DataType.createArray(lambda.type()), input, lambda);
+        Expression test = Lambdas.createParameter(indexId, lambda.type());
+        return call.withArguments(
+            List.of(bindElements(tests, key, indexId), Lambdas.createLambda(List.of(test), test)));
+      }
+      case "transform", "filter" -> {
+        if (parameters.size() == 1) {
+          parameters.add(Lambdas.createParameter(indexId, DataType.INT));
+        }
+      }
+      case "map_filter", "transform_keys", "transform_values" -> {}
+      default -> {
+        return call;
+      }
+    }
+    Expression identity =
+        input.type().kind() == TypeKind.MAP ? parameters.getFirst() : parameters.getLast();
+    Expression elementKey = Expressions.createCall("xxhash64", DataType.BIGINT, key, identity);
+    return call.withArguments(
+        List.of(
+            input,
+            Lambdas.createLambda(
+                parameters, bindCalls(Lambdas.getBody(lambda), elementKey, indexId - 1))));
+  }
+
+  /** Gives {@code target}, if it is in {@code node}, another seed. */
+  static LogicalNode replaceSeed(LogicalNode node, Call target, long newSeed) {
+    UnaryOperator<List<Expression>> change =
+        values -> Lists.map(values, value -> replaceSeed(value, target, newSeed));
     return switch (node) {
       case LogicalNode.Filter filter ->
-          new LogicalNode.Filter(filter.input(), removal.apply(filter.conjuncts()));
+          new LogicalNode.Filter(filter.input(), change.apply(filter.conjuncts()));
       case LogicalNode.Project project ->
           Plans.renameColumns(
-              project.input(), removal.apply(project.getExpressions()), project.getColumns());
+              project.input(), change.apply(project.getExpressions()), project.getColumns());
       case LogicalNode.Join join ->
-          join.with(join.left(), join.right(), removal.apply(join.conditions()));
-      case LogicalNode.Values values ->
-          new LogicalNode.Values(Lists.map(values.rows(), removal), values.columns());
+          join.with(join.left(), join.right(), change.apply(join.conditions()));
       default -> node;
     };
   }
 
-  private Expression removeSeed(Expression expression) {
-    return expression instanceof Call call && containsCall(call)
-        ? new Call(function, List.of(), call.type(), call.callId())
-        : Expressions.mapArguments(expression, this::removeSeed);
+  private static Expression replaceSeed(Expression expression, Call target, long newSeed) {
+    return expression.equals(target)
+        ? target.withArguments(List.of(Expressions.createBigint(newSeed)))
+        : Expressions.mapArguments(expression, argument -> replaceSeed(argument, target, newSeed));
   }
 }

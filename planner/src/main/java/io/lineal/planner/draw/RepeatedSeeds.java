@@ -31,8 +31,11 @@ final class RepeatedSeeds {
 
   private final Map<KeyOrigins, List<CallId>> callsByOrigins = new LinkedHashMap<>();
 
-  /** Registers a call over the rows of {@code input}, and compares their keys with other calls'. */
-  void addCall(Call call, KeyedPlan input) {
+  /**
+   * Registers a call over the rows of {@code input}, and compares their keys with other calls'. A
+   * generated seed promises no equality with those, and its draws must not depend on them.
+   */
+  void addCall(Call call, KeyedPlan input, boolean isGenerated) {
     CallId callId = Objects.requireNonNull(call.callId());
     if (input.matchesSample()) {
       throw DrawSequence.createError(
@@ -45,7 +48,7 @@ final class RepeatedSeeds {
     callsByOrigins.forEach(
         (origins, callIds) -> {
           for (CallId other : origins.agreesWith(input.origins()) ? List.<CallId>of() : callIds) {
-            if (!other.equals(callId) && !input.earlierCalls().contains(other)) {
+            if (!isGenerated && !other.equals(callId) && !input.earlierCalls().contains(other)) {
               throw DrawSequence.createError(
                   call,
                   "is repeated at line %d, column %d over rows of the same table, but after other joins, unions, generators or aggregations, so the calls would not be equal%s"
@@ -90,7 +93,7 @@ final class RepeatedSeeds {
       if (first == 0) {
         collectProjectedUses(input, sequence, uses);
       }
-    } else {
+    } else if (node instanceof Project) {
       collectProjectedUses(input, sequence, uses);
     }
     expressions.forEach(expression -> collectUses(expression, List.of(), sequence, uses));

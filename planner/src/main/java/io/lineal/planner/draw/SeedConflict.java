@@ -1,17 +1,18 @@
 package io.lineal.planner.draw;
 
 import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression.Call;
 
 /** The refusal of a seeded call whose values the planner cannot make repeatable. */
 final class SeedConflict extends LinealException {
-  private final transient DrawSequence sequence;
+  private final transient Call call;
 
-  SeedConflict(DrawSequence sequence, LinealException refusal) {
+  SeedConflict(Call call, LinealException refusal) {
     super(refusal.getCode(), String.valueOf(refusal.getMessage()));
-    this.sequence = sequence;
+    this.call = call;
   }
 
-  DrawSequence getSequence() {
-    return sequence;
+  Call getCall() {
+    return call;
   }
 }

@@ -3,18 +3,19 @@ package io.lineal.planner.draw;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
+import io.lineal.planner.logical.GeneratedSeeds;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.logical.SeededCalls;
 import io.lineal.planner.logical.SharedPlan;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Turns each seeded call into a function of its seed and of a key column that identifies the row.
@@ -26,45 +27,50 @@ public final class SeededDraws {
   private SeededDraws() {}
 
   /**
-   * Rewrites {@code outputs}, and changes their shared plans. The user has not asked for one of
-   * {@code generatedSeeds}, so where it would be refused, its calls become unseeded.
+   * Rewrites {@code outputs}, and changes their shared plans. A call with one of {@code
+   * generatedSeeds} gets a seed of its own where it cannot equal the calls below it.
    */
   public static List<QueryOutput> bindCalls(
       List<QueryOutput> outputs,
-      Set<Long> generatedSeeds,
+      GeneratedSeeds generatedSeeds,
       ColumnRegistry registry,
       ExpressionFactory factory) {
     List<SharedPlan> sharedPlans = Plans.listSharedPlans(Lists.map(outputs, QueryOutput::plan));
     Map<SharedPlan, LogicalNode> originals =
         Lists.zipToMap(sharedPlans, Lists.map(sharedPlans, SharedPlan::getPlan));
-    Set<DrawSequence> removed = new HashSet<>();
+
     List<QueryOutput> remaining = outputs;
     while (true) {
       try {
-        return bindAllCalls(remaining, registry, factory);
+        return bindAllCalls(remaining, generatedSeeds, registry, factory);
       } catch (SeedConflict conflict) {
-        DrawSequence sequence = conflict.getSequence();
-        if (!generatedSeeds.contains(sequence.seed()) || !removed.add(sequence)) {
+        Long alternative = generatedSeeds.takeAlternative(conflict.getCall());
+        if (alternative == null) {
           throw conflict;
         }
-        originals.replaceAll((_, plan) -> Plans.rewriteBottomUp(plan, sequence::removeSeed));
+        UnaryOperator<LogicalNode> change =
+            node -> DrawSequence.replaceSeed(node, conflict.getCall(), alternative);
+        originals.replaceAll((_, plan) -> Plans.rewriteBottomUp(plan, change));
         originals.forEach(SharedPlan::setPlan);
         remaining =
             Lists.map(
-                remaining,
-                output ->
-                    output.withPlan(Plans.rewriteBottomUp(output.plan(), sequence::removeSeed)));
+                remaining, output -> output.withPlan(Plans.rewriteBottomUp(output.plan(), change)));
       }
     }
   }
 
   private static List<QueryOutput> bindAllCalls(
-      List<QueryOutput> outputs, ColumnRegistry registry, ExpressionFactory factory) {
+      List<QueryOutput> outputs,
+      GeneratedSeeds generatedSeeds,
+      ColumnRegistry registry,
+      ExpressionFactory factory) {
     List<Call> calls = findUnboundCalls(outputs);
     List<QueryOutput> result = outputs;
     PlanShapes shapes = new PlanShapes();
     IdentityHashMap<LogicalNode, KeyedPlan> commonKeys = new IdentityHashMap<>();
-    for (DrawSequence sequence : Lists.removeDuplicates(Lists.map(calls, DrawSequence::create))) {
+    for (DrawSequence sequence :
+        Lists.removeDuplicates(
+            Lists.map(calls, call -> DrawSequence.create(call, generatedSeeds)))) {
       Lists.filter(listAllNodes(result), sequence::isBindableIn)
           .forEach(node -> RepeatedSeeds.checkGuards(node, sequence));
       RowKeys keys = new RowKeys(registry, factory, shapes, false);
@@ -74,7 +80,9 @@ public final class SeededDraws {
     if (!unboundCalls.isEmpty()) {
       throw DrawSequence.createError(
           unboundCalls.getFirst(),
-          "cannot repeat its values in a lambda, a join condition or VALUES. Move the call to a select list or WHERE clause, or remove the seed");
+          generatedSeeds.isGenerated(SeededCalls.getSeed(unboundCalls.getFirst()))
+              ? "has a seed from its client, and cannot repeat its values in VALUES, or in the lambda of aggregate, zip_with or array_sort. For other values in each action, use expr(\"rand()\")"
+              : "cannot repeat its values in a lambda, a join condition or VALUES. Move the call to a select list or WHERE clause, or remove the seed");
     }
     result = CommonTieColumns.addSortKeys(result, registry);
     Set<LogicalNode> orderings =

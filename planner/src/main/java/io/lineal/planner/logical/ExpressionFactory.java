@@ -13,6 +13,7 @@ import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.plan.Lambdas;
 import io.lineal.core.plan.SourcePosition;
+import io.lineal.core.plan.ZonedCalls;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.Functions;
 import io.lineal.functions.kernel.Environment;
@@ -39,14 +40,19 @@ public final class ExpressionFactory {
 
   private final Functions functions;
   private final Environment environment;
+  private final ZoneId jobZone;
   private final Predicate<Literal> isComparedWithCast;
 
   public ExpressionFactory(Functions functions, Environment environment) {
-    this(functions, environment, _ -> true);
+    this(functions, environment, environment.timeZone(), _ -> true);
   }
 
   private ExpressionFactory(
-      Functions functions, Environment environment, Predicate<Literal> isComparedWithCast) {
+      Functions functions,
+      Environment environment,
+      ZoneId jobZone,
+      Predicate<Literal> isComparedWithCast) {
+    this.jobZone = jobZone;
     this.isComparedWithCast = isComparedWithCast;
     this.functions = functions;
     this.environment = environment;
@@ -61,7 +67,13 @@ public final class ExpressionFactory {
     Set<Literal> constants =
         CastComparisons.findAmbiguousConstants(
             Lists.map(outputs, QueryOutput::plan), environment.timeZone());
-    return new ExpressionFactory(functions, environment, constants::contains);
+    return new ExpressionFactory(functions, environment, jobZone, constants::contains);
+  }
+
+  /** Returns a factory whose calls use {@code zone} instead of the job's time zone. */
+  public ExpressionFactory withTimeZone(ZoneId zone) {
+    return new ExpressionFactory(
+        functions, environment.withTimeZone(zone), jobZone, isComparedWithCast);
   }
 
   public ZoneId getTimeZone() {
@@ -291,9 +303,13 @@ public final class ExpressionFactory {
   private Expression foldConstants(Call call) {
     boolean constant =
         !Lambdas.isParameter(call) && call.arguments().stream().allMatch(Literal.class::isInstance);
-    return constant && !Expressions.isVolatile(call) && call.type().children().isEmpty()
-        ? evaluateConstant(call)
-        : call;
+    Expression folded =
+        constant && !Expressions.isVolatile(call) && call.type().children().isEmpty()
+            ? evaluateConstant(call)
+            : call;
+    return folded instanceof Call remaining && !getTimeZone().equals(jobZone)
+        ? ZonedCalls.bindZone(remaining, getTimeZone())
+        : folded;
   }
 
   private Expression evaluateConstant(Call call) {

@@ -29,4 +29,10 @@ public final class SeededCalls {
   public static List<Call> findCalls(Collection<? extends Expression> expressions) {
     return Lists.filter(Expressions.findVolatileCalls(expressions), SeededCalls::isSeeded);
   }
+
+  /** Returns a constant seed. As in Spark, NULL is 0. */
+  public static long getSeed(Call call) {
+    String seed = ((Literal) call.arguments().getFirst()).value();
+    return seed == null ? 0 : Long.parseLong(seed);
+  }
 }
