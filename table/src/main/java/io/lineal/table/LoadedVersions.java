@@ -84,6 +84,29 @@ public final class LoadedVersions {
         || listChangedIndexes(this, loadRound(), Version::getVersionKey).isEmpty();
   }
 
+  /** Returns these versions, and those of the tables that only {@code other} has. */
+  LoadedVersions addMissing(LoadedVersions other) {
+    Set<String> addresses = listAddresses();
+    List<Version> all = new ArrayList<>(versions);
+    other.versions.stream()
+        .filter(version -> !addresses.contains(version.catalog().getAddress()))
+        .forEach(all::add);
+    return new LoadedVersions(all);
+  }
+
+  /** Returns whether the tables that {@code other} has too are at the same versions there. */
+  boolean agreesWith(LoadedVersions other) {
+    return versions.stream()
+        .allMatch(
+            version ->
+                other.versions.stream()
+                    .filter(
+                        candidate ->
+                            candidate.catalog().getAddress().equals(version.catalog().getAddress()))
+                    .allMatch(
+                        candidate -> candidate.getVersionKey().equals(version.getVersionKey())));
+  }
+
   /** Returns a recent state of the same tables, or {@link #NONE} if any version is one. */
   public LoadedVersions loadConsistentVersions() {
     if (versions.size() < 2) {

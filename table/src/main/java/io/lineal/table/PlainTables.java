@@ -2,16 +2,24 @@ package io.lineal.table;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.Catalog;
+import io.lineal.core.table.InputFile;
+import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableVersion;
+import io.lineal.core.type.Field;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.files.FileLister.ListedFile;
 import io.lineal.table.files.FileTable;
 import io.lineal.table.files.TableListing;
+import java.time.ZoneId;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the tables that consist of plain files. */
@@ -21,10 +29,16 @@ final class PlainTables {
   private final Settings settings;
   private final SharedLoads<Catalog.@Nullable Table> tables = new SharedLoads<>();
 
+  private SharedInputs inputs = new SharedInputs(null);
+
   PlainTables(Store store, TableResolver resolver, Settings settings) {
     this.store = store;
     this.resolver = resolver;
     this.settings = settings;
+  }
+
+  void shareInputs(SharedInputs sharedInputs) {
+    inputs = sharedInputs;
   }
 
   /**
@@ -46,7 +60,13 @@ final class PlainTables {
       TableDefinition definition,
       boolean isDirectory,
       @Nullable TableVersion version) {
-    TableListing files = listFiles(name, definition);
+    Map<String, String> options = new TreeMap<>(definition.options());
+    boolean hasReader = options.remove(SharedInputs.READER_OPTION) != null;
+    TableDefinition plain = new TableDefinition(definition.path(), options);
+    TableListing files =
+        resolver.isDeclared(name)
+            ? inputs.listFiles(definition, () -> listFiles(name, plain))
+            : listFiles(name, plain);
     List<ListedFile> metadataFiles = files.findFiles(".metadata.json");
     if (files.isEmpty()
         || (isDirectory && metadataFiles.stream().anyMatch(PlainTables::isOwnMetadata))) {
@@ -60,7 +80,55 @@ final class PlainTables {
           "Table %s consists of plain files, so it has no snapshots to read with AS OF"
               .formatted(name));
     }
-    return new FileTable(store, name, definition, files, settings.getValue(SqlSettings.TIME_ZONE));
+    ZoneId zone = settings.getValue(SqlSettings.TIME_ZONE);
+    try {
+      return new FileTable(store, name, plain, files, zone);
+    } catch (LinealException e) {
+      if (!hasReader || e.getCode() != ErrorCode.INPUT_CHANGED) {
+        throw e;
+      }
+      // A cached DataFrame needs only the columns of its source.
+      return new OutdatedFiles(new FileTable(store, name, plain, listFiles(name, plain), zone), e);
+    }
+  }
+
+  /**
+   * Has the schema of the current files, but cannot be scanned, because listed ones have changed.
+   */
+  private record OutdatedFiles(FileTable current, LinealException cause) implements Catalog.Table {
+    @Override
+    public List<Field> getSchema() {
+      return current.getSchema();
+    }
+
+    @Override
+    public long estimateRowCount() {
+      return current.estimateRowCount();
+    }
+
+    @Override
+    public Catalog.ColumnStatistics estimateStatistics(int column) {
+      return current.estimateStatistics(column);
+    }
+
+    @Override
+    public Function<InputFile, String> findFileNamer() {
+      return current.findFileNamer();
+    }
+
+    @Override
+    public List<String> listLocations() {
+      return current.listLocations();
+    }
+
+    @Override
+    public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
+      throw new LinealException(
+          ErrorCode.INPUT_CHANGED,
+          "The files of a DataFrame have changed since its first use; create it again, or call spark.catalog.refreshByPath. "
+              + cause.getMessage(),
+          cause);
+    }
   }
 
   private static boolean isOwnMetadata(ListedFile file) {

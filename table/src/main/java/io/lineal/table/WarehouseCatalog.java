@@ -104,6 +104,11 @@ public final class WarehouseCatalog implements Catalog {
     pinnedTables.presetVersions(preset);
   }
 
+  /** Takes the listings of files from {@code inputs}. Must precede all loads. */
+  public void shareListings(SharedInputs inputs) {
+    plainTables.shareInputs(inputs);
+  }
+
   /** Starts to load the tables that {@code sql} probably names. */
   public void prefetchTables(String sql) {
     new TablePrefetcher(store, resolver, pinnedTables, plainTables).startLoads(sql);

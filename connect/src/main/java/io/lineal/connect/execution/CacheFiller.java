@@ -3,12 +3,14 @@ package io.lineal.connect.execution;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobStatus;
 import io.lineal.connect.session.CacheEntry;
+import io.lineal.connect.session.Listings;
 import io.lineal.connect.session.Session;
 import io.lineal.connect.session.SessionRecord;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.settings.JobSettings;
 import io.lineal.planner.session.CacheUsage;
 import io.lineal.planner.session.SessionState;
+import io.lineal.table.SharedInputs;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -55,12 +57,16 @@ record CacheFiller(Operation operation) {
     // The job has the SQL of its reader, so only its name tells it apart.
     Map<String, String> settings = new HashMap<>(request.settings());
     settings.put(JobSettings.NAME.name(), "cache");
+    // The rows outlast the action, so they must include the session's latest writes.
     JobStatus job =
-        operation.jobs.submitJob(
-            request
-                .withSettings(settings)
-                .withSubmissionKey(OperationKeys.formatCacheKey(session, id)),
-            state.withCaches(state.caches().withTarget(missing.key())));
+        operation
+            .jobs
+            .shareInputs(new SharedInputs(new Listings(session)))
+            .submitJob(
+                request
+                    .withSettings(settings)
+                    .withSubmissionKey(OperationKeys.formatCacheKey(session, id)),
+                state.withCaches(state.caches().withTarget(missing.key())));
     try {
       operation.waitForSuccess(job, _ -> {});
     } catch (JobFailedException e) {

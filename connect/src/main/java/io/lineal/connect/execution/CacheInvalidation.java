@@ -3,6 +3,7 @@ package io.lineal.connect.execution;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.connect.session.CacheEntry;
+import io.lineal.connect.session.Listings;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.planner.ScriptAnalysis;
@@ -11,6 +12,7 @@ import io.lineal.planner.parser.TableStatement;
 import io.lineal.planner.parser.ViewStatement;
 import io.lineal.planner.session.CacheUsage;
 import io.lineal.storage.Uris;
+import io.lineal.table.files.Globs;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -103,6 +105,11 @@ record CacheInvalidation(Operation operation) {
         changed.addAll(listSources(name));
       }
     }
+    // The rows are computed again from the written files. Other readers keep their listings.
+    if (operation.session.getRecord().caches().values().stream()
+        .anyMatch(entry -> entry.kind() == CacheEntry.Kind.CACHE && readsAny(entry, changed))) {
+      new Listings(operation.session).refreshPaths(changed);
+    }
     discardRows(operationId, changed, removed);
   }
 
@@ -125,14 +132,16 @@ record CacheInvalidation(Operation operation) {
   }
 
   void refreshRelation(CacheUsage.Name name) {
+    if (name.isTemporaryView()) {
+      new Listings(operation.session).refreshView(name.name());
+    }
     discardRows(operation.getId(), listSources(name.name()), Set.of(), name.key());
   }
 
   void refreshPath(String path) {
-    discardRows(
-        operation.getId(),
-        Set.of(Uris.normalizeUri(path.replaceFirst("^s3[an]://", "s3://"))),
-        Set.of());
+    Set<String> directories = Set.of(Uris.normalizeUri(path.replaceFirst("^s3[an]://", "s3://")));
+    new Listings(operation.session).refreshPaths(directories);
+    discardRows(operation.getId(), directories, Set.of());
   }
 
   private static Set<String> listSources(String name) {
@@ -163,10 +172,6 @@ record CacheInvalidation(Operation operation) {
 
   private static boolean readsAny(CacheEntry entry, Set<String> changed) {
     return entry.sources().stream()
-        .anyMatch(
-            source ->
-                changed.stream()
-                    .anyMatch(
-                        target -> (source + "/").startsWith(target.replaceFirst("/*$", "/"))));
+        .anyMatch(source -> changed.stream().anyMatch(target -> Globs.mayBeWithin(source, target)));
   }
 }

@@ -3,6 +3,7 @@ package io.lineal.connect.execution;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.connect.arrow.ArrowRows;
+import io.lineal.connect.session.Listings;
 import io.lineal.connect.session.Session;
 import io.lineal.connect.translation.QueryRunner;
 import io.lineal.coordinator.service.SessionJobService;
@@ -11,6 +12,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.table.ColumnDescription;
 import io.lineal.planner.ScriptAnalysis;
 import io.lineal.planner.session.SessionState;
+import io.lineal.table.SharedInputs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +29,7 @@ final class Operation implements QueryRunner {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_COLLECTED_VALUE_COUNT = 2_000_000;
 
+  private static final int MAX_ATTEMPT_COUNT = 20;
   private static final Set<ErrorCode> STORE_ERRORS =
       Set.of(ErrorCode.STORE_UNAVAILABLE, ErrorCode.ACCESS_DENIED);
 
@@ -37,7 +40,9 @@ final class Operation implements QueryRunner {
   private volatile boolean isInterrupted;
 
   Operation(SessionJobService jobs, Session session, String key) {
-    this.jobs = jobs.restrictToCaller(session.caller());
+    this.jobs =
+        jobs.restrictToCaller(session.caller())
+            .shareInputs(new SharedInputs(new Listings(session)));
     this.session = session;
     this.key = key;
     this.log = new OperationLog(session, key);
@@ -51,6 +56,21 @@ final class Operation implements QueryRunner {
       throw STORE_ERRORS.contains(e.getCode())
           ? new LinealException(ErrorCode.OUTCOME_UNKNOWN, String.valueOf(e.getMessage()), e)
           : e;
+    }
+  }
+
+  /**
+   * Runs {@code action}, which may start several jobs, until all have read one state of the tables.
+   */
+  <T> T runOnOneState(Supplier<T> action) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return action.get();
+      } catch (SharedInputs.OutdatedException e) {
+        if (attemptCount == MAX_ATTEMPT_COUNT) {
+          throw e;
+        }
+      }
     }
   }
 

@@ -107,7 +107,7 @@ public final class Operations {
     Operation operation = new Operation(jobs, session, key);
     AnalyzePlanResponse.Builder response;
     try {
-      response = new PlanInspector(operation).analyzePlan(request);
+      response = operation.runOnOneState(() -> new PlanInspector(operation).analyzePlan(request));
     } finally {
       Threads.runLoggingFailure(() -> operation.log.endPreparation(List.of()));
     }

@@ -83,7 +83,13 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
         return new Job(earlierJob, Operation.callResumable(operation.log::readMetrics));
       }
       Outcome outcome =
-          Cancellation.runWithCheck(operation::checkNotInterrupted, () -> startPlan(plan));
+          Cancellation.runWithCheck(
+              operation::checkNotInterrupted,
+              () ->
+                  operation.runOnOneState(
+                      () ->
+                          new PlanExecutor(operation, responses, new PlanTranslator(operation))
+                              .startPlan(plan)));
       if (!(outcome instanceof Job)) {
         Threads.runLoggingFailure(() -> operation.log.endPreparation(List.of()));
       }

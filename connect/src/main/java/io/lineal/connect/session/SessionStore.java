@@ -40,6 +40,7 @@ public final class SessionStore {
   private static final int MAX_SESSION_COUNT = 100_000;
   private static final int MAX_RECORD_BYTES = 16 << 20;
   private static final long MAX_ARTIFACT_BYTES = 1L << 30;
+  private static final String LISTING_PREFIX = "listing-";
   private static final Pattern RECORD_NAME = Pattern.compile("\\d{12}\\.json");
 
   private record Version(
@@ -140,9 +141,7 @@ public final class SessionStore {
     return callLocked(
         session.key(),
         () -> {
-          checkUploadBytes(
-              listObjects(session.key()).stream().mapToLong(Store.ObjectInfo::size).sum()
-                  + content.length);
+          checkUploadBytes(sumUploadBytes(listObjects(session.key())) + content.length);
           store.putObject(getArtifactUri(session, hash), List.of(ByteBuffer.wrap(content)));
           return hash;
         });
@@ -158,7 +157,7 @@ public final class SessionStore {
           List<Store.ObjectInfo> objects = listObjects(session.key());
           Set<String> storedUris =
               objects.stream().map(Store.ObjectInfo::uri).collect(Collectors.toSet());
-          long byteCount = objects.stream().mapToLong(Store.ObjectInfo::size).sum();
+          long byteCount = sumUploadBytes(objects);
           for (int index = 0; index < files.size(); index++) {
             String fileUri = Uris.resolveUri(uri, "%08d.parquet".formatted(index));
             if (!storedUris.contains(fileUri)) {
@@ -185,13 +184,18 @@ public final class SessionStore {
         session.key(),
         () -> {
           if (store.findObject(uri) == null) {
-            checkUploadBytes(
-                code.length
-                    + listObjects(session.key()).stream().mapToLong(Store.ObjectInfo::size).sum());
+            checkUploadBytes(code.length + sumUploadBytes(listObjects(session.key())));
             var _ = store.putIfAbsent(uri, code);
           }
           return uri;
         });
+  }
+
+  private static long sumUploadBytes(List<Store.ObjectInfo> objects) {
+    return objects.stream()
+        .filter(object -> !Uris.getFileName(object.uri()).startsWith(LISTING_PREFIX))
+        .mapToLong(Store.ObjectInfo::size)
+        .sum();
   }
 
   private static void checkUploadBytes(long byteCount) {
@@ -233,6 +237,29 @@ public final class SessionStore {
       scopes.put(session.serverId() + uri, stored);
     }
     return stored == null ? null : stored.scope();
+  }
+
+  void writeListing(Session session, String id, byte[] content) {
+    var _ = callLocked(session.key(), () -> store.putIfAbsent(getListingUri(session, id), content));
+  }
+
+  byte @Nullable [] readListing(Session session, String id) {
+    return this.<byte @Nullable []>callLocked(
+        session.key(), () -> store.readObject(getListingUri(session, id)));
+  }
+
+  /** What a failure leaves is deleted with the session. */
+  void deleteListings(Session session, List<ListingEntry> entries) {
+    if (!entries.isEmpty()) {
+      Threads.runLoggingFailure(
+          () ->
+              store.deleteObjects(
+                  entries.stream().map(entry -> getListingUri(session, entry.id())).toList()));
+    }
+  }
+
+  private String getListingUri(Session session, String id) {
+    return Uris.resolveUri(directoryUri, session.key() + "/" + LISTING_PREFIX + id);
   }
 
   CacheFiles getCacheFiles() {

@@ -203,7 +203,7 @@ final class ReadTranslator {
   }
 
   private Step createStep(Map<String, String> definitionOptions) {
-    return createFilesStep(paths, definitionOptions);
+    return createFilesStep(paths, relations.addReaderKey(definitionOptions));
   }
 
   static Step createFilesStep(String paths, Map<String, String> definitionOptions) {

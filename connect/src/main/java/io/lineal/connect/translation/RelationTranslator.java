@@ -4,10 +4,12 @@ import io.lineal.core.table.ColumnDescription;
 import io.lineal.core.time.ZoneConverter;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.SqlText;
+import io.lineal.table.SharedInputs;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -45,6 +47,7 @@ final class RelationTranslator {
   private final List<Observation> observations = new ArrayList<>();
   private final QueryRunner runner;
   private boolean keysAllSteps;
+  private @Nullable String readerKey;
 
   RelationTranslator(QueryRunner runner) {
     this.runner = runner;
@@ -60,6 +63,15 @@ final class RelationTranslator {
 
   List<Observation> getObservations() {
     return observations;
+  }
+
+  /** Adds the table option by which the reader that is being translated keeps its listing. */
+  Map<String, String> addReaderKey(Map<String, String> tableOptions) {
+    Map<String, String> options = new LinkedHashMap<>(tableOptions);
+    if (readerKey != null && !"iceberg".equals(options.get("format"))) {
+      options.put(SharedInputs.READER_OPTION, readerKey);
+    }
+    return options;
   }
 
   String addStep(Step step) {
@@ -126,7 +138,10 @@ final class RelationTranslator {
 
   private Step createStep(Relation relation) {
     return switch (relation.getRelTypeCase()) {
-      case READ -> ReadTranslator.translateRead(relation.getRead(), this);
+      case READ -> {
+        readerKey = relation.getCommon().hasPlanId() ? CacheKeys.formatFrameKey(relation) : null;
+        yield ReadTranslator.translateRead(relation.getRead(), this);
+      }
       case LOCAL_RELATION, CACHED_LOCAL_RELATION, CHUNKED_CACHED_LOCAL_RELATION ->
           new UploadTranslator(this, runner).translateRelation(relation);
       case CACHED_REMOTE_RELATION ->

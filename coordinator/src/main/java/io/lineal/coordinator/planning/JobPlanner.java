@@ -35,6 +35,7 @@ import io.lineal.table.LoadedVersions;
 import io.lineal.table.LocationChecks;
 import io.lineal.table.OutputVolumes;
 import io.lineal.table.PinnedVersions;
+import io.lineal.table.SharedInputs;
 import io.lineal.table.WarehouseCatalog;
 import io.lineal.table.catalog.ChangeContext;
 import java.io.IOException;
@@ -46,6 +47,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -66,9 +68,11 @@ public final class JobPlanner {
   private final boolean hasRemoteWorkers;
   private final Permissions permissions;
   private final @Nullable ChangeContext submitContext;
+  private final @Nullable SharedInputs sharedInputs;
 
   public JobPlanner(Store store, @Nullable String defaultWarehouse, boolean hasRemoteWorkers) {
     this.submitContext = null;
+    this.sharedInputs = null;
     this.hasRemoteWorkers = hasRemoteWorkers;
     this.store = new HedgedStore(store);
     this.defaultWarehouse = defaultWarehouse;
@@ -76,7 +80,11 @@ public final class JobPlanner {
   }
 
   private JobPlanner(
-      JobPlanner planner, Permissions permissions, @Nullable ChangeContext submitContext) {
+      JobPlanner planner,
+      Permissions permissions,
+      @Nullable ChangeContext submitContext,
+      @Nullable SharedInputs sharedInputs) {
+    this.sharedInputs = sharedInputs;
     this.submitContext = submitContext;
     this.hasRemoteWorkers = planner.hasRemoteWorkers;
     this.store = planner.store;
@@ -86,7 +94,16 @@ public final class JobPlanner {
 
   /** Returns a planner that checks each location in a script, and each plan. */
   public JobPlanner restrictTo(Permissions newPermissions) {
-    return new JobPlanner(this, newPermissions, submitContext);
+    return new JobPlanner(this, newPermissions, submitContext, sharedInputs);
+  }
+
+  public JobPlanner shareInputs(SharedInputs inputs) {
+    return new JobPlanner(this, permissions, submitContext, inputs);
+  }
+
+  /** A job outside an action gets new ones. */
+  public SharedInputs getSharedInputs() {
+    return Objects.requireNonNullElseGet(sharedInputs, () -> new SharedInputs(null));
   }
 
   public @Nullable String getCallerName() {
@@ -105,7 +122,7 @@ public final class JobPlanner {
       Store stateStore, StateLayout layout, Runnable leadershipCheck) {
     ChangeContext context =
         new ChangeContext(stateStore, layout.getCatalogRequestDirectory(), "", 0, leadershipCheck);
-    return new JobPlanner(this, permissions, context);
+    return new JobPlanner(this, permissions, context, sharedInputs);
   }
 
   /** Explains a job without a coordinator. */
@@ -141,7 +158,9 @@ public final class JobPlanner {
     return run.runPlanning(
         () -> {
           SessionState state = applySettings(request, session);
-          Catalog catalog = run.exemptCatalog(openCatalog(request, state));
+          WarehouseCatalog tables = openCatalog(request, state);
+          tables.presetVersions(getSharedInputs().getVersions());
+          Catalog catalog = run.exemptCatalog(tables);
           return useFunctions(
               request,
               request.jars(),
@@ -270,14 +289,17 @@ public final class JobPlanner {
   }
 
   private WarehouseCatalog openCatalog(JobRequest request, SessionState session) {
-    return new WarehouseCatalog(
-        store,
-        request.tables(),
-        getWarehouse(request),
-        session.settings(),
-        new LocationChecks(
-            definition -> permissions.checkDefinition(definition, session.caches()),
-            permissions::checkLocation));
+    WarehouseCatalog catalog =
+        new WarehouseCatalog(
+            store,
+            request.tables(),
+            getWarehouse(request),
+            session.settings(),
+            new LocationChecks(
+                definition -> permissions.checkDefinition(definition, session.caches()),
+                permissions::checkLocation));
+    catalog.shareListings(getSharedInputs());
+    return catalog;
   }
 
   private <T> T useFunctions(

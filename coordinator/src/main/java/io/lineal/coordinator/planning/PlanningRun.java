@@ -243,6 +243,11 @@ final class PlanningRun {
     }
 
     @Override
+    public List<String> listLocations() {
+      return table.listLocations();
+    }
+
+    @Override
     public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
       return readCatalog(() -> table.planScan(columns, pruningPredicate));
     }

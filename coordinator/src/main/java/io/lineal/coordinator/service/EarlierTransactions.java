@@ -15,6 +15,7 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.core.task.Cancellation;
 import io.lineal.table.LoadedVersions;
 import io.lineal.table.PinnedVersions;
+import io.lineal.table.SharedInputs;
 import io.lineal.table.commit.PendingCreations;
 import io.lineal.transaction.JobIdentity;
 import io.lineal.transaction.Marker;
@@ -90,8 +91,9 @@ final class EarlierTransactions {
    * {@code planner} pins the versions in its first argument, and reports all that it has pinned to
    * its second. Those of a second planning are fixed before it starts, so it may take any time.
    */
-  Verdict planRequest(BiFunction<LoadedVersions, Consumer<PinnedVersions>, JobPlan> planner) {
-    LoadedVersions preset = LoadedVersions.NONE;
+  Verdict planRequest(
+      SharedInputs inputs, BiFunction<LoadedVersions, Consumer<PinnedVersions>, JobPlan> planner) {
+    LoadedVersions preset = inputs.getVersions();
     Marker recovered = null;
     for (int planningCount = 1; ; planningCount++) {
       AtomicReference<PinnedVersions> pinned = new AtomicReference<>();
@@ -159,6 +161,7 @@ final class EarlierTransactions {
       if (failure != null) {
         throw failure;
       }
+      inputs.addVersions(versions.loadedVersions());
       return new Run(Objects.requireNonNull(plan));
     }
   }

@@ -22,6 +22,7 @@ import io.lineal.planner.session.SessionState;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.MountedStore;
 import io.lineal.storage.Store;
+import io.lineal.table.SharedInputs;
 import io.lineal.table.commit.IcebergCatalog;
 import io.lineal.transaction.TransactionContext;
 import java.nio.charset.StandardCharsets;
@@ -171,6 +172,7 @@ final class JobSubmitter {
             new IcebergCatalog(tableStore),
             job -> leaderSupplier.get().isOwnerAlive(job),
             System::currentTimeMillis);
+    SharedInputs inputs = planner.getSharedInputs();
     EarlierTransactions.Verdict verdict =
         new EarlierTransactions(
                 transactions,
@@ -179,13 +181,14 @@ final class JobSubmitter {
                 request,
                 JobAttachment.digestRequest(request))
             .planRequest(
+                inputs,
                 (preset, listener) ->
                     planner.planJob(
                         request,
                         session,
                         jarUris,
                         slotCountSupplier.getAsInt(),
-                        submitTime,
+                        inputs.shareTime(submitTime),
                         preset,
                         listener));
     return switch (verdict) {

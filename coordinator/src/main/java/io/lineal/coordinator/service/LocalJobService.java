@@ -26,6 +26,7 @@ import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.KnownMounts;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.table.SharedInputs;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -68,19 +69,24 @@ public final class LocalJobService implements SessionJobService {
             this::getPlanningSlotCount);
   }
 
-  private LocalJobService(LocalJobService service, Caller caller) {
+  private LocalJobService(LocalJobService service, Caller caller, JobPlanner planner) {
     this.config = service.config;
     this.permissions = new Permissions(caller, config.defaultWarehouse());
     this.mountCheck = service.mountCheck;
     this.results = service.results;
     this.leadership = service.leadership;
-    this.planner = service.planner.restrictTo(permissions);
+    this.planner = planner.restrictTo(permissions);
     this.submitter = service.submitter;
   }
 
   @Override
   public LocalJobService restrictToCaller(Caller caller) {
-    return new LocalJobService(this, caller);
+    return new LocalJobService(this, caller, planner);
+  }
+
+  @Override
+  public SessionJobService shareInputs(SharedInputs inputs) {
+    return new LocalJobService(this, permissions.caller(), planner.shareInputs(inputs));
   }
 
   /**

@@ -8,6 +8,7 @@ import io.lineal.core.column.Page;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.planner.ScriptAnalysis;
 import io.lineal.planner.session.SessionState;
+import io.lineal.table.SharedInputs;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
@@ -27,6 +28,9 @@ public interface SessionJobService extends JobService {
 
   /** Returns a view that does only what {@code caller} may, and records its name in its jobs. */
   SessionJobService restrictToCaller(Caller caller);
+
+  /** Returns a view whose jobs and analyses, which must not overlap, all read {@code inputs}. */
+  SessionJobService shareInputs(SharedInputs inputs);
 
   @Nullable JobStatus findJobByKey(String submissionKey);
 

@@ -44,6 +44,11 @@ public interface Catalog {
       return SchemaGuesses.NONE;
     }
 
+    /** Returns the table's directory, or the paths and globs of its files. */
+    default List<String> listLocations() {
+      return List.of(planScan(List.of(), null).location());
+    }
+
     /** Omits the files that {@code pruningPredicate}, an expression over the schema, excludes. */
     TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate);
   }

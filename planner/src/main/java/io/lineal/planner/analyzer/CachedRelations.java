@@ -171,7 +171,7 @@ final class CachedRelations {
           sources.addAll(listSources(originals));
         } else {
           sources.add(CacheUsage.TABLE_PREFIX + scan.name());
-          sources.addAll(List.of(scan.table().planScan(List.of(), null).location().split(",")));
+          sources.addAll(scan.table().listLocations());
         }
       }
     }

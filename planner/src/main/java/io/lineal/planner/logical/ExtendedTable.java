@@ -2,6 +2,7 @@ package io.lineal.planner.logical;
 
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.SchemaGuesses;
+import java.util.List;
 
 /** The rows of {@link #table}, with computed columns after its own. */
 public interface ExtendedTable extends Catalog.Table {
@@ -22,5 +23,10 @@ public interface ExtendedTable extends Catalog.Table {
     return column < table().getSchema().size()
         ? table().estimateStatistics(column)
         : new Catalog.ColumnStatistics(estimateRowCount() * Long.BYTES, null, null, null);
+  }
+
+  @Override
+  default List<String> listLocations() {
+    return table().listLocations();
   }
 }

@@ -40,7 +40,7 @@ public final class FileTable implements Catalog.Table {
   private static final int MIN_SAMPLED_LEAF_COUNT = 64;
 
   private final String name;
-  private final String location;
+  private final List<String> patterns;
   private final FileFormat format;
   private final FileSample sample;
   private final List<Field> schema;
@@ -61,7 +61,7 @@ public final class FileTable implements Catalog.Table {
   public FileTable(
       Store store, String name, TableDefinition definition, TableListing listing, ZoneId timeZone) {
     this.name = name;
-    this.location = String.join(",", definition.getUris());
+    this.patterns = definition.getUris();
     Map<String, String> options = new TreeMap<>(definition.options());
     this.listing = listing;
     HivePartitions.Mode mode = parsePartitionMode(options.remove("partitions"));
@@ -154,6 +154,11 @@ public final class FileTable implements Catalog.Table {
   }
 
   @Override
+  public List<String> listLocations() {
+    return patterns;
+  }
+
+  @Override
   public long estimateRowCount() {
     return Math.round(scale * sample.rowCount());
   }
@@ -222,7 +227,7 @@ public final class FileTable implements Catalog.Table {
     FileList files = filesBySelection.computeIfAbsent(selection, this::pinFiles);
     return new TableScan(
         name,
-        location,
+        String.join(",", patterns),
         null,
         format,
         sample.options(),

@@ -31,6 +31,36 @@ public final class Globs {
     return ESCAPED_CHARACTER.matcher(pattern).replaceAll("$1");
   }
 
+  /**
+   * Returns whether {@code location} can denote {@code directory} or something below it. It is a
+   * pattern, or a literal path that may contain special characters.
+   */
+  public static boolean mayBeWithin(String location, String directory) {
+    String[] segments = location.split("/", -1);
+    String[] names = directory.replaceFirst("/+$", "").split("/", -1);
+    for (int i = 0; i < names.length; i++) {
+      if (i == segments.length || !matchesSegment(segments[i], names[i])) {
+        return false;
+      }
+      if (segments[i].equals("**")) {
+        break;
+      }
+    }
+    return true;
+  }
+
+  private static boolean matchesSegment(String segment, String name) {
+    try {
+      return segment.equals(name)
+          || (hasWildcard(segment)
+              ? compileSegment(segment).test(name)
+              : unescapeText(segment).equals(name));
+    } catch (LinealException _) {
+      // An invalid glob is a literal name.
+      return false;
+    }
+  }
+
   /** Compiles a pattern for one path segment. */
   static Predicate<String> compileSegment(String segment) {
     // Java's glob takes the ^ of [^a] literally, and its ** matches no line terminator.

@@ -89,7 +89,7 @@ final class PartitionTree {
   }
 
   /** Returns the files of some leaves. Each is listed once, so all scans of a job agree. */
-  List<DirectoryFiles> loadLeaves(List<String> paths) {
+  synchronized List<DirectoryFiles> loadLeaves(List<String> paths) {
     Set<String> missingPaths = new LinkedHashSet<>(paths);
     missingPaths.removeIf(filesByLeaf::containsKey);
     if (!missingPaths.isEmpty()) {

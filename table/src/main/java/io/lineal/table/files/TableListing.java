@@ -1,9 +1,14 @@
 package io.lineal.table.files;
 
+import io.lineal.core.Serialization;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.schema.Samples;
 import io.lineal.storage.Store;
 import io.lineal.table.TableDefinition;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +25,8 @@ public final class TableListing {
    * @param scale the table's estimated size, as a multiple of theirs
    */
   record Sample(List<DirectoryFiles> groups, double scale) {}
+
+  private record StoredFiles(List<DirectoryFiles> groups) {}
 
   private List<DirectoryFiles> groups;
   private @Nullable PartitionTree tree;
@@ -69,6 +76,27 @@ public final class TableListing {
         DirectoryFiles.groupFiles(
             LinkedFiles.removeDuplicates(spark == null ? allFiles : spark.selectFiles(allFiles))),
         null);
+  }
+
+  /** Lists all files, and returns them in the form that {@link #decodeFiles} reads. */
+  public byte[] encodeFiles() {
+    try {
+      return Serialization.BINARY.writeValueAsBytes(new StoredFiles(loadFiles(_ -> true)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public static TableListing decodeFiles(byte[] content) {
+    try {
+      return new TableListing(
+          Serialization.BINARY.readValue(content, StoredFiles.class).groups(), null);
+    } catch (IOException e) {
+      throw new LinealException(
+          ErrorCode.CORRUPT_INPUT,
+          "A DataFrame's list of files is damaged; create the DataFrame again",
+          e);
+    }
   }
 
   public boolean isEmpty() {

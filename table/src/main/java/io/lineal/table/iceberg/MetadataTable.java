@@ -161,6 +161,11 @@ public final class MetadataTable implements Catalog.Table {
   }
 
   @Override
+  public List<String> listLocations() {
+    return List.of(location.substring(0, location.lastIndexOf('#')));
+  }
+
+  @Override
   public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
     return file.createScan(name, location, columns, pruningPredicate);
   }

@@ -33,6 +33,16 @@ class DataFrameTest {
   }
 
   @Test
+  void keepsOneStateAndOutcomeForEachAction() {
+    runProgram("test_identity.py", "ActionTest");
+  }
+
+  @Test
+  void keepsTheMeaningOfDataFrames() {
+    runProgram("test_identity.py", "ListingTest", "ViewTest", "RandomTest", "NameTest");
+  }
+
+  @Test
   void keepsCachedRows() {
     runProgram("test_cache.py", "CacheTest");
   }

@@ -1,0 +1,87 @@
+package io.lineal.table;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.table.files.TableListing;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the jobs of one action, such as {@code pivot}, have in common: the clock, the versions of
+ * their tables, and their listings of files. See journal/dataframe-identity.md.
+ */
+public final class SharedInputs {
+  /** Keeps listings beyond one action. */
+  public interface ListingStore {
+    /**
+     * Returns the listing under {@code readerKey}, which {@code lister} supplies the first time.
+     */
+    byte[] loadListing(String readerKey, List<String> patterns, Supplier<byte[]> lister);
+  }
+
+  /** The earlier jobs have read versions that do not fit the next job's other tables. */
+  public static final class OutdatedException extends LinealException {
+    private OutdatedException() {
+      super(
+          ErrorCode.INPUT_CHANGED,
+          "The tables have changed between the jobs of the action; run it again");
+    }
+  }
+
+  /** The table option that selects a listing of the {@link ListingStore}. */
+  public static final String READER_OPTION = "reader";
+
+  private final @Nullable ListingStore listingStore;
+  private final SharedLoads<TableListing> listings = new SharedLoads<>();
+  private LoadedVersions versions = LoadedVersions.NONE;
+  private @Nullable Instant time;
+
+  public SharedInputs(@Nullable ListingStore listingStore) {
+    this.listingStore = listingStore;
+  }
+
+  /** Returns the submit time of the first job. */
+  public Instant shareTime(Instant submitTime) {
+    time = Objects.requireNonNullElse(time, submitTime);
+    return time;
+  }
+
+  public LoadedVersions getVersions() {
+    return versions;
+  }
+
+  /**
+   * Adds the versions of a job that is about to be submitted.
+   *
+   * @throws OutdatedException if the action must start again. It then has one state of all these
+   *     tables from its first job on, however often they change
+   */
+  public void addVersions(LoadedVersions pinned) {
+    LoadedVersions earlier = versions;
+    versions = pinned.addMissing(earlier);
+    if (!earlier.getVersions().isEmpty()
+        && !(pinned.agreesWith(earlier) && versions.isConsistent(earlier))) {
+      versions = versions.loadConsistentVersions();
+      throw new OutdatedException();
+    }
+  }
+
+  TableListing listFiles(TableDefinition definition, Supplier<TableListing> lister) {
+    String readerKey = definition.options().get(READER_OPTION);
+    // A reader also samples its files without their partitions, which can select other files.
+    String variant = "/" + definition.options().getOrDefault("partitions", "");
+    return readerKey == null || listingStore == null
+        ? listings.loadOnce(definition.toString(), lister)
+        : listings.loadOnce(
+            readerKey + variant + definition.path(),
+            () ->
+                TableListing.decodeFiles(
+                    listingStore.loadListing(
+                        readerKey + variant,
+                        definition.getUris(),
+                        () -> lister.get().encodeFiles())));
+  }
+}

@@ -1,0 +1,327 @@
+"""A DataFrame or operation means one thing in all of its jobs. The expected rows are Spark's."""
+
+import concurrent.futures
+import gc
+import shutil
+import time
+import unittest
+import uuid
+import zlib
+
+import grpc
+from pyspark import errors
+from pyspark.sql import Observation, SparkSession
+from pyspark.sql import functions as F
+from pyspark.sql.connect import proto
+
+from test_dataframes import SessionTest, read_rows
+
+TIME_ZONE = "spark.sql.session.timeZone"
+
+
+def wait_until(find_result):
+    deadline = time.monotonic() + 120
+    while not (result := find_result()):
+        assert time.monotonic() < deadline, "timeout"
+        time.sleep(0.01)
+    return result
+
+
+class Gate:
+    """A Python function that waits in each job until the test releases it."""
+
+    def __init__(self, spark, directory):
+        self.calls_path, self.release_path = calls_path, release_path = directory / "calls", directory / "release"
+
+        def wait_for_release(value):
+            with calls_path.open("a") as calls:
+                calls.write("x")
+            while not release_path.exists():
+                time.sleep(0.01)
+            return value
+
+        spark.conf.set("spark.lineal.python.deterministic", "wait_for_release")
+        self.function = F.udf(wait_for_release, "long")
+
+    def run_action(self, action, interference):
+        """Calls `interference` while the first job of `action` runs."""
+        self.calls_path.unlink(missing_ok=True)
+        self.release_path.unlink(missing_ok=True)
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            result = executor.submit(action)
+            try:
+                wait_until(lambda: self.calls_path.exists() or result.done())
+                interference()
+            finally:
+                self.release_path.touch()
+            return result.result()
+
+
+class ActionTest(SessionTest):
+    def setUp(self):
+        super().setUp()
+        self.gate = Gate(self.spark, self.directory)
+        self.other = SparkSession.builder.create()
+        self.addCleanup(self.other.stop)
+        self.other.conf.set("spark.sql.warehouse.dir", str(self.directory / "warehouse"))
+        self.spark.sql("CREATE TABLE events AS SELECT id FROM range(3)")
+        self.events = self.spark.table("events").where(self.gate.function("id") >= 0)
+
+    def append_event(self):
+        self.other.sql("INSERT INTO events SELECT max(id) + 1 FROM events")
+
+    def test_all_jobs_read_one_version(self):
+        observation = Observation()
+        observed = self.events.withColumn("time", F.current_timestamp()).observe(observation, F.max("id"), F.max("time"))
+        self.gate.run_action(observed.writeTo("copy").create, self.append_event)
+        self.assertEqual(observation.get, self.spark.table("copy").agg(F.max("id"), F.max("time")).first().asDict())
+        rows = self.gate.run_action(lambda: self.events.orderBy(F.desc("id")).tail(2), self.append_event)
+        self.assertEqual([row.id for row in rows], [1, 0])
+        counts = self.events.groupBy("id").pivot("id").count()
+        self.assertEqual([len(row) for row in self.gate.run_action(counts.collect, self.append_event)], [6] * 5)
+
+    def test_a_later_job_reads_further_tables_at_the_same_state(self):
+        self.spark.sql("CREATE TABLE totals AS SELECT count(*) AS total FROM events")
+
+        def append_to_both():
+            self.append_event()
+            self.other.sql("INSERT OVERWRITE totals SELECT count(*) FROM events")
+
+        observation = Observation()
+        joined = self.events.observe(observation, F.count("*").alias("n")).crossJoin(self.spark.table("totals"))
+        rows = self.gate.run_action(joined.collect, append_to_both)
+        self.assertEqual({observation.get["n"], len(rows)}, {rows[0].total})
+
+    def test_an_overwrite_loses_no_commit_after_its_first_job(self):
+        observed = self.events.observe(Observation(), F.count("*"))
+        with self.assertRaisesRegex(errors.SparkException, "COMMIT_CONFLICT"):
+            self.gate.run_action(lambda: observed.writeTo("events").overwrite(F.lit(True)), self.append_event)
+        self.assertEqual(self.spark.table("events").count(), 4)
+
+    def create_write(self, frame, table):
+        request = self.spark.client._execute_plan_request_with_metadata()
+        request.operation_id = str(uuid.uuid4())
+        writer = frame.writeTo(table)._write
+        writer.mode = "create_or_replace"
+        request.plan.command.CopyFrom(writer.command(self.spark.client))
+        return request
+
+    def send_request(self, request):
+        return self.spark.client._stub.ExecutePlan(request, metadata=self.spark.client._builder.metadata())
+
+    def test_an_interrupted_request_does_not_run_again(self):
+        request = self.create_write(self.events.cache(), "copy")
+        interrupted_ids = []
+        with self.assertRaisesRegex(grpc.RpcError, "OPERATION_CANCELED"):
+            self.gate.run_action(lambda: list(self.send_request(request)), lambda: interrupted_ids.extend(self.spark.interruptAll()))
+        self.assertIn(request.operation_id, interrupted_ids)
+        self.assertRaisesRegex(grpc.RpcError, "OPERATION_CANCELED", list, self.send_request(request))
+        self.assertFalse(self.spark.catalog.tableExists("copy"))
+
+    def test_a_resent_request_shares_the_jobs_and_the_metrics(self):
+        row = self.spark.range(1).select(self.gate.function("id").alias("id"))
+        request = self.create_write(row.observe("metrics", F.count("id")), "copy")
+        first_call = self.send_request(request)
+        wait_until(self.gate.calls_path.exists)
+        first_call.cancel()
+        second_call = self.send_request(request)
+        self.gate.release_path.touch()
+        for responses in [list(second_call), list(self.send_request(request))]:
+            self.assertEqual([metrics.values[0].long for response in responses for metrics in response.observed_metrics], [1])
+        self.assertEqual(self.gate.calls_path.read_text(), "xx")
+
+    def test_a_large_row_resumes_between_its_chunks(self):
+        client = self.spark.client
+        request = client._execute_plan_request_with_metadata()
+        request.operation_id = str(uuid.uuid4())
+        request.plan.CopyFrom(self.spark.sql("SELECT repeat(string(id), 35000000 * int(id)) FROM range(0, 2, 1, 1)")._plan.to_proto(client))
+        chunks = [response for response in self.send_request(request) if response.arrow_batch.num_chunks_in_batch]
+        self.assertEqual([chunk.arrow_batch.chunk_index for chunk in chunks], [0, 1])
+        resumption = proto.ReattachExecuteRequest(
+            session_id=request.session_id, user_context=request.user_context,
+            operation_id=request.operation_id, last_response_id=chunks[0].response_id)
+        self.assertEqual(next(client._stub.ReattachExecute(resumption, metadata=client._builder.metadata())), chunks[1])
+
+    def test_a_damaged_upload_is_refused(self):
+        client = self.spark.client
+        request = proto.AddArtifactsRequest(session_id=self.spark.session_id)
+        artifact = request.batch.artifacts.add(name="pyfiles/rates.py")
+        artifact.data.data, artifact.data.crc = b"RATE = 3", zlib.crc32(b"RATE = 2")
+        self.assertRaisesRegex(grpc.RpcError, "CRC-32", client._stub.AddArtifacts, iter([request]), metadata=client._builder.metadata())
+
+
+class ListingTest(SessionTest):
+    def write_rows(self, name, start, mode="overwrite"):
+        self.spark.range(start, start + 1).write.mode(mode).parquet(str(self.directory / name))
+
+    def test_a_reader_keeps_its_files_until_a_refresh(self):
+        landing = str(self.directory / "landing")
+        self.write_file("landing/1.json", '{"id": 1}\n')
+        batch = self.spark.read.json(landing)
+        batch.createTempView("batch")
+        self.write_file("landing/2.json", '{"id": 2, "new": 0}\n')
+        self.assertEqual([read_rows(batch), read_rows(self.spark.table("batch"))], [[(1,)]] * 2)
+        self.assertEqual(self.spark.read.json(landing).count(), 2)
+        self.spark.sql("SELECT id FROM batch").createTempView("ids")
+        self.spark.catalog.refreshTable("ids")
+        self.assertEqual(self.spark.table("ids").count(), 2)
+        self.write_file("landing/3.json", '{"id": 3}\n')
+        self.spark.catalog.refreshByPath(landing)
+        self.assertEqual(batch.count(), 3)
+
+    def test_only_cached_rows_outlast_their_files(self):
+        self.write_rows("source", 1)
+        self.write_rows("other", 2)
+        plain, cached = (self.spark.read.parquet(str(self.directory / "source")) for _ in range(2))
+        self.assertEqual([read_rows(plain), read_rows(cached.cache())], [[(1,)]] * 2)
+        shutil.rmtree(self.directory / "source")
+        shutil.copytree(self.directory / "other", self.directory / "source")
+        self.assertEqual(read_rows(cached), [(1,)])
+        self.assertRaisesRegex(errors.SparkException, "INPUT_CHANGED", plain.count)
+
+    def test_a_write_discards_the_cached_rows_of_each_pattern(self):
+        for name, pattern in [("a/day-1", "a/day-*"), ("b/x", "b/{x,y}"), ("c,d", "c,d"), ("e/f", "e/*/*.parquet")]:
+            self.write_rows(name, 1)
+            cached = self.spark.read.parquet(str(self.directory / pattern)).cache()
+            self.assertEqual(read_rows(cached), [(1,)])
+            self.write_rows(name, 2)
+            self.assertEqual(read_rows(cached), [(2,)], pattern)
+        self.spark.sql("CREATE TABLE t AS SELECT 1 AS id")
+        snapshots = self.spark.table("t.snapshots").select("snapshot_id").cache()
+        self.assertEqual(snapshots.count(), 1)
+        self.spark.sql("INSERT INTO t VALUES 2")
+        self.assertEqual(snapshots.count(), 2)
+
+
+class ViewTest(SessionTest):
+    def test_a_view_keeps_its_time_zone(self):
+        items = """hour(t), to_date(t), string(t), from_unixtime(id), unix_timestamp(string(date(t)), 'yyyy-MM-dd'),
+            long(timestamp '2027-01-01 00:00'), transform(array(t), x -> hour(x)), to_json(struct(t)),
+            long(date_trunc('day', t)), long(try_cast(string(date(t)) AS timestamp)), t < '2027-01-15 10:00', current_timezone()"""
+        self.spark.sql("CREATE TABLE times AS SELECT id, timestamp_seconds(id) AS t FROM range(1800000000, 1800000001)")
+        expected = []
+        for name, zone in [("a", "America/New_York"), ("b", "Asia/Tokyo"), ("c", "PST")]:
+            self.spark.conf.set(TIME_ZONE, zone)
+            frame = self.spark.sql(f"SELECT {items} FROM times")
+            expected += read_rows(frame) * 2
+            frame.createTempView(name)
+            self.spark.sql(f"CREATE TEMP VIEW {name}2 AS SELECT {items} FROM times")
+        union = self.spark.sql(" UNION ALL ".join(f"TABLE {name}" for name in ["a", "a2", "b", "b2", "c", "c2"]))
+        self.assertEqual(read_rows(union), sorted(expected, key=repr))
+        self.spark.sql("CREATE TEMP VIEW local AS SELECT t, hour(t) AS h FROM times")
+        self.spark.conf.set(TIME_ZONE, "UTC")
+        self.assertEqual(read_rows(self.spark.sql("SELECT h, hour(t) FROM local WHERE h = 0")), [(0, 8)])
+
+    def test_a_dataframe_keeps_a_registered_function(self):
+        frames = []
+        for rate in [2, 3]:
+            self.spark.udf.register("convert", lambda value, rate=rate: value * rate, "int")
+            frames.append(self.spark.sql("SELECT convert(10) AS price"))
+            self.spark.range(1).selectExpr("convert(10)").createTempView(f"rate_{rate}")
+        self.assertEqual(read_rows(frames[0].union(frames[1])), [(20,), (30,)])
+        self.assertEqual(read_rows(self.spark.sql("TABLE rate_2 UNION ALL TABLE rate_3")), [(20,), (30,)])
+
+    def test_a_query_keeps_what_its_names_denoted(self):
+        frames = []
+        for day in range(3):
+            self.spark.range(day, day + 1).createOrReplaceTempView("input")
+            self.spark.sql("CREATE OR REPLACE TEMP VIEW doubled AS SELECT 2 * id AS id FROM input")
+            frames.append(self.spark.sql("SELECT id + :n FROM doubled", {"n": 1}))
+        self.spark.catalog.dropTempView("input")
+        self.assertEqual(read_rows(frames[0].union(frames[1]).union(frames[2])), [(1,), (3,), (5,)])
+
+        self.spark.sql("CREATE TABLE orders AS SELECT 500 AS amount")
+        for _ in range(20):
+            discounted = self.spark.sql("SELECT amount - 10 AS amount FROM orders")
+            discounted.createOrReplaceTempView("orders")
+        self.assertEqual(read_rows(discounted), [(300,)])
+        self.spark.sql("DROP TABLE orders")
+        stored = self.spark.sql("TABLE orders")
+        self.spark.sql("CREATE NAMESPACE shop")
+        self.spark.sql("USE shop")
+        self.assertEqual(read_rows(stored), [(500,)])
+
+
+class RandomTest(SessionTest):
+    def test_a_generated_seed_repeats_wherever_it_is_used(self):
+        rows, draw = self.spark.range(0, 2000, 1, 3), F.rand()
+        values = F.array_repeat(F.lit(0), 3)
+        for column in [
+            F.when(F.col("id") % 2 == 0, draw).otherwise(-draw),
+            F.transform(values, lambda _: draw),
+            F.transform(values, lambda _: F.transform(values, lambda _, index: F.randn())),
+            F.transform_values(F.create_map(F.lit(1), F.lit(0), F.lit(2), F.lit(0)), lambda key, value: F.uuid()),
+        ]:
+            drawn = rows.select("id", column.alias("x"))
+            first = read_rows(drawn)
+            self.assertEqual(read_rows(drawn.where("id % 2 = 0").union(drawn.where("id % 2 = 1"))), first)
+            self.assertEqual(len({repr(row[1]) for row in first}), 2000)
+        self.assertEqual(rows.select(F.explode(F.transform(values, lambda _: draw))).distinct().count(), 6000)
+        for how in ["inner", "full", "semi"]:
+            pairs = rows.join(self.spark.range(2).toDF("other"), draw < 0.5, how)
+            self.assertEqual(read_rows(pairs), read_rows(pairs))
+        self.assertAlmostEqual(pairs.count(), 1500, delta=150)
+        self.assert_refused("cannot repeat", rows.select(F.zip_with(values, values, lambda x, y: draw)).collect)
+
+    def test_all_parts_of_a_split_precede_a_write(self):
+        self.spark.sql("CREATE TABLE source AS SELECT id FROM range(100)")
+        source = self.spark.table("source")
+        for change in [lambda: self.spark.sql("INSERT INTO source SELECT id + 100 FROM source"),
+                       lambda: source.selectExpr("id + 200").write.insertInto("source")]:
+            expected = read_rows(source)
+            parts = source.randomSplit([1.0] * 6, 7)
+            rows = read_rows(parts[0])
+            change()
+            self.assertEqual(sorted(rows + [row for part in parts[:0:-1] for row in read_rows(part)], key=repr), expected)
+        parts = source.randomSplit([1.0] * 6, 7)
+        parts[0].write.insertInto("source")
+        self.assert_refused("before or after that change", parts[5].collect)
+
+
+class NameTest(SessionTest):
+    def test_a_star_has_the_columns_of_its_dataframe(self):
+        transfers = self.spark.createDataFrame([(1, 2, 500)], "sender int, receiver int, amount int")
+        accounts = self.spark.createDataFrame([("x", 2)], "name string, receiver int")
+        totals = transfers.groupBy("sender").agg(F.sum("amount").alias("total"))
+        for how in ["inner", "right", "full"]:
+            joined = transfers.join(accounts, "receiver", how)
+            self.assertEqual(read_rows(joined.select(transfers["*"], accounts["*"])), [(1, 2, 500, "x", 2)])
+        self.assertEqual(read_rows(joined.select(F.concat_ws("-", transfers["*"]))), [("1-2-500",)])
+        self.assertEqual(totals.join(transfers, "sender").select(transfers["*"]).columns, transfers.columns)
+        self.assert_refused("replaced or dropped", transfers.drop("amount").select(transfers["*"]).collect)
+        both = transfers.union(transfers)
+        self.assertEqual(transfers.join(both, transfers.sender == both.sender).select(transfers.sender).count(), 2)
+
+    def test_a_lambda_parameter_hides_no_column(self):
+        row = self.spark.range(1).select([F.lit(100).alias(f"x_{index}") for index in range(100)])
+        total = sum(F.col(name) for name in row.columns[1:]) + F.expr("X_0")
+        self.assertEqual(read_rows(row.select(F.transform(F.array(F.lit(2)), lambda value: value * total))), [([20000],)])
+
+    def test_nested_fields_match_by_name(self):
+        row = self.spark.sql("SELECT array(7) AS skus, map(1, struct(48 AS lat, 11 AS lon)) AS m, array(struct(1 AS n)) AS items")
+        zipped = F.arrays_zip(F.col("skus").alias("sku"), "skus", F.array(F.lit(1)), row["items"].n)
+        self.assertEqual(row.select(F.to_json(zipped)).first()[0], '[{"sku":7,"skus":7,"2":1,"n":1}]')
+        target = self.spark.createDataFrame([], "m map<int, struct<lon: int, lat: int>>").schema
+        self.assertEqual(row.to(target).first().m[1].lat, 48)
+
+    def test_errors_name_the_position_and_the_cause(self):
+        self.spark.sql("SET day=1")
+        for sql, message in [
+            ("\nSELECT nope FROM range(1)", "line 2, column 8"),
+            ("SELECT ${day}", "substitution of the property"),
+            ("DECLARE VARIABLE x INT DEFAULT 1", "SQL_UNSUPPORTED.*variable"),
+            ("SELECT * FROM IDENTIFIER('t')", "IDENTIFIER clause"),
+            ("SELECT to_json(struct(1), map('a', 'b'))", "SQL_UNSUPPORTED.*options of to_json"),
+        ]:
+            self.assert_refused(message, lambda: self.spark.sql(sql))
+
+    def test_the_catalog_lists_the_default_namespace(self):
+        self.spark.sql("CREATE TABLE orders AS SELECT 1 AS id")
+        self.spark.catalog.setCurrentDatabase(self.spark.catalog.currentDatabase())
+        self.assertEqual([table.name for table in self.spark.catalog.listTables()], ["orders"])
+
+
+if __name__ == "__main__":
+    # The finalizers of PySpark can deadlock with several sessions.
+    gc.disable()
+    unittest.main()
