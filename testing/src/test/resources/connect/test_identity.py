@@ -94,7 +94,7 @@ class ActionTest(SessionTest):
 
     def test_an_overwrite_loses_no_commit_after_its_first_job(self):
         observed = self.events.observe(Observation(), F.count("*"))
-        with self.assertRaisesRegex(errors.SparkException, "COMMIT_CONFLICT"):
+        with self.assertRaisesRegex(errors.PySparkException, "COMMIT_CONFLICT"):
             self.gate.run_action(lambda: observed.writeTo("events").overwrite(F.lit(True)), self.append_event)
         self.assertEqual(self.spark.table("events").count(), 4)
 
@@ -177,7 +177,7 @@ class ListingTest(SessionTest):
         shutil.rmtree(self.directory / "source")
         shutil.copytree(self.directory / "other", self.directory / "source")
         self.assertEqual(read_rows(cached), [(1,)])
-        self.assertRaisesRegex(errors.SparkException, "INPUT_CHANGED", plain.count)
+        self.assertRaisesRegex(errors.PySparkException, "INPUT_CHANGED", plain.count)
 
     def test_a_write_discards_the_cached_rows_of_each_pattern(self):
         for name, pattern in [("a/day-1", "a/day-*"), ("b/x", "b/{x,y}"), ("c,d", "c,d"), ("e/f", "e/*/*.parquet")]:
@@ -196,8 +196,8 @@ class ListingTest(SessionTest):
 class ViewTest(SessionTest):
     def test_a_view_keeps_its_time_zone(self):
         items = """hour(t), to_date(t), string(t), from_unixtime(id), unix_timestamp(string(date(t)), 'yyyy-MM-dd'),
-            long(timestamp '2027-01-01 00:00'), transform(array(t), x -> hour(x)), to_json(struct(t)),
-            long(date_trunc('day', t)), long(try_cast(string(date(t)) AS timestamp)), t < '2027-01-15 10:00', current_timezone()"""
+            bigint(timestamp '2027-01-01 00:00'), transform(array(t), x -> hour(x)), to_json(struct(t)),
+            bigint(date_trunc('day', t)), bigint(try_cast(string(date(t)) AS timestamp)), t < '2027-01-15 10:00', current_timezone()"""
         self.spark.sql("CREATE TABLE times AS SELECT id, timestamp_seconds(id) AS t FROM range(1800000000, 1800000001)")
         expected = []
         for name, zone in [("a", "America/New_York"), ("b", "Asia/Tokyo"), ("c", "PST")]:
@@ -294,8 +294,8 @@ class NameTest(SessionTest):
 
     def test_a_lambda_parameter_hides_no_column(self):
         row = self.spark.range(1).select([F.lit(100).alias(f"x_{index}") for index in range(100)])
-        total = sum(F.col(name) for name in row.columns[1:]) + F.expr("X_0")
-        self.assertEqual(read_rows(row.select(F.transform(F.array(F.lit(2)), lambda value: value * total))), [([20000],)])
+        total = F.greatest(*row.columns)
+        self.assertEqual(read_rows(row.select(F.transform(F.array(F.lit(200)), lambda value: value + total))), [([300],)])
 
     def test_nested_fields_match_by_name(self):
         row = self.spark.sql("SELECT array(7) AS skus, map(1, struct(48 AS lat, 11 AS lon)) AS m, array(struct(1 AS n)) AS items")

@@ -186,20 +186,13 @@ record CatalogRequests(Operation operation) {
   }
 
   private ArrowRows runInSession(String sql) {
-    operation.session.updateRecord(
-        record -> record.withSqlState(operation.analyzeScript(sql).session()));
+    operation.updateSqlState(sql);
     return ArrowRows.EMPTY;
   }
 
   private ArrowRows dropTemporaryView(String name) {
     if (isTemporaryView(operation.session.getRecord(), List.of(name))) {
-      operation.session.updateOnce(
-          operation.getId(),
-          record ->
-              isTemporaryView(record, List.of(name))
-                  ? record.withSqlState(
-                      operation.analyzeScript("DROP VIEW " + quoteName(List.of(name))).session())
-                  : record);
+      operation.updateSqlState("DROP VIEW " + quoteName(List.of(name)));
     }
     return createValue(operation.session.getRecord().operationIds().contains(operation.getId()));
   }

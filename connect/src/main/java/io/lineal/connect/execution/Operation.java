@@ -5,6 +5,7 @@ import io.lineal.client.JobStatus;
 import io.lineal.connect.arrow.ArrowRows;
 import io.lineal.connect.session.Listings;
 import io.lineal.connect.session.Session;
+import io.lineal.connect.session.SessionRecord;
 import io.lineal.connect.translation.QueryRunner;
 import io.lineal.coordinator.service.SessionJobService;
 import io.lineal.core.error.ErrorCode;
@@ -91,6 +92,28 @@ final class Operation implements QueryRunner {
   ScriptAnalysis analyzeScript(String sql) {
     return jobs.analyzeScript(
         session.createRequest(sql), session.createSqlState(session.getRecord(), sql));
+  }
+
+  /**
+   * Applies the session statements {@code sql} once. They are analyzed outside the session's lock,
+   * which the planner's thread needs for a listing, and again if the state has changed meanwhile.
+   */
+  void updateSqlState(String sql) {
+    while (true) {
+      SessionRecord before = session.getRecord();
+      if (before.operationIds().contains(getId())) {
+        return;
+      }
+      SessionState after =
+          jobs.analyzeScript(session.createRequest(sql), session.createDefinitionState(before, sql))
+              .session();
+      session.updateRecord(
+          record ->
+              record.sqlState().equals(before.sqlState())
+                      && !record.operationIds().contains(getId())
+                  ? record.withSqlState(after).addOperation(getId())
+                  : record);
+    }
   }
 
   /** Returns the job that an earlier copy of the operation's request has started, or null. */

@@ -236,8 +236,7 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
     if (!isResent && !statements.stream().allMatch(this::isSessionStatement)) {
       return startJob(sql);
     }
-    operation.session.updateOnce(
-        operation.getId(), record -> record.withSqlState(operation.analyzeScript(sql).session()));
+    operation.updateSqlState(sql);
     Caching caching = new Caching(operation);
     for (Statement statement : statements) {
       if (statement instanceof Statement.Cache cache) {

@@ -59,14 +59,13 @@ public record QueryScope(TemporaryView query, Map<String, TemporaryView> views) 
         views);
   }
 
-  /** Returns the scopes that {@code sql} or a view of the session may need, by id. */
+  /** Returns the scopes that {@code scripts} may need, by id. */
   static Map<String, TemporaryView> resolveScopes(
-      String sql,
+      List<String> scripts,
       Map<String, TemporaryView> currentViews,
       Function<String, @Nullable QueryScope> loader) {
     Map<String, TemporaryView> scopes = new HashMap<>();
-    Deque<String> texts = new ArrayDeque<>(List.of(sql));
-    streamTexts(currentViews).forEach(texts::add);
+    Deque<String> texts = new ArrayDeque<>(scripts);
     while (!texts.isEmpty()) {
       for (MatchResult id : ID.matcher(texts.remove()).results().toList()) {
         QueryScope scope = scopes.containsKey(id.group(1)) ? null : loader.apply(id.group(2));

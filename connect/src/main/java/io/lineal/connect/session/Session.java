@@ -5,6 +5,7 @@ import io.lineal.coordinator.access.Caller;
 import io.lineal.core.Digests;
 import io.lineal.planner.session.CacheState;
 import io.lineal.planner.session.SessionState;
+import io.lineal.planner.session.SessionState.TemporaryView;
 import io.lineal.table.files.Globs;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +71,16 @@ public record Session(SessionStore store, String id, String key, String serverId
 
   /** Returns what the planner needs of {@code record} for {@code sql}. */
   public SessionState createSqlState(SessionRecord record, String sql) {
+    return createSqlState(record, sql, record.sqlState().temporaryViews());
+  }
+
+  /** For a script that may replace any view, so that no scope can read one by its name. */
+  public SessionState createDefinitionState(SessionRecord record, String sql) {
+    return createSqlState(record, sql, Map.of());
+  }
+
+  private SessionState createSqlState(
+      SessionRecord record, String sql, Map<String, TemporaryView> stableViews) {
 
     JobRequest request =
         SparkProperties.createRequest("", record.properties(), store.getDefaultWarehouse());
@@ -86,7 +98,11 @@ public record Session(SessionStore store, String id, String key, String serverId
         .sqlState()
         .withScopes(
             QueryScope.resolveScopes(
-                sql, record.sqlState().temporaryViews(), digest -> store.findScope(this, digest)))
+                Stream.concat(
+                        Stream.of(sql), QueryScope.streamTexts(record.sqlState().temporaryViews()))
+                    .toList(),
+                stableViews,
+                digest -> store.findScope(this, digest)))
         .withPython(record.sqlState().python().withCodeDirectory(store.getCodeDirectory(this)))
         .withCaches(
             new CacheState(

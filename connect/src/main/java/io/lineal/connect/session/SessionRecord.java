@@ -239,7 +239,7 @@ public record SessionRecord(
         operationIds);
   }
 
-  SessionRecord addOperation(String operationId) {
+  public SessionRecord addOperation(String operationId) {
     return new SessionRecord(
         serverId,
         properties,
