@@ -132,9 +132,6 @@ record CacheInvalidation(Operation operation) {
   }
 
   void refreshRelation(CacheUsage.Name name) {
-    if (name.isTemporaryView()) {
-      new Listings(operation.session).refreshView(name.name());
-    }
     discardRows(operation.getId(), listSources(name.name()), Set.of(), name.key());
   }
 

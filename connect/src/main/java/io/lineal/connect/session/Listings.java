@@ -2,13 +2,10 @@ package io.lineal.connect.session;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.planner.session.SessionState.TemporaryView;
 import io.lineal.table.SharedInputs;
 import io.lineal.table.files.Globs;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -67,27 +64,6 @@ public record Listings(Session session) implements SharedInputs.ListingStore {
                                             Globs.mayBeWithin(pattern, directory)
                                                 || Globs.mayBeWithin(
                                                     directory, Globs.unescapeText(pattern))))));
-  }
-
-  /** Makes the readers list again from which the temporary view {@code name} derives. */
-  public void refreshView(String name) {
-    Map<String, TemporaryView> currentViews = session.getRecord().sqlState().temporaryViews();
-    TemporaryView view = currentViews.get(name);
-    if (view != null) {
-      Map<String, TemporaryView> views = new HashMap<>(Map.of(name, view));
-      QueryScope.collectViews(view, currentViews, views);
-      updateEntries(
-          entries ->
-              entries.removeIf(
-                  entry ->
-                      QueryScope.streamTexts(views)
-                          .anyMatch(
-                              text ->
-                                  text.contains(
-                                      SharedInputs.READER_OPTION
-                                          + "="
-                                          + entry.readerKey().split("/", -1)[0]))));
-    }
   }
 
   private void moveToFront(ListingEntry entry) {

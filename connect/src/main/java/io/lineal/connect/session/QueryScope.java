@@ -30,10 +30,8 @@ public record QueryScope(TemporaryView query, Map<String, TemporaryView> views) 
   private static final String ID_PREFIX = "scope:";
   private static final Pattern ID = Pattern.compile("'(scope:(\\p{XDigit}{64})[^']*+)'");
 
-  /**
-   * The session keeps a checkpoint, and refreshes a listing, by finding its key in a view's text.
-   */
-  private static final Pattern KEY = Pattern.compile("checkpoint:[\\w-]++|reader=[\\w:]++");
+  /** The session keeps a checkpoint by finding its key in a view's text. */
+  private static final Pattern KEY = Pattern.compile("checkpoint:[\\w-]++");
 
   /** Returns null if no later statement can change the meaning of {@code view}. */
   public static @Nullable QueryScope captureView(String name, SessionState state) {
@@ -98,7 +96,7 @@ public record QueryScope(TemporaryView query, Map<String, TemporaryView> views) 
   }
 
   /** Adds the current views that {@code reader} reads, also through others, to {@code found}. */
-  static void collectViews(
+  private static void collectViews(
       TemporaryView reader,
       Map<String, TemporaryView> currentViews,
       Map<String, TemporaryView> found) {

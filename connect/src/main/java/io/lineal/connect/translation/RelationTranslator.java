@@ -139,7 +139,11 @@ final class RelationTranslator {
   private Step createStep(Relation relation) {
     return switch (relation.getRelTypeCase()) {
       case READ -> {
-        readerKey = relation.getCommon().hasPlanId() ? CacheKeys.formatFrameKey(relation) : null;
+        // A view reads the current files.
+        readerKey =
+            relation.getCommon().hasPlanId() && !keysAllSteps
+                ? CacheKeys.formatFrameKey(relation)
+                : null;
         yield ReadTranslator.translateRead(relation.getRead(), this);
       }
       case LOCAL_RELATION, CACHED_LOCAL_RELATION, CHUNKED_CACHED_LOCAL_RELATION ->
