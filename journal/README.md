@@ -118,6 +118,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [segment-directory](segment-directory.md) | Versioned segment lists |
 | [one-exchange](one-exchange.md) | Prefetch and relays at every size |
 | [slow-servers](slow-servers.md) | No second execution on a saturated server |
+| [spark-conventions](spark-conventions.md) | Reading files as Spark does in Spark's interfaces |
 | [malformed-rows](malformed-rows.md) | Keeping or dropping malformed rows, with an exact count |
 | [catalog-credentials](catalog-credentials.md) | Credentials that each process gets from the catalog |
 | [lookup-prefetch](lookup-prefetch.md) | Using an idle store for the lookup and the commit |

@@ -1,5 +1,6 @@
 """Python functions. ResultTest also passes on Spark's own Connect server."""
 
+import array
 import collections
 import concurrent.futures
 import contextlib
@@ -105,6 +106,7 @@ class ResultTest(SessionTest):
             *[(1, "double", None), (1, "boolean", None), (1.5, "decimal(5,2)", None), (Decimal("1.005"), "decimal(5,2)", Decimal("1.01"))],
             *[(1, "string", "1"), (True, "string", "true"), (1e10, "string", "1.0E10"), ([1, None, "a"], "string", "[1, null, a]")],
             *[({"a": 0.5}, "string", "{a=0.5}"), ("é", "binary", "é".encode()), ((1, "x"), "array<int>", [1, None]), ("ab", "array<string>", None)],
+            (array.array("d", [1.5, 2.5]), "array<double>", [1.5, 2.5]),
             *[({"b": 2}, "a int, b string", Row(a=None, b="2")), ([1, 2], "a int, b long", Row(a=1, b=2)), (TIME, "date", TIME.date())],
             *[({1: 2}, "map<string,int>", {"1": 2}), ([None, [{"a": 1}], []], "array<array<struct<a:int>>>", [None, [Row(a=1)], []]), (float("inf"), "float", float("inf"))],
         ]

@@ -1,0 +1,27 @@
+# Spark's conventions in its readers
+
+Fifteen reproductions against 0.4.0 had one cause. The DataFrame reader, ``format.`path` `` and `USING` translated each of Spark's options to the nearest of Lineal's: `header` to `skip_rows=1`, the locale to `decimal_separator=.`, `recursiveFileLookup` to `partitions=ignore`. Each pair agrees on clean files only. There were also two translators, with different options.
+
+| Option | Verdict |
+| --- | --- |
+| One more table option for each difference | Rejected. About ten options that nobody sets by hand |
+| Change Lineal's own rules to Spark's | Rejected. `--table` promises detection, recursion and strict values |
+| Parse with univocity and Jackson, as Spark does | Not built. A second reader that makes a string of each field, for the interface that most jobs use |
+| **One option, `conventions=spark`, and one translator** | Built: `SparkReadOptions`, `SparkListing`, `SparkLayout`, `SparkTypes`, `SparkValues`. The tokenizer and the scanner are shared |
+
+Where Spark misreads without notice (`2,5` is 25 in a `DECIMAL`; a stray quote), `FAILFAST` still fails. The tolerant modes give Spark's row, because they would otherwise drop a row that Spark keeps.
+Where the manual of 0.4.0 promised more than Spark gives (doubled quotes, JSON keys in any letter case, hidden directories), the promise stays.
+
+## Keys outside the sample
+
+`drop("ip")` and `select([c for c in df.columns if ...])` look like any projection, so a plan cannot show whether a missing column matters. A DataFrame of inferred JSON therefore fails on such a key in every job.
+That also fails `select("id")`, which was right. Tables of up to 256 files and 4 MiB are now sampled completely, so it concerns only larger ones, for which `check_columns=false` restores the old rule.
+Inference by a job over all files, as in Spark, was not built: the server keeps no schema between actions, so each action would read the input twice.
+
+## Check
+
+`bin/pyspark-differential files` generates files, options, globs, exports and save modes. It corrected one wrong guess, that `inferSchema` deletes commas as a declared `DECIMAL` does. It also found the unquoted `emptyValue` and the `DATE` that an export moved in `Pacific/Apia`.
+
+## Cost
+
+TIMES
