@@ -32,6 +32,8 @@ public final class PinnedFile implements AutoCloseable {
   private ByteBuffer tail = ByteBuffer.allocate(0);
 
   private @Nullable Consumer<FileRange> requestVisitor;
+  private @Nullable HadoopChecksums checksums;
+  private boolean hasSearchedChecksums;
 
   /** Creates a file with little read-ahead, which need not be closed. */
   public PinnedFile(RangeReader store, InputFile file) {
@@ -130,6 +132,18 @@ public final class PinnedFile implements AutoCloseable {
     }
     if (isRemote() && end == file.size() && rest.capacity() <= MAX_TAIL_BYTES) {
       tail = ByteBuffer.allocate(rest.capacity()).put(rest.flip());
+    }
+  }
+
+  /** Like {@link #readRange}, for bytes to which the format may give no checksum. */
+  public void readVerifiedRange(long offset, ByteBuffer target) {
+    readRange(offset, target);
+    if (!hasSearchedChecksums && !isRemote()) {
+      checksums = HadoopChecksums.findChecksums(store, this);
+      hasSearchedChecksums = true;
+    }
+    if (checksums != null) {
+      checksums.verifyRange(offset, target);
     }
   }
 

@@ -72,7 +72,7 @@ public final class StoreInputStream extends InputStream {
       if (buffer.capacity() < size) {
         buffer = ByteBuffer.allocate(size);
       }
-      file.readRange(offset, buffer.clear().limit(size));
+      file.readVerifiedRange(offset, buffer.clear().limit(size));
     }
     return buffer.hasRemaining();
   }

@@ -160,7 +160,7 @@ final class ParquetFile {
 
   private byte[] readTail(int length) {
     byte[] tail = new byte[length];
-    file.readRange(file.getSize() - length, ByteBuffer.wrap(tail));
+    file.readVerifiedRange(file.getSize() - length, ByteBuffer.wrap(tail));
     return tail;
   }
 
