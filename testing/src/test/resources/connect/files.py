@@ -178,7 +178,7 @@ class Case:
         options = self.choose_options(
             sep=[";", "||"], header=[True], quoteAll=[True], escape=['"'], nullValue=["NA", "n,a", " "], emptyValue=["-", "e,e"],
             ignoreLeadingWhiteSpace=[False], ignoreTrailingWhiteSpace=[False], dateFormat=["d/M/yy"],
-            timestampFormat=["yyyy-MM-dd HH:mm:ss.SSSSSS z"], timestampNTZFormat=["yyyy-MM-dd HH:mm"])
+            timestampFormat=["yyyy-MM-dd HH:mm:ss.SSSSSS Z"], timestampNTZFormat=["yyyy-MM-dd HH:mm"])
         writer = self.random.choice([f"options(**{options!r}).csv"] * 3 + ["json"])
         columns = [f"{value} AS c{index}" for index, value in enumerate(self.random.sample(WRITTEN_VALUES, 4))]
         return (f"spark.conf.set('spark.sql.session.timeZone', {self.random.choice(['Europe/Berlin', 'Pacific/Apia'])!r})\n"

@@ -264,6 +264,17 @@ class WriterTest(SessionTest):
         self.spark.table("t").select("id").write.mode("overwrite").saveAsTable("t")
         self.assert_table((1,), (5,))
 
+    def test_the_dynamic_mode_of_a_session_affects_only_insert_into_a_partitioned_table(self):
+        self.spark.conf.set("spark.sql.sources.partitionOverwriteMode", "dynamic")
+        self.create_rows((1, "a"), (2, "b")).write.partitionBy("part").saveAsTable("t")
+        self.create_rows((3, "b")).write.option("overwrite-mode", "static").insertInto("t", overwrite=True)
+        self.assert_table((1, "a"), (3, "b"))
+        self.create_rows((4, "b")).write.format("iceberg").mode("overwrite").save("t")
+        self.assert_table((4, "b"))
+        self.create_rows((5, "b")).writeTo("unpartitioned").create()
+        self.create_rows().write.insertInto("unpartitioned", overwrite=True)
+        self.assertEqual(self.spark.table("unpartitioned").count(), 0)
+
     def test_a_missing_table_is_an_error(self):
         rows = self.create_rows((1, "a"))
         writer = rows.writeTo("t")

@@ -15,6 +15,7 @@ import io.lineal.core.task.ExecutionId;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.PageSink;
 import io.lineal.core.type.Field;
+import io.lineal.format.output.FileRowLimit;
 import io.lineal.format.output.NullChecker;
 import io.lineal.format.output.PageSlicer;
 import io.lineal.format.output.PartitionSplitter;
@@ -65,6 +66,7 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
   private final long bufferLimitBytes;
   private final PageCompressor compressor;
   private final FileOptions options;
+  private final FileRowLimit rowLimit;
   private final NullChecker nullChecker;
   private final Map<List<Expression.Literal>, ParquetWriter> openFiles = new LinkedHashMap<>();
   private final Set<List<Expression.Literal>> slicePartitions = new HashSet<>();
@@ -92,6 +94,7 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
     this.nullChecker = new NullChecker(tableName, layout);
     this.suffixByChecksum = suffixByChecksum;
     this.options = layout.fileOptions();
+    this.rowLimit = new FileRowLimit(layout);
     this.compressor = new PageCompressor(options, history);
     // A restored or copied job log repeats execution ids, and must not overwrite committed files.
     String token = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
@@ -184,6 +187,13 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
   }
 
   private void writeRows(List<Expression.Literal> partition, Page page) {
+    rowLimit.splitPage(
+        page,
+        () -> openFiles.containsKey(partition) ? openFiles.get(partition).getRowCount() : 0,
+        part -> appendRows(partition, part));
+  }
+
+  private void appendRows(List<Expression.Literal> partition, Page page) {
     slicePartitions.add(partition);
     long previousBytes =
         openFiles.containsKey(partition) ? openFiles.get(partition).getRetainedBytes() : 0;
@@ -192,7 +202,8 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
             partition, _ -> new ParquetWriter(schema, compressor, bufferLimitBytes));
     writer.addPage(page);
     adjustReservation(writer.getRetainedBytes() - previousBytes);
-    if (writer.getFileBytes() >= options.targetFileBytes()) {
+    if (writer.getFileBytes() >= options.targetFileBytes()
+        || writer.getRowCount() == rowLimit.maxRowCount()) {
       storeFile(partition);
     }
 

@@ -314,7 +314,7 @@ class TestWarehouse {
             .planExport(
                 destinationUri,
                 SCHEMA,
-                new ExportFormat(FileFormat.CSV, "uncompressed", null, false, mode, List.of()));
+                new ExportFormat(FileFormat.CSV, "uncompressed", null, false, mode, List.of(), 0));
     commitFiles(
         target,
         jobId,

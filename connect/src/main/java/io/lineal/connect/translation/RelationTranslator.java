@@ -91,6 +91,10 @@ final class RelationTranslator {
     return runner.collectRows(formatQuery(addStep(step)));
   }
 
+  @Nullable String getConfiguration(String key) {
+    return runner.getConfiguration(key);
+  }
+
   ZoneId getTimeZone() {
     return ZoneConverter.parseZone(
         Objects.requireNonNullElse(runner.getConfiguration("spark.sql.session.timeZone"), "UTC"));

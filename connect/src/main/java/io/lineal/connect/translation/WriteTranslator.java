@@ -1,10 +1,12 @@
 package io.lineal.connect.translation;
 
+import io.lineal.core.settings.SqlSettings;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.SqlText;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -45,13 +47,18 @@ record WriteTranslator(RelationTranslator relations) {
     if (write.getTable().getSaveMethod()
         == WriteOperation.SaveTable.TableSaveMethod.TABLE_SAVE_METHOD_INSERT_INTO) {
       Refusals.refuseIf(!partitions.isEmpty(), "partitionBy with insertInto");
-      return insertRows(table, overwrites, takeOverwriteMode(options), query, options);
+      boolean isDynamic =
+          "dynamic"
+              .equalsIgnoreCase(
+                  relations.getConfiguration(SqlSettings.PARTITION_OVERWRITE_MODE.name()));
+      String mode = takeOverwriteMode(options, isDynamic ? "dynamic_if_partitioned" : "static");
+      return insertRows(table, overwrites, mode, query, options);
     }
     if (namesTable && (overwrites || write.getMode() == WriteOperation.SaveMode.SAVE_MODE_APPEND)) {
       return insertRows(
           table,
           overwrites,
-          takeOverwriteMode(options),
+          takeOverwriteMode(options, "static"),
           matchByName(table, "", write.getInput()),
           options);
     }
@@ -79,11 +86,19 @@ record WriteTranslator(RelationTranslator relations) {
     return "BY NAME " + clause + relations.formatQuery(relations.addStep(checked));
   }
 
-  private static @Nullable String takeOverwriteMode(Options options) {
-    String mode = options.takeValue("partitionOverwriteMode", "overwrite-mode");
+  /** Iceberg's overwrite-mode can only make an overwrite dynamic, so static means the default. */
+  private static String takeOverwriteMode(Options options, String defaultMode) {
+    String icebergMode = takeMode(options, "overwrite-mode");
+    String mode = takeMode(options, "partitionOverwriteMode");
+    return "dynamic".equalsIgnoreCase(icebergMode)
+        ? "dynamic"
+        : Objects.requireNonNullElse(mode, defaultMode);
+  }
+
+  private static @Nullable String takeMode(Options options, String name) {
+    String mode = options.takeValue(name);
     if (mode != null && !mode.matches("(?i)static|dynamic")) {
-      throw Refusals.createInvalid(
-          "partitionOverwriteMode must be static or dynamic, not '%s'".formatted(mode));
+      throw Refusals.createInvalid("%s must be static or dynamic, not '%s'".formatted(name, mode));
     }
     return mode;
   }

@@ -13,7 +13,13 @@ public final class SqlSettings {
     /** All that match the constants of the PARTITION clause. */
     STATIC,
     /** Those that get rows. */
-    DYNAMIC
+    DYNAMIC,
+    /** As in Spark's insertInto: DYNAMIC for a partitioned table, and otherwise STATIC. */
+    DYNAMIC_IF_PARTITIONED;
+
+    public boolean isDynamic() {
+      return this == DYNAMIC || this == DYNAMIC_IF_PARTITIONED;
+    }
   }
 
   public static final SettingKey<ZoneId> TIME_ZONE =
@@ -25,8 +31,20 @@ public final class SqlSettings {
           "spark.sql.sources.partitionOverwriteMode",
           "auto",
           SettingParsers.createEnumParser(PartitionOverwriteMode.class),
-          "Which partitions INSERT OVERWRITE replaces: static, for all that match the PARTITION clause; dynamic, for those that get rows; or auto, which is static, but refuses a column without a constant in that clause.");
+          "Which partitions INSERT OVERWRITE replaces: static, for all that match the PARTITION clause; dynamic, for those that get rows; dynamic_if_partitioned, which is static for a table without partitions; or auto, which is static, but refuses a column without a constant in that clause.");
 
+  public static final SettingKey<String> EXPORT_CODEC =
+      new SettingKey<>(
+          "spark.sql.parquet.compression.codec",
+          "snappy",
+          String::strip,
+          "The default of the option `compression` of a Parquet export.");
+  public static final SettingKey<Long> EXPORT_FILE_ROW_COUNT =
+      new SettingKey<>(
+          "spark.sql.files.maxRecordsPerFile",
+          "0",
+          Long::valueOf,
+          "The default of the option `maxRecordsPerFile` of an export; 0 is no limit.");
   public static final SettingKey<String> CATALOG_NAME =
       new SettingKey<>(
           "spark.sql.defaultCatalog",
@@ -66,6 +84,8 @@ public final class SqlSettings {
       List.of(
           TIME_ZONE,
           PARTITION_OVERWRITE_MODE,
+          EXPORT_CODEC,
+          EXPORT_FILE_ROW_COUNT,
           CATALOG_NAME,
           WAP_BRANCH,
           WAP_ID,

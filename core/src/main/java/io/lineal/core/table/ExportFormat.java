@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param csv null for other formats
  * @param isAtomic false if the user accepts that readers can see a part of the files
  * @param partitionNames name the directories. The table's last columns have their values as strings
+ * @param maxFileRowCount no limit unless it is positive
  */
 public record ExportFormat(
     FileFormat format,
@@ -23,7 +24,8 @@ public record ExportFormat(
     @Nullable Csv csv,
     boolean isAtomic,
     Mode mode,
-    List<String> partitionNames) {
+    List<String> partitionNames,
+    long maxFileRowCount) {
   /** Which of the directory's files the export deletes. */
   public enum Mode {
     REPLACE,
@@ -32,7 +34,7 @@ public record ExportFormat(
     APPEND
   }
 
-  /** Spark's options. {@code nullValue} and {@code emptyValue} are written as they are. */
+  /** Spark's options. */
   public record Csv(
       boolean hasHeader,
       String delimiter,
@@ -54,6 +56,12 @@ public record ExportFormat(
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Returns the most rows that a file of the table with these properties may have. */
+  public static long getMaxFileRowCount(Map<String, String> properties) {
+    ExportFormat format = findFormat(properties);
+    return format == null || format.maxFileRowCount <= 0 ? Long.MAX_VALUE : format.maxFileRowCount;
   }
 
   public static boolean isFormatProperty(String key) {

@@ -43,7 +43,7 @@ final class CsvRecords implements RecordSource {
     followsSpark = options.followsSpark();
     this.input = input;
     this.layout = layout;
-    tokenizer = new CsvTokenizer(layout.dialect());
+    tokenizer = new CsvTokenizer(layout.dialect(), options.followsSpark());
     columnCount = layout.names().size();
     Boolean option = options.findFlag("skip_empty_rows");
     skipsBlankLines = followsSpark && option == null;

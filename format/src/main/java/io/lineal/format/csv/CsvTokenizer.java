@@ -25,6 +25,7 @@ final class CsvTokenizer {
   static final byte ESCAPED = 2;
 
   private final CsvDialect dialect;
+  private final boolean trimsTabs;
   private final ByteSearch fieldEnds;
   private final ByteSearch quoteEnds;
 
@@ -39,6 +40,12 @@ final class CsvTokenizer {
   private int quoteError;
 
   CsvTokenizer(CsvDialect dialect) {
+    this(dialect, false);
+  }
+
+  /** Spark also trims tabs. */
+  CsvTokenizer(CsvDialect dialect, boolean followsSpark) {
+    trimsTabs = followsSpark && dialect.trims() && dialect.delimiter() != '\t';
     this.dialect = dialect;
     fieldEnds = ByteSearch.createWithLineFeed(dialect.delimiter(), '\r');
     quoteEnds = ByteSearch.createWithLineFeed(dialect.quote(), dialect.escape());
@@ -185,7 +192,7 @@ final class CsvTokenizer {
   private int parseUnquotedField(byte[] bytes, int start) {
     int end = fieldEnds.findNext(bytes, start);
     int valueEnd = end;
-    while (dialect.trims() && valueEnd > start && bytes[valueEnd - 1] == ' ') {
+    while (dialect.trims() && valueEnd > start && isSpace(bytes[valueEnd - 1])) {
       valueEnd--;
     }
     addField(start, valueEnd, UNQUOTED);
@@ -226,10 +233,14 @@ final class CsvTokenizer {
 
   int skipSpaces(byte[] bytes, int start) {
     int position = start;
-    while (bytes[position] == ' ' && dialect.delimiter() != ' ') {
+    while (isSpace(bytes[position])) {
       position++;
     }
     return position;
+  }
+
+  private boolean isSpace(byte character) {
+    return character == ' ' ? dialect.delimiter() != ' ' : character == '\t' && trimsTabs;
   }
 
   private void addField(int start, int end, byte kind) {

@@ -10,6 +10,7 @@ import io.lineal.core.table.FileOptions;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.task.PageSink;
 import io.lineal.core.type.Field;
+import io.lineal.format.output.FileRowLimit;
 import io.lineal.format.output.PartitionSplitter;
 import io.lineal.format.parquet.write.EncodingHistory;
 import io.lineal.format.parquet.write.FileContent;
@@ -42,6 +43,7 @@ public final class ExportFiles implements PageSink {
   private final ExportFormat format;
   private final String uriPrefix;
   private final long maxFileBytes;
+  private final FileRowLimit rowLimit;
   private final List<DataFile> storedFiles = new ArrayList<>();
   private final List<Field> columns;
   private final PartitionSplitter splitter;
@@ -59,6 +61,7 @@ public final class ExportFiles implements PageSink {
     this.format = Objects.requireNonNull(ExportFormat.findFormat(target.layout().newProperties()));
     this.uriPrefix = Uris.resolveUri(directoryUri, UUID.randomUUID() + "-");
     this.maxFileBytes = target.layout().fileOptions().targetFileBytes();
+    this.rowLimit = new FileRowLimit(target.layout());
     this.maxOpenBytes = Math.max(memoryBytes, MIN_FILE_BYTES);
     this.columns = target.layout().listFileColumns();
     this.splitter = new PartitionSplitter(target.layout());
@@ -105,13 +108,20 @@ public final class ExportFiles implements PageSink {
   }
 
   private void writeRows(List<Expression.Literal> partition, Page page) {
+    rowLimit.splitPage(
+        page,
+        () -> openFiles.containsKey(partition) ? openFiles.get(partition).getRowCount() : 0,
+        part -> appendRows(partition, part));
+  }
+
+  private void appendRows(List<Expression.Literal> partition, Page page) {
     ExportedText file = openFiles.get(partition);
     openBytes -= file == null ? 0 : file.getRetainedBytes();
     file = file == null ? new ExportedText(columns, format) : file;
     file.addPage(page);
     openFiles.putLast(partition, file);
     openBytes += file.getRetainedBytes();
-    if (file.getByteCount() >= maxFileBytes) {
+    if (file.getByteCount() >= maxFileBytes || file.getRowCount() == rowLimit.maxRowCount()) {
       storeFile(partition);
     }
     while (openBytes > maxOpenBytes) {

@@ -9,6 +9,7 @@ import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +25,23 @@ final class LineEncoder {
   LineEncoder(ExportFormat.@Nullable Csv csv) {
     this.csv = csv;
     delimiter = encodeText(csv == null ? "" : csv.delimiter());
-    nullValue = encodeText(csv == null ? "" : csv.nullValue());
-    emptyValue = encodeText(csv == null ? "" : csv.emptyValue());
+
     emptyLine = encodeText(csv == null ? "" : Character.toString(csv.quote()).repeat(2));
+    nullValue = csv == null ? emptyLine : encodeMarker(csv, csv.nullValue());
+    emptyValue =
+        csv == null || Arrays.equals(encodeText(csv.emptyValue()), emptyLine)
+            ? emptyLine
+            : encodeMarker(csv, csv.emptyValue());
+  }
+
+  /** The text for NULL or for an empty string is trimmed and quoted like any value. */
+  private byte[] encodeMarker(ExportFormat.Csv options, String marker) {
+    byte[] bytes = encodeText(marker);
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    if (!writeValue(options, bytes, 0, bytes.length, false, output) && options.quotesAll()) {
+      output.writeBytes(emptyLine);
+    }
+    return output.toByteArray();
   }
 
   void writeHeader(List<Field> schema, ByteArrayOutputStream output) {
@@ -56,15 +71,15 @@ final class LineEncoder {
         if (csv == null) {
           output.write(column.bytes(), column.offsets()[row], column.getLength(row));
         } else if (column.isNull(row)) {
-          writeNull(csv, output);
-        } else {
-          writeValue(
-              csv,
-              column.bytes(),
-              column.offsets()[row],
-              column.offsets()[row + 1],
-              index == 0,
-              output);
+          output.writeBytes(nullValue);
+        } else if (!writeValue(
+            csv,
+            column.bytes(),
+            column.offsets()[row],
+            column.offsets()[row + 1],
+            index == 0,
+            output)) {
+          output.writeBytes(emptyValue);
         }
       }
       // Readers skip a blank line.
@@ -75,15 +90,8 @@ final class LineEncoder {
     }
   }
 
-  private void writeNull(ExportFormat.Csv options, ByteArrayOutputStream output) {
-    if (options.quotesAll()) {
-      writeQuoted(options, nullValue, 0, nullValue.length, output);
-    } else {
-      output.writeBytes(nullValue);
-    }
-  }
-
-  private void writeValue(
+  /** Returns false, having written nothing, if the trimmed value is empty. */
+  private boolean writeValue(
       ExportFormat.Csv options,
       byte[] bytes,
       int valueStart,
@@ -99,7 +107,7 @@ final class LineEncoder {
       end--;
     }
     if (start == end) {
-      output.writeBytes(emptyValue);
+      return false;
     } else if (options.quotesAll()
         || (isFirst && bytes[start] == '#')
         || needsQuotes(options, bytes, start, end)) {
@@ -107,6 +115,7 @@ final class LineEncoder {
     } else {
       output.write(bytes, start, end - start);
     }
+    return true;
   }
 
   private boolean needsQuotes(ExportFormat.Csv options, byte[] bytes, int start, int end) {

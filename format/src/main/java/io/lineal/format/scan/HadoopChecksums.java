@@ -32,7 +32,8 @@ final class HadoopChecksums {
   /** Returns null if the local {@code file} has none. Like Hadoop, it ignores an invalid header. */
   static @Nullable HadoopChecksums findChecksums(RangeReader store, PinnedFile file) {
     int nameIndex = file.getUri().lastIndexOf('/') + 1;
-    String uri = file.getUri().substring(0, nameIndex) + "." + file.getUri().substring(nameIndex) + ".crc";
+    String uri =
+        file.getUri().substring(0, nameIndex) + "." + file.getUri().substring(nameIndex) + ".crc";
     long size = Uris.convertToPath(uri).toFile().length();
     if (size < HEADER_BYTES) {
       return null;
@@ -55,7 +56,8 @@ final class HadoopChecksums {
     long firstChunk = offset / chunkBytes;
     int chunkCount = (int) (Math.ceilDiv(end, chunkBytes) - firstChunk);
     ByteBuffer expected =
-        readBytes(store, uri, HEADER_BYTES + Integer.BYTES * firstChunk, Integer.BYTES * chunkCount);
+        readBytes(
+            store, uri, HEADER_BYTES + Integer.BYTES * firstChunk, Integer.BYTES * chunkCount);
     CRC32 checksum = new CRC32();
     for (int i = 0; i < chunkCount; i++) {
       long chunkStart = (firstChunk + i) * chunkBytes;

@@ -15,7 +15,6 @@ import java.time.ZonedDateTime;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Creates parsers that accept every value that Spark's CSV and JSON readers accept. */
 public final class SparkValues {
@@ -31,11 +30,11 @@ public final class SparkValues {
   /** Returns the parser of a primitive type. */
   static ValueParser createParser(DataType type, ReadOptions options) {
     ValueParser cast = ValueParser.create(type, options.getTimeZone());
-    ValueParser patterned = findPatternParser(type, options);
+    String pattern = type.isNumeric() ? null : options.findTypeFormat(type);
     return switch (type.kind()) {
       case DATE, TIMESTAMP ->
-          patterned != null
-              ? patterned
+          pattern != null
+              ? createPatternParser(pattern, type.kind(), options.getTimeZone())
               : chainParsers(cast, rewriteText(cast, text -> text.replace("GMT", "")));
       // Spark applies timestampFormat only to TIMESTAMP, so ISO 8601 comes first.
       case TIMESTAMP_NTZ -> {
@@ -43,7 +42,9 @@ public final class SparkValues {
             (bytes, start, end, builder) ->
                 !ValueFormats.hasZone(bytes, start, end)
                     && cast.appendValue(bytes, start, end, builder);
-        yield patterned == null ? iso : chainParsers(iso, patterned);
+        yield pattern == null
+            ? iso
+            : chainParsers(iso, new PatternParser(pattern, type.kind(), options.getTimeZone()));
       }
       // Spark deletes all commas, so that 2,5 is 25. FAILFAST accepts only groups of thousands.
       case DECIMAL -> {
@@ -95,18 +96,14 @@ public final class SparkValues {
     };
   }
 
-  private static @Nullable ValueParser findPatternParser(DataType type, ReadOptions options) {
-    String pattern = type.isNumeric() ? null : options.findTypeFormat(type);
-    if (pattern == null) {
-      return null;
-    }
+  private static ValueParser createPatternParser(String pattern, TypeKind kind, ZoneId timeZone) {
     SparkDateTimeFormat format = compilePattern(pattern);
-    TypeKind kind = type.kind();
-    ZoneId zone = kind == TypeKind.TIMESTAMP ? options.getTimeZone() : ZoneOffset.UTC;
+    // A zone may skip a whole day.
+    ZoneId zone = kind == TypeKind.DATE ? ZoneOffset.UTC : timeZone;
     return (bytes, start, end, builder) -> {
       try {
         ZonedDateTime time =
-            format.parseText(decodeText(bytes, start, end), zone, kind != TypeKind.TIMESTAMP);
+            format.parseText(decodeText(bytes, start, end), zone, kind == TypeKind.DATE);
         ((LongColumnBuilder) builder)
             .appendLong(
                 kind == TypeKind.DATE

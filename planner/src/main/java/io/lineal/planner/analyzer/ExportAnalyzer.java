@@ -4,6 +4,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.settings.SqlSettings.PartitionOverwriteMode;
@@ -38,8 +39,11 @@ final class ExportAnalyzer {
   }
 
   void addExport(
-      Statement.Export statement, PartitionOverwriteMode overwriteMode, int commitGroup) {
-    ExportOptions options = new ExportOptions(statement);
+      Statement.Export statement,
+      PartitionOverwriteMode overwriteMode,
+      Settings settings,
+      int commitGroup) {
+    ExportOptions options = new ExportOptions(statement, settings);
     String path = options.takePath();
     String existingAction = options.takeChoice("if_exists", "replace", "error", "ignore", "append");
     Relation query = QueryAnalyzer.analyzeQuery(statement.query(), context);
@@ -162,7 +166,8 @@ final class ExportAnalyzer {
     Map<TypeKind, String> patterns =
         Map.of(
             TypeKind.DATE, options.takeText("dateFormat", "yyyy-MM-dd"),
-            TypeKind.TIMESTAMP, options.takeText("timestampFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX"),
+            TypeKind.TIMESTAMP,
+                options.takeText("timestampFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXXXX"),
             TypeKind.TIMESTAMP_NTZ,
                 options.takeText("timestampNTZFormat", "yyyy-MM-dd'T'HH:mm:ss.SSS"));
     List<Expression> texts = new ArrayList<>();
@@ -179,7 +184,7 @@ final class ExportAnalyzer {
               ? context
                   .factory()
                   .createCall(
-                      "date_format",
+                      kind == TypeKind.TIMESTAMP ? "date_format" : "date_format_ntz",
                       column,
                       createString(Objects.requireNonNull(patterns.get(kind))))
               : context.factory().createCast(column, DataType.STRING));

@@ -1,5 +1,7 @@
 package io.lineal.planner.analyzer;
 
+import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.settings.SqlSettings.PartitionOverwriteMode;
 import io.lineal.core.table.ExportFormat;
 import io.lineal.core.table.FileFormat;
@@ -18,9 +20,14 @@ final class ExportOptions {
   private final Statement.Export statement;
   private final Map<String, String> remaining = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
-  ExportOptions(Statement.Export statement) {
+  ExportOptions(Statement.Export statement, Settings settings) {
     this.statement = statement;
     remaining.putAll(statement.options());
+    remaining.putIfAbsent(
+        "maxRecordsPerFile", settings.getValue(SqlSettings.EXPORT_FILE_ROW_COUNT).toString());
+    if (statement.format().equalsIgnoreCase("parquet")) {
+      remaining.putIfAbsent("compression", settings.getValue(SqlSettings.EXPORT_CODEC));
+    }
   }
 
   String takePath() {
@@ -34,7 +41,7 @@ final class ExportOptions {
 
   /** Spark applies the dynamic mode only to an overwrite with partition columns. */
   ExportFormat.Mode takeMode(String existingAction, PartitionOverwriteMode sessionMode) {
-    String defaultMode = sessionMode == PartitionOverwriteMode.DYNAMIC ? "dynamic" : "static";
+    String defaultMode = sessionMode.isDynamic() ? "dynamic" : "static";
     String otherMode = defaultMode.equals("static") ? "dynamic" : "static";
     boolean isDynamic =
         takeChoice("partitionOverwriteMode", defaultMode, otherMode).equals("dynamic");
@@ -69,7 +76,18 @@ final class ExportOptions {
         format == FileFormat.CSV ? takeCsv() : null,
         takeBoolean("atomic", true),
         mode,
-        partitionNames);
+        partitionNames,
+        takeRowCount("maxRecordsPerFile"));
+  }
+
+  private long takeRowCount(String name) {
+    String value = takeText(name, "0");
+    try {
+      return Long.parseLong(value);
+    } catch (NumberFormatException e) {
+      throw SqlErrors.createInvalid(
+          statement.keyword(), "Option %s is '%s', but must be an integer".formatted(name, value));
+    }
   }
 
   /** Returns the value in lower case. The first choice is the default. */

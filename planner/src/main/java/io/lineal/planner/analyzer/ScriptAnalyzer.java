@@ -116,7 +116,9 @@ public final class ScriptAnalyzer {
       case Statement.Export export -> {
         SqlErrors.runAt(
             export.keyword(),
-            () -> exports.addExport(export, writes.getOverwriteMode(), commitGroup));
+            () ->
+                exports.addExport(
+                    export, writes.getOverwriteMode(), new Settings(settings), commitGroup));
         writes.addQuery(commitGroup);
       }
       case Statement.ChangeRows change -> writes.addChange(change, commitGroup);

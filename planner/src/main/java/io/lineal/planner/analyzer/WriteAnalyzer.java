@@ -421,8 +421,7 @@ final class WriteAnalyzer {
   private boolean needsContent(Statement.Write statement) {
     return statement.mode() == WriteMode.APPEND
         || (statement.mode() == WriteMode.OVERWRITE
-            && (statement.partitionFields() != null
-                || overwriteMode == PartitionOverwriteMode.DYNAMIC))
+            && (statement.partitionFields() != null || overwriteMode.isDynamic()))
         || statement.ifNotExists()
         || statement.byName()
         || !statement.columns().isEmpty();

@@ -49,7 +49,9 @@ record WriteContents(QueryContext context) {
           statement.table(),
           "A PARTITION column without a constant needs an overwrite mode. Add 'SET spark.sql.sources.partitionOverwriteMode = dynamic;' to replace only the partitions that get rows, or 'static', Spark's default, to replace all that match the clause");
     }
-    boolean replacesWrittenPartitions = overwriteMode == PartitionOverwriteMode.DYNAMIC;
+    boolean replacesWrittenPartitions =
+        overwriteMode == PartitionOverwriteMode.DYNAMIC
+            || (overwriteMode.isDynamic() && !target.layout().partitionFields().isEmpty());
     boolean replacesAllRows = !replacesWrittenPartitions && constants.isEmpty();
     return target
         .withMode(

@@ -11,8 +11,8 @@ import java.util.regex.Pattern;
 import org.apache.calcite.sql.SqlIdentifier;
 
 /**
- * Accepts a SET of the overwrite mode, the time zone or an audit, and skips one that only tunes
- * Spark.
+ * Accepts a SET of the overwrite mode, the time zone, an audit or the files of exports, and skips
+ * one that only tunes Spark.
  */
 public final class SetStatements {
   /**
@@ -22,7 +22,7 @@ public final class SetStatements {
   private static final Pattern TUNING_PROPERTY =
       Pattern.compile(
           "(?i)spark\\.(sql\\.(shuffle|adaptive|cbo|codegen|optimizer\\.(runtime|dynamicPartitionPruning))|(executor|driver)(?!\\.(extra|defaultJava|userClassPath))|memory|shuffle|dynamicAllocation)\\..+"
-              + "|spark\\.sql\\.(autoBroadcastJoinThreshold|broadcastTimeout|join\\.preferSortMergeJoin|files\\.(maxPartitionBytes|maxRecordsPerFile|openCostInBytes)|parquet\\.compression\\.codec)"
+              + "|spark\\.sql\\.(autoBroadcastJoinThreshold|broadcastTimeout|join\\.preferSortMergeJoin|files\\.(maxPartitionBytes|openCostInBytes))"
               + "|spark\\.default\\.parallelism|hive\\.exec\\.max\\.dynamic\\.partitions.*");
 
   /** The values that allow dynamic partitions, which are always allowed here. */
@@ -36,6 +36,9 @@ public final class SetStatements {
 
   private static final List<String> AUDIT_KEYS =
       List.of(SqlSettings.WAP_BRANCH.name(), SqlSettings.WAP_ID.name());
+
+  private static final List<String> EXPORT_KEYS =
+      List.of(SqlSettings.EXPORT_CODEC.name(), SqlSettings.EXPORT_FILE_ROW_COUNT.name());
 
   private SetStatements() {}
 
@@ -74,7 +77,8 @@ public final class SetStatements {
     String[] assignment = text.toString().split("=", 2);
     if (assignment.length == 2
         && (List.of(OVERWRITE_MODE, TIME_ZONE).contains(assignment[0])
-            || AUDIT_KEYS.contains(assignment[0]))) {
+            || AUDIT_KEYS.contains(assignment[0])
+            || EXPORT_KEYS.contains(assignment[0]))) {
       return List.of(
           keyword,
           createString(assignment[0], keyword),
@@ -99,7 +103,7 @@ public final class SetStatements {
   }
 
   static Statement parseAssignment(String key, Token value) {
-    if (AUDIT_KEYS.contains(key)) {
+    if (AUDIT_KEYS.contains(key) || EXPORT_KEYS.contains(key)) {
       if (value.image.matches("(?s).*['\"`].*")) {
         throw ScriptParser.createSyntaxError(
             value, "Spark keeps the quotes in the value of %s; remove them".formatted(key));

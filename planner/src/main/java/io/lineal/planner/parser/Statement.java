@@ -128,7 +128,10 @@ public sealed interface Statement {
 
   record SetTimeZone(SqlNode keyword, ZoneId zone) implements Statement {}
 
-  /** SET or RESET of {@code spark.wap.branch} or {@code spark.wap.id}; RESET has an empty value. */
+  /**
+   * SET or RESET of {@code spark.wap.branch} or {@code spark.wap.id}, or SET of a default of
+   * exports. RESET has an empty value.
+   */
   record SetAudit(String key, String value) implements Statement {}
 
   record Call(SqlIdentifier procedure, List<Argument> arguments) implements Statement {

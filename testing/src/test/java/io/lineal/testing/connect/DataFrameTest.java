@@ -77,6 +77,12 @@ class DataFrameTest {
     }
   }
 
+  /** {@code bin/pyspark-differential files} records the digests. */
+  @Test
+  void readsAndWritesFilesAsSparkDoes() {
+    runProgram("files.py", "--digests=" + PROGRAMS.resolve("file-digests.txt"));
+  }
+
   private void runProgram(String name, String... arguments) {
     try (ProcessCluster cluster = startCluster()) {
       new SparkClients(cluster, directory).runPython(PROGRAMS.resolve(name), arguments);

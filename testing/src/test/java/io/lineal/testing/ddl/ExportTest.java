@@ -8,6 +8,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Deletions;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -64,6 +65,39 @@ class ExportTest extends CatalogFixture {
     assertThat(readLines())
         .containsExactly(
             "{\"a\":\"#x\",\"b\":\" q\\\"\\\\ \",\"c\":\"\",\"e\":\"2027-01-02T03:04:05.678Z\",\"f\":1.50}");
+  }
+
+  @Test
+  void localTimesDoNotDependOnTheTimeZone() throws IOException {
+    runJob(
+        """
+        SET TIME ZONE 'Pacific/Apia';
+        INSERT OVERWRITE DIRECTORY '%s' USING csv OPTIONS (nullValue 'n,a')
+        SELECT DATE '2011-12-30' a, TIMESTAMP_NTZ '2011-12-30 02:30:00' b, TIMESTAMP '1850-01-01' c, int(NULL) d"""
+            .formatted(destination));
+
+    assertThat(readLines())
+        .containsExactly(
+            "2011-12-30,2011-12-30T02:30:00.000,1850-01-01T00:00:00.000+12:33:04,\"n,a\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"parquet", "json"})
+  void propertiesOfSparkDecideTheFiles(String format) throws IOException {
+    runJob(
+        """
+        SET spark.sql.files.maxRecordsPerFile = 4;
+        SET spark.sql.parquet.compression.codec = none;
+        INSERT OVERWRITE DIRECTORY '%s' USING %s SELECT /*+ COALESCE(1) */ id, repeat('a', 500) text FROM range(9)"""
+            .formatted(destination, format));
+
+    assertThat(
+            warehouse.readRows(
+                "SELECT count(*) FROM files GROUP BY _file",
+                Map.of("files", destination.toString())))
+        .containsExactly("1", "4", "4");
+    Path file = destination.resolve(listNames(destination).getLast());
+    assertThat(Files.readString(file, StandardCharsets.ISO_8859_1)).contains("a".repeat(500));
   }
 
   @Test
