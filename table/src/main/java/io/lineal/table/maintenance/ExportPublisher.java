@@ -160,7 +160,7 @@ public final class ExportPublisher {
     List<ExportedFiles.File> files = export.listFiles();
     ExportFormat format = export.getFormat();
     destination.checkReplaceable();
-    var _ = maintenance.expireSnapshots(Instant.ofEpochMilli(Long.MAX_VALUE), 1);
+    maintenance.expireEarlierSnapshots();
     revokeWrites(number -> number < getNumber(table));
     if (format.mode() == ExportFormat.Mode.REPLACE && destination.isAtomicallyReplaceable()) {
       return tryExchange(table, export, files);

@@ -1,5 +1,10 @@
 package io.lineal.table.maintenance;
 
+import io.lineal.table.iceberg.Relocation;
+import io.lineal.table.commit.MarkerProperties;
+import io.lineal.transaction.Marker;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.function.Supplier;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableTarget;
@@ -36,6 +41,8 @@ public final class TableMaintenance {
   public record Expiry(List<Long> snapshotIds, int fileCount) {}
 
   private static final int MAX_ATTEMPT_COUNT = 100;
+  private static final Duration PREPARED_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration DEFAULT_MAX_AGE = Duration.ofDays(7);
   private static final Comparator<Snapshot> SNAPSHOT_ORDER =
       Comparator.comparingLong(Snapshot::sequenceNumber)
@@ -124,8 +131,41 @@ public final class TableMaintenance {
           "Table %s has the option snapshot, so it is read-only; omit the option to expire its snapshots"
               .formatted(name));
     }
-    List<Long> snapshotIds = commitExpiry(cutoff, retainedCount);
+    List<Long> snapshotIds = commitExpiry(this::loadUnpreparedTable, cutoff, retainedCount);
     return new Expiry(snapshotIds, deleteExpiredFiles(() -> {}).totalCount());
+  }
+
+  /** For an export's staging table, whose transactions depend only on its current snapshot. */
+  void expireEarlierSnapshots() {
+    var _ = commitExpiry(this::loadTable, Instant.ofEpochMilli(Long.MAX_VALUE), 1);
+    var _ = deleteExpiredFiles(() -> {});
+  }
+
+  /**
+   * A prepared transaction repeats its conflict check when it publishes this table. If a snapshot
+   * that it has read or names had expired by then, it would stay half published.
+   */
+  private TableMetadata loadUnpreparedTable() {
+    long deadlineNanos = System.nanoTime() + PREPARED_TIMEOUT.toNanos();
+    while (true) {
+      TableMetadata table = loadTable();
+      Marker prepared =
+          MarkerProperties.listMarkers(table).stream()
+              .filter(marker -> marker.state() == Marker.State.PREPARED)
+              .filter(marker -> TableTransactions.isUnfinished(store, marker))
+              .findFirst()
+              .orElse(null);
+      if (prepared == null || Relocation.create(table).isCopy()) {
+        return table;
+      }
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new LinealException(
+            ErrorCode.COMMIT_CONFLICT,
+            "No snapshot of table %s has expired, because transaction %s has not finished within %d s. Run the command again, or see: lineal transaction list"
+                .formatted(name, prepared.transactionId(), PREPARED_TIMEOUT.toSeconds()));
+      }
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+    }
   }
 
   /** Deletes the files of the snapshots that any expiry has removed so far. */
@@ -152,9 +192,9 @@ public final class TableMaintenance {
   }
 
   /** Reads no manifest, so that an attempt is short enough to win against frequent commits. */
-  private List<Long> commitExpiry(@Nullable Instant cutoff, @Nullable Integer retainedCount) {
+  private List<Long> commitExpiry(Supplier<TableMetadata> loader, @Nullable Instant cutoff, @Nullable Integer retainedCount) {
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-      TableMetadata base = loadTable();
+      TableMetadata base = loader.get();
       TableMetadata updated =
           IcebergErrors.translateErrors(
               catalog.getAddress(), () -> applyRetention(base, cutoff, retainedCount));

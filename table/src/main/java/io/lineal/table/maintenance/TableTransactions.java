@@ -1,5 +1,6 @@
 package io.lineal.table.maintenance;
 
+import io.lineal.storage.Store;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableCommit;
@@ -103,7 +104,7 @@ public final class TableTransactions {
     if (table != null) {
       return Relocation.create(table).isCopy()
           ? List.of()
-          : MarkerProperties.listMarkers(table).stream().filter(this::isUnfinished).toList();
+          : MarkerProperties.listMarkers(table).stream().filter(marker -> isUnfinished(context.store(), marker)).toList();
     }
     List<Marker> markers =
         catalog instanceof DirectoryCatalog
@@ -118,14 +119,15 @@ public final class TableTransactions {
   }
 
   /** A restored table can be PREPARED although the outcome is COMMITTED. */
-  private boolean isUnfinished(Marker marker) {
+  static boolean isUnfinished(Store store, Marker marker) {
     if (marker.wholeJob()) {
       return false;
     }
-    Outcome outcome = openDirectory(marker).findOutcome();
+    TransactionDirectory directory = new TransactionDirectory(store, marker.uri());
+    Outcome outcome = directory.findOutcome();
     return marker.state() == Marker.State.PREPARED
         ? outcome == null || outcome.isCommitted()
-        : outcome == null && openDirectory(marker).hasRecord();
+        : outcome == null && directory.hasRecord();
   }
 
   private Description describeTransaction(Marker marker) {

@@ -1,5 +1,10 @@
 package io.lineal.testing.ddl;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.lineal.table.maintenance.TableMaintenance;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.error.ErrorCode;
@@ -188,6 +193,57 @@ class CatalogReplyTest extends CatalogFixture {
     assertFailure("CALL system.publish_changes('t', 'x')", ErrorCode.COMMIT_CONFLICT, "WAP id");
 
     assertThat(readRows("TABLE t")).containsExactlyInAnyOrder("1", "3");
+  }
+
+  /** The job that the expiry would block has read the first snapshot, which is no longer current. */
+  @Test
+  void expiryWaitsForAPreparedTransaction() throws Exception {
+    runJob("CREATE TABLE a (p INT); CREATE TABLE t PARTITIONED BY (p) AS SELECT 1 p");
+    AtomicBoolean hasAppended = new AtomicBoolean();
+    CountDownLatch loads = new CountDownLatch(3);
+    FutureTask<TableMaintenance.Expiry> expiry =
+        new FutureTask<>(
+            () ->
+                warehouse
+                    .openMaintenance(namespace + ".t")
+                    .expireSnapshots(Instant.now().plusSeconds(60), 1));
+    Thread expiryThread = Thread.ofPlatform().unstarted(expiry);
+    gateway.setInterceptor(
+        (header, body, _) -> {
+          String text = new String(body, StandardCharsets.UTF_8);
+          if (header.contains("/transactions/commit")) {
+            return FaultyProxy.createErrorReply(404, "");
+          }
+          if (text.contains("PREPARED") && !hasAppended.getAndSet(true)) {
+            otherEngine.runJob(expandScript("INSERT INTO t VALUES (2)"));
+          } else if (text.contains("PUBLISHED") && expiryThread.getState() == Thread.State.NEW) {
+            expiryThread.start();
+            // The expiry either polls the table, or has committed and loads it again.
+            Uninterruptibles.awaitUninterruptibly(loads);
+          } else if (expiryThread.isAlive() && header.matches("(?s)GET \\S+/tables/t .*")) {
+            loads.countDown();
+          }
+          return null;
+        });
+
+    runJob("INSERT INTO a SELECT * FROM t WHERE p = 1; DELETE FROM t WHERE p = 1");
+
+    assertThat(expiry.get().snapshotIds()).hasSize(2);
+    assertThat(readRows("SELECT * FROM a, t")).containsExactly("1|2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void creationThatTheCatalogRefusesFailsWithItsMessage(boolean canRename) {
+    gateway.setInterceptor(
+        (header, body, _) ->
+            new String(body, StandardCharsets.UTF_8).contains("assert-create")
+                    || (!canRename && header.contains("/rename"))
+                ? FaultyProxy.createErrorReply(
+                    400, "{\"error\": {\"message\": \"policy\", \"type\": \"BadRequestException\"}}")
+                : null);
+
+    assertFailure("CREATE TABLE t AS SELECT 1 a", ErrorCode.TABLE_UNSUPPORTED, "policy");
   }
 
   /** {@code filter} gets the header and the body, and selects the first request that it accepts. */
