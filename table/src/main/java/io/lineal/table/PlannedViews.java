@@ -1,5 +1,8 @@
 package io.lineal.table;
 
+import java.util.stream.Stream;
+import java.util.function.Predicate;
+import java.util.HashSet;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
@@ -40,6 +43,9 @@ final class PlannedViews implements Metastore.Views {
   private final Consumer<String> writeCheck;
   private final Map<String, Entry> entriesByKey = new TreeMap<>();
 
+  /** The original name of each renamed view. */
+  private final Map<String, String> sourceKeysByKey = new TreeMap<>();
+
   PlannedViews(
       TableResolver resolver,
       PlannedNames names,
@@ -60,6 +66,11 @@ final class PlannedViews implements Metastore.Views {
     return entry.isChanged() || entry.stored() == null
         ? entry.planned()
         : IcebergViews.readDefinition(name, entry.stored());
+  }
+
+  @Override
+  public boolean isView(String name) {
+    return names.isInWarehouse(name) && hasView(names.qualifyName(name));
   }
 
   @Override
@@ -91,10 +102,23 @@ final class PlannedViews implements Metastore.Views {
       namespaces.addMember(entry.identifier());
       // Refuses the types that Iceberg lacks.
       var _ = IcebergColumns.createSchema(definition.columns());
+      if (entry.stored() != null) {
+        IcebergViews.checkKeepsDialects(name, entry.stored(), definition);
+      }
     }
     entriesByKey.put(
         CatalogNames.createKey(entry.identifier()),
         new Entry(entry.identifier(), entry.stored(), true, definition));
+  }
+
+  @Override
+  public void renameView(String name, String newName) {
+    setView(newName, Objects.requireNonNull(findView(name)));
+    setView(name, null);
+    String key = CatalogNames.createKey(names.qualifyName(name));
+    sourceKeysByKey.put(
+        CatalogNames.createKey(names.qualifyName(newName)),
+        Objects.requireNonNullElse(sourceKeysByKey.remove(key), key));
   }
 
   boolean hasView(List<String> identifier) {
@@ -122,27 +146,55 @@ final class PlannedViews implements Metastore.Views {
     }
   }
 
-  List<CatalogChange> listDrops() {
-    return entriesByKey.values().stream()
-        .filter(entry -> entry.stored() != null && !entry.exists())
-        .<CatalogChange>map(
-            entry ->
-                new CatalogChange.DropView(
-                    entry.identifier(),
-                    Objects.requireNonNull(IcebergViews.findVersion(entry.stored()))))
+  /**
+   * Returns the changes of views around {@code tableChanges}. A view and a table can take each
+   * other's names, so views are dropped before those, and set after them. But a renamed view is
+   * dropped only after its copy exists, unless it exchanges its name with a table.
+   */
+  List<CatalogChange> surroundChanges(List<CatalogChange> tableChanges) {
+    List<Entry> dropped =
+        entriesByKey.values().stream()
+            .filter(entry -> entry.stored() != null && !entry.exists())
+            .toList();
+    List<Entry> updated =
+        entriesByKey.values().stream().filter(entry -> entry.planned() != null).toList();
+    Set<String> takenKeys = new HashSet<>();
+    Set<String> freedKeys = new HashSet<>();
+    for (CatalogChange change : tableChanges) {
+      if (change instanceof CatalogChange.RenameTable rename) {
+        freedKeys.add(CatalogNames.createKey(rename.source()));
+        takenKeys.add(CatalogNames.createKey(rename.destination()));
+      } else if (change instanceof CatalogChange.RemoveTable removal) {
+        freedKeys.add(CatalogNames.createKey(names.qualifyName(removal.name())));
+      }
+    }
+    Predicate<Entry> isTaken = entry -> takenKeys.contains(CatalogNames.createKey(entry.identifier()));
+    Predicate<Entry> isDroppedLast =
+        isTaken.negate().and(source -> updated.stream().anyMatch(copy -> isCopy(copy, source)));
+    Predicate<Entry> isSetFirst =
+        copy ->
+            !freedKeys.contains(CatalogNames.createKey(copy.identifier()))
+                && dropped.stream().filter(isTaken).anyMatch(source -> isCopy(copy, source));
+    return Stream.of(
+            updated.stream().filter(isSetFirst).map(PlannedViews::createChange),
+            dropped.stream().filter(isDroppedLast.negate()).map(PlannedViews::createChange),
+            tableChanges.stream(),
+            updated.stream().filter(isSetFirst.negate()).map(PlannedViews::createChange),
+            dropped.stream().filter(isDroppedLast).map(PlannedViews::createChange))
+        .flatMap(changes -> changes)
         .toList();
   }
 
-  List<CatalogChange> listUpdates() {
-    return entriesByKey.values().stream()
-        .filter(entry -> entry.planned() != null)
-        .<CatalogChange>map(
-            entry ->
-                new CatalogChange.SetView(
-                    entry.identifier(),
-                    IcebergViews.findVersion(entry.stored()),
-                    Objects.requireNonNull(entry.planned())))
-        .toList();
+  private boolean isCopy(Entry copy, Entry source) {
+    return CatalogNames.createKey(source.identifier())
+        .equals(sourceKeysByKey.get(CatalogNames.createKey(copy.identifier())));
+  }
+
+  private static CatalogChange createChange(Entry entry) {
+    CatalogChange.ViewVersion base = IcebergViews.findVersion(entry.stored());
+    return entry.planned() == null
+        ? new CatalogChange.DropView(entry.identifier(), Objects.requireNonNull(base))
+        : new CatalogChange.SetView(entry.identifier(), base, entry.planned());
   }
 
   private Entry getEntry(List<String> parts) {

@@ -74,9 +74,7 @@ public final class WarehouseMetastore implements Metastore {
     List<CatalogChange> changes =
         Stream.of(
                 namespaces.listUpdates(),
-                views.listDrops(),
-                tables.listChanges(),
-                views.listUpdates(),
+                views.surroundChanges(tables.listChanges()),
                 namespaces.listDrops())
             .flatMap(List::stream)
             .toList();
@@ -141,7 +139,7 @@ public final class WarehouseMetastore implements Metastore {
   }
 
   private boolean hasRelation(String name) {
-    return tables.isIcebergTable(name) || resolver.hasTable(name) || views.findView(name) != null;
+    return tables.isIcebergTable(name) || resolver.hasTable(name) || views.isView(name);
   }
 
   boolean canLocateTable(String name) {

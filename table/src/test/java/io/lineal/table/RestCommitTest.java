@@ -537,14 +537,6 @@ class RestCommitTest extends TransactionContract {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.FAILURE,
-      trigger =
-          "A REST catalog accepts the definition of a new table and then rejects its commit, for example with HTTP 400",
-      effect = "`OUTCOME_UNKNOWN` after 20 s, with the catalog's message, and the files stay")
-  @ExpectedToFail(
-      value = "A gateway may still forward a creation, which cannot be revoked",
-      withExceptions = AssertionError.class)
   void creationThatTheCatalogRejectsIsRefused() {
     TableTarget target = warehouse.planWrite(CREATE);
     PendingCommit pending =

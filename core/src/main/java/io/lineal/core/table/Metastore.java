@@ -63,6 +63,11 @@ public interface Metastore {
 
     /** Creates or replaces a view, or drops it if {@code definition} is null. */
     void setView(String name, @Nullable ViewDefinition definition);
+
+    /** Unlike {@link #findView}, this accepts a view whose SQL is only in other dialects. */
+    boolean isView(String name);
+
+    void renameView(String name, String newName);
   }
 
   interface Tables {

@@ -1,5 +1,7 @@
 package io.lineal.core.table;
 
+import java.util.Objects;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param defaultCatalog the name that the view's author had for the catalog
  * @param defaultNamespace of the unqualified names in {@code sql}
  * @param properties including {@code comment}
+ * @param otherDialects the SQL of other engines, by dialect
  */
 public record ViewDefinition(
     String sql,
@@ -19,9 +22,25 @@ public record ViewDefinition(
     List<String> queryColumnNames,
     @Nullable String defaultCatalog,
     List<String> defaultNamespace,
-    Map<String, String> properties) {
+    Map<String, String> properties,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> otherDialects) {
+  public ViewDefinition {
+    // The stored form omits an empty map.
+    otherDialects = Objects.requireNonNullElse(otherDialects, Map.of());
+  }
+
+  public ViewDefinition(
+      String sql,
+      List<ColumnDescription> columns,
+      List<String> queryColumnNames,
+      @Nullable String defaultCatalog,
+      List<String> defaultNamespace,
+      Map<String, String> properties) {
+    this(sql, columns, queryColumnNames, defaultCatalog, defaultNamespace, properties, Map.of());
+  }
+
   public ViewDefinition withProperties(Map<String, String> newProperties) {
     return new ViewDefinition(
-        sql, columns, queryColumnNames, defaultCatalog, defaultNamespace, newProperties);
+        sql, columns, queryColumnNames, defaultCatalog, defaultNamespace, newProperties, otherDialects);
   }
 }

@@ -65,11 +65,13 @@ record ViewHandler(QueryContext context, NameResolver names) {
   }
 
   private void renameView(ViewStatement.Rename statement) {
-    ViewDefinition view = getView(statement.name());
+    var _ = getView(statement.name());
     SqlIdentifier newName = names.resolveName(statement.newName());
     checkNameAvailable(newName, false);
-    setView(newName, view);
-    setView(names.resolveName(statement.name()), null);
+    SqlIdentifier name = names.resolveName(statement.name());
+    names.getMetastore().getViews().renameView(name.getSimple(), newName.getSimple());
+    context.namespace().reloadDefinition(newName);
+    context.namespace().reloadDefinition(name);
   }
 
   private void dropView(ViewStatement.Drop statement) {
@@ -78,8 +80,8 @@ record ViewHandler(QueryContext context, NameResolver names) {
       return;
     }
     SqlIdentifier name = names.resolveName(statement.name());
-    if (names.findView(name) != null) {
-      setView(name, null);
+    if (names.isView(name)) {
+ setView(name, null);
     } else if (statement.ifExists()) {
       names.checkKnownPrefix(statement.name());
     } else {

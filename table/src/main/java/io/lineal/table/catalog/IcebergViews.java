@@ -1,5 +1,8 @@
 package io.lineal.table.catalog;
 
+import org.apache.iceberg.view.ViewProperties;
+import org.apache.iceberg.view.ViewRepresentation;
+import java.util.Comparator;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
@@ -27,6 +30,12 @@ public final class IcebergViews {
   private static final String QUERY_COLUMN_NAMES = "spark.query-column-names";
   private static final String JOB_ID = "lineal.job-id";
 
+  /** The highest version id that the writer of a version had seen. */
+  private static final String LAST_SEEN_ID = "lineal.last-seen-version-id";
+
+  /** The properties that describe one version, although they belong to the view. */
+  static final Set<String> VERSION_PROPERTIES = Set.of(JOB_ID, QUERY_COLUMN_NAMES);
+
   private IcebergViews() {}
 
   public static CatalogChange.@Nullable ViewVersion findVersion(@Nullable ViewMetadata view) {
@@ -37,18 +46,13 @@ public final class IcebergViews {
 
   public static ViewDefinition readDefinition(String name, ViewMetadata view) {
     ViewVersion version = view.currentVersion();
-    String sql =
-        version.representations().stream()
-            .filter(SQLViewRepresentation.class::isInstance)
-            .map(SQLViewRepresentation.class::cast)
-            .filter(representation -> representation.dialect().equalsIgnoreCase(DIALECT))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new LinealException(
-                        ErrorCode.TABLE_UNSUPPORTED,
-                        "View %s has no SQL in the dialect '%s'".formatted(name, DIALECT)))
-            .sql();
+    Map<String, String> sqlByDialect = readDialects(view);
+    String sql = sqlByDialect.remove(DIALECT);
+    if (sql == null) {
+      throw new LinealException(
+          ErrorCode.TABLE_UNSUPPORTED,
+          "View %s has no SQL in the dialect '%s'".formatted(name, DIALECT));
+    }
     List<ColumnDescription> columns = IcebergColumns.describeColumns(name, view.schema());
     Map<String, String> properties = new TreeMap<>(view.properties());
     properties.remove(JOB_ID);
@@ -61,8 +65,31 @@ public final class IcebergViews {
         columns,
         queryNames,
         version.defaultCatalog(),
-        List.of(version.defaultNamespace().levels()),
-        properties);
+        List.of(version.defaultNamespace().levels()), properties, sqlByDialect);
+  }
+
+  private static Map<String, String> readDialects(ViewMetadata view) {
+    Map<String, String> sqlByDialect = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (ViewRepresentation representation : view.currentVersion().representations()) {
+      if (representation instanceof SQLViewRepresentation text) {
+        sqlByDialect.put(text.dialect(), text.sql());
+      }
+    }
+    return sqlByDialect;
+  }
+
+  /** Like Iceberg, refuses a replacement that would delete another engine's SQL. */
+  public static void checkKeepsDialects(String name, ViewMetadata base, ViewDefinition view) {
+    Set<String> lostDialects = readDialects(base).keySet();
+    lostDialects.remove(DIALECT);
+    view.otherDialects().keySet().forEach(lostDialects::remove);
+    if (!lostDialects.isEmpty()
+        && !Boolean.parseBoolean(view.properties().get(ViewProperties.REPLACE_DROP_DIALECT_ALLOWED))) {
+      throw new LinealException(
+          ErrorCode.TABLE_UNSUPPORTED,
+          "The new definition of view %s lacks its SQL in the dialects %s. Drop the view in an earlier job, or give the new one the property '%s' = 'true'"
+              .formatted(name, lostDialects, ViewProperties.REPLACE_DROP_DIALECT_ALLOWED));
+    }
   }
 
   /**
@@ -86,8 +113,7 @@ public final class IcebergViews {
   /** Returns {@code base}, or a new view, with a current version that identifies its job. */
   static ViewMetadata addVersion(@Nullable ViewMetadata base, ViewDefinition view, String jobId) {
     Schema schema = IcebergColumns.createSchema(view.columns());
-    ViewVersion version =
-        ImmutableViewVersion.builder()
+    ImmutableViewVersion.Builder version = ImmutableViewVersion.builder()
             .versionId(1)
             .schemaId(schema.schemaId())
             .timestampMillis(System.currentTimeMillis())
@@ -95,9 +121,12 @@ public final class IcebergViews {
             .putSummary(JOB_ID, jobId)
             .defaultCatalog(view.defaultCatalog())
             .defaultNamespace(CatalogNames.createNamespace(view.defaultNamespace()))
-            .addRepresentations(
-                ImmutableSQLViewRepresentation.builder().dialect(DIALECT).sql(view.sql()).build())
-            .build();
+            .addRepresentations(createText(DIALECT, view.sql()));
+    view.otherDialects()
+        .forEach((dialect, sql) -> version.addRepresentations(createText(dialect, sql)));
+    if (base != null) {
+      version.putSummary(LAST_SEEN_ID, formatLastVersionId(base));
+    }
     Map<String, String> properties = new TreeMap<>(view.properties());
     properties.put(QUERY_COLUMN_NAMES, String.join(",", view.queryColumnNames()));
     // The reference REST server discards the summary of a new view.
@@ -106,16 +135,51 @@ public final class IcebergViews {
     removals.removeAll(properties.keySet());
     // The catalog chooses the location of a new view.
     return (base == null ? ViewMetadata.builder().setLocation("") : ViewMetadata.buildFrom(base))
-        .setCurrentVersion(version, schema)
+        .setCurrentVersion(version.build(), schema)
         .removeProperties(removals)
         .setProperties(properties)
         .build();
   }
 
+  private static ViewRepresentation createText(String dialect, String sql) {
+    return ImmutableSQLViewRepresentation.builder().dialect(dialect).sql(sql).build();
+  }
+
+  /** Returns a copy of the current version that is equal for all writers who have seen {@code base}. */
+  static ViewVersion createClaim(ViewMetadata base) {
+    return ImmutableViewVersion.builder()
+        .from(base.currentVersion())
+        .summary(Map.of(LAST_SEEN_ID, formatLastVersionId(base)))
+        .build();
+  }
+
+  private static String formatLastVersionId(ViewMetadata view) {
+    return Integer.toString(view.versions().stream().mapToInt(ViewVersion::versionId).max().orElse(0));
+  }
+
+  /** Returns the last version that the job has replaced without having seen it. */
+  static @Nullable ViewVersion findOverwrittenVersion(ViewMetadata view, String jobId) {
+    return view.versions().stream()
+        .filter(own -> isOfJob(own, jobId) && own.summary().containsKey(LAST_SEEN_ID))
+        .flatMap(
+            own ->
+                view.versions().stream()
+                    .filter(other -> other.versionId() < own.versionId())
+                    .filter(other -> other.versionId() > Integer.parseInt(own.summary().get(LAST_SEEN_ID))))
+        .filter(other -> !other.summary().keySet().equals(Set.of(LAST_SEEN_ID)) && !isOfJob(other, jobId))
+        .max(Comparator.comparingInt(ViewVersion::versionId))
+        .orElse(null);
+  }
+
+  static boolean isOfJob(ViewVersion version, String jobId) {
+    return jobId.equals(version.summary().get(JOB_ID));
+  }
+
   static boolean hasVersionOfJob(@Nullable ViewMetadata view, String jobId) {
     return view != null
+        && findOverwrittenVersion(view, jobId) == null
         && (jobId.equals(view.properties().get(JOB_ID))
             || view.versions().stream()
-                .anyMatch(version -> jobId.equals(version.summary().get(JOB_ID))));
+                .anyMatch(version -> isOfJob(version, jobId)));
   }
 }

@@ -1,5 +1,6 @@
 package io.lineal.table.catalog;
 
+import org.apache.iceberg.view.ViewVersion;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
@@ -25,32 +26,72 @@ import org.apache.iceberg.view.ViewProperties;
  *
  * <p>A new view is created under a {@link TransitName}. A replacement can require only the view's
  * UUID, so its first update selects the base version, which fails once that version has expired.
+ * It then adds a claim, a copy of that version, and selects the version that it has added last. That
+ * fails if another job has added the same claim. Other engines add none, so a version of theirs that
+ * arrives after the job's check is made current again.
  */
 record RestViewWriter(RestCatalogClient client, TableIdentifier identifier, ChangeContext context) {
   private static final String HISTORY_SIZE = ViewProperties.VERSION_HISTORY_SIZE;
   private static final String ONLY_CURRENT_VERSION = "1";
+  private static final int LAST_ADDED = -1;
 
   void createView(ViewMetadata view) {
     new TransitName(client, context, identifier).createView(name -> sendCreation(name, view));
   }
 
   void replaceView(ViewMetadata base, ViewMetadata updated) {
-    List<MetadataUpdate> updates = new ArrayList<>(updated.changes());
-    updates.addFirst(new MetadataUpdate.SetCurrentViewVersion(base.currentVersionId()));
-    RestCatalogClient.checkApplied(
-        new RequestRecords(context)
-            .sendRecorded(() -> isCurrent(base), () -> sendUpdates(base, updates))
-            .orElseThrow(
-                () ->
-                    new LinealException(
-                        ErrorCode.COMMIT_CONFLICT, "another writer has changed the view")));
+    Response response = sendReplacement(base, updated.changes());
+    if (response.getMeaning() == RestClient.Meaning.REFUSAL && !isCurrent(base)) {
+      throw createConflict();
+    }
+    RestCatalogClient.checkApplied(response);
+    ViewMetadata view = client.loadView(identifier);
+    if (view != null && IcebergViews.findOverwrittenVersion(view, context.jobId()) != null) {
+      throw createConflict();
+    }
+  }
+
+  private Response sendReplacement(ViewMetadata base, List<MetadataUpdate> changes) {
+    List<MetadataUpdate> updates =
+        new ArrayList<>(
+            List.of(
+                new MetadataUpdate.SetCurrentViewVersion(base.currentVersionId()),
+                new MetadataUpdate.AddViewVersion(IcebergViews.createClaim(base)),
+                new MetadataUpdate.SetCurrentViewVersion(LAST_ADDED)));
+    updates.addAll(changes);
+    return new RequestRecords(context)
+        .sendRecorded(() -> isCurrent(base), () -> sendUpdates(base, updates))
+        .orElseThrow(RestViewWriter::createConflict);
+  }
+
+  private void restoreOverwrittenVersion() {
+    ViewMetadata view = client.loadView(identifier);
+    ViewVersion overwritten =
+        view == null ? null : IcebergViews.findOverwrittenVersion(view, context.jobId());
+    if (view != null
+        && overwritten != null
+        && IcebergViews.isOfJob(view.currentVersion(), context.jobId())) {
+      RestCatalogClient.checkApplied(
+          sendReplacement(
+              view,
+              List.of(
+                  new MetadataUpdate.SetCurrentViewVersion(overwritten.versionId()),
+                  new MetadataUpdate.RemoveProperties(IcebergViews.VERSION_PROPERTIES))));
+    }
+  }
+
+  private static LinealException createConflict() {
+    return new LinealException(ErrorCode.COMMIT_CONFLICT, "another writer has changed the view");
   }
 
   void revokeRequests(CatalogChange.SetView change) {
     CatalogChange.ViewVersion base = change.base();
     if (base == null) {
       new TransitName(client, context, identifier).revokeCreation();
-    } else if (new RequestRecords(context).hasUnansweredRequest()) {
+      return;
+    }
+    restoreOverwrittenVersion();
+    if (new RequestRecords(context).hasUnansweredRequest()) {
       ViewMetadata view = client.loadView(identifier);
       if (view != null
           && view.uuid().equals(base.uuid())

@@ -1,5 +1,8 @@
 package io.lineal.testing.ddl;
 
+import io.lineal.table.iceberg.RestClient;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.table.maintenance.TableMaintenance;
 import java.util.concurrent.FutureTask;
@@ -244,6 +247,89 @@ class CatalogReplyTest extends CatalogFixture {
                 : null);
 
     assertFailure("CREATE TABLE t AS SELECT 1 a", ErrorCode.TABLE_UNSUPPORTED, "policy");
+  }
+
+  /** The other writer is a job, or an engine that adds a version without a claim. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void replacementKeepsAViewThatChangesBeforeItsRequest(boolean isJob) {
+    runJob("CREATE VIEW v AS SELECT 1 a");
+    runBeforeRequest(
+        (header, _) -> header.matches("(?s)POST \\S+/views/v .*"),
+        () -> {
+          if (isJob) {
+            otherEngine.runJob(expandScript("CREATE OR REPLACE VIEW v COMMENT 'x' AS SELECT 2 a"));
+          } else {
+            addVersion("v", "spark");
+          }
+        });
+
+    assertFailure("CREATE OR REPLACE VIEW v AS SELECT 3 a", ErrorCode.COMMIT_CONFLICT, "changed");
+
+    assertThat(readRows("TABLE v")).containsExactly("2");
+    assertThat(readRows("SHOW TBLPROPERTIES v")).hasSize(isJob ? 1 : 0);
+    assertThat(readRows("CREATE OR REPLACE VIEW v AS SELECT 4 a; TABLE v")).containsExactly("4");
+  }
+
+  @Test
+  void otherDialectsOutlastARenameAndAnAlteration() {
+    runJob("CREATE VIEW v AS SELECT 1 a");
+    addVersion("v", "spark", "trino");
+
+    runJob("ALTER VIEW v RENAME TO w");
+    runJob("ALTER VIEW w SET TBLPROPERTIES (k = 1)");
+
+    assertFailure("CREATE OR REPLACE VIEW w AS SELECT 3 a", ErrorCode.TABLE_UNSUPPORTED, "[trino]");
+  }
+
+  @Test
+  void viewOfAnotherDialectCanBeDropped() {
+    runJob("CREATE VIEW v TBLPROPERTIES ('replace.drop-dialect.allowed' = 'true') AS SELECT 1 a");
+    addVersion("v", "trino");
+
+    runJob("DROP VIEW v");
+
+    assertThat(readRows("SHOW VIEWS")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "; ALTER TABLE t RENAME TO v"})
+  void renamedViewStaysIfItsCreationIsRefused(String laterStatement) {
+    runJob("CREATE VIEW v AS SELECT 1 a; CREATE TABLE t AS SELECT 2 a");
+    server.setGate(
+        request -> request.method().equals("POST") && request.path().endsWith("/views") ? 403 : 0);
+
+    assertFailure("ALTER VIEW v RENAME TO w" + laterStatement, ErrorCode.ACCESS_DENIED, "403");
+
+    assertThat(readRows("TABLE v")).containsExactly("1");
+  }
+
+  @Test
+  void viewAndTableExchangeTheirNames() {
+    runJob("CREATE VIEW v AS SELECT 1 a; CREATE TABLE t AS SELECT 2 a");
+
+    runJob("ALTER VIEW v RENAME TO w; ALTER TABLE t RENAME TO v; ALTER VIEW w RENAME TO t");
+
+    assertThat(readRows("SELECT * FROM t, v")).containsExactly("1|2");
+  }
+
+  /** Gives a view of one INT column the query {@code SELECT 2 a}, as another engine would. */
+  private void addVersion(String viewName, String... dialects) {
+    String texts =
+        Stream.of(dialects)
+            .map("{\"type\": \"sql\", \"sql\": \"SELECT 2 a\", \"dialect\": \"%s\"}"::formatted)
+            .collect(Collectors.joining(","));
+    String request =
+        """
+        {"updates": [
+          {"action": "add-view-version", "view-version": {"version-id": 1, "timestamp-ms": 1, "schema-id": 0, "summary": {}, "default-namespace": [], "representations": [%s]}},
+          {"action": "set-current-view-version", "view-version-id": -1}]}"""
+            .formatted(texts);
+    var _ =
+        RestClient.postRequest(
+                "%sv1/namespaces/%s/views/%s".formatted(server.getUrl(), namespace, viewName),
+                request.getBytes(StandardCharsets.UTF_8))
+            .getSuccessBody();
   }
 
   /** {@code filter} gets the header and the body, and selects the first request that it accepts. */
