@@ -16,5 +16,5 @@ Suspected by a model that read `TransitName`, and reproduced by another ([indepe
 
 - **Namespaces.** Their delayed requests created, dropped and reverted them too, and they have no identity, condition or rename. Such a request is now sent at most once, and an unanswered one fails the job with `OUTCOME_UNKNOWN`. That does not stop the request, but no job reports a success that it could undo. The price is a failed job for one 503 of a gateway.
 - **Tables** had [the same bug](delayed-request-restores-a-table.md).
-- **What remains.** A replacement by another writer between Lineal's check and its request is overwritten without a conflict, as if it had come first.
+- **What remains.** A replacement by another writer between Lineal's check and its request is overwritten without a conflict, as if it had come first. [That was fixed later](view-replacement-was-overwritten.md).
 - **Test.** `DelayedCatalogRequestTest`.

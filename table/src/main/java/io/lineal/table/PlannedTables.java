@@ -186,7 +186,10 @@ final class PlannedTables implements Metastore.Tables {
                   .formatted(target.name()));
         }
         TableTarget changed = target.withChange(change).withMode(target.mode(), readByJob);
-        targets.add(readByJob ? changed.withBase(table.describeBase()) : changed);
+        List<String> resetBranches = change.listResetBranches();
+        table.readRefNames.addAll(resetBranches);
+        targets.add(
+            readByJob || !resetBranches.isEmpty() ? changed.withBase(table.describeBase()) : changed);
       }
     }
     return targets;

@@ -149,7 +149,7 @@ final class PlannedViews implements Metastore.Views {
   /**
    * Returns the changes of views around {@code tableChanges}. A view and a table can take each
    * other's names, so views are dropped before those, and set after them. But a renamed view is
-   * dropped only after its copy exists, unless it exchanges its name with a table.
+   * dropped only after its copy exists, unless both of its names are those of tables.
    */
   List<CatalogChange> surroundChanges(List<CatalogChange> tableChanges) {
     List<Entry> dropped =
@@ -162,7 +162,7 @@ final class PlannedViews implements Metastore.Views {
     Set<String> freedKeys = new HashSet<>();
     for (CatalogChange change : tableChanges) {
       if (change instanceof CatalogChange.RenameTable rename) {
-        freedKeys.add(CatalogNames.createKey(rename.source()));
+        
         takenKeys.add(CatalogNames.createKey(rename.destination()));
       } else if (change instanceof CatalogChange.RemoveTable removal) {
         freedKeys.add(CatalogNames.createKey(names.qualifyName(removal.name())));

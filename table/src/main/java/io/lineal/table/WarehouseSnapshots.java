@@ -144,24 +144,7 @@ final class WarehouseSnapshots implements Metastore.Snapshots {
     PlannedDefinition planned = tables.addTarget(name);
     // The planner may serve a read of this name from the rows of a branch.
     getTable(name).readNames.add(name.toLowerCase(Locale.ROOT));
-    Optional.ofNullable(findResetBranch(operation)).ifPresent(getTable(name).readRefNames::add);
     return planned.snapshots.applyOperation(name, operation);
-  }
-
-  /** Returns the branch whose commits {@code operation} can discard. It counts as read. */
-  private static @Nullable String findResetBranch(SnapshotOperation operation) {
-    return switch (operation) {
-      case SnapshotOperation.RollbackToSnapshot _,
-          SnapshotOperation.RollbackToTime _,
-          SnapshotOperation.SetCurrentSnapshot _ ->
-          SnapshotRef.MAIN_BRANCH;
-      case SnapshotOperation.SetRef set
-          when set.isBranch()
-              && (set.mode() == SnapshotOperation.Mode.REPLACE
-                  || set.mode() == SnapshotOperation.Mode.CREATE_OR_REPLACE) ->
-          set.name();
-      default -> null;
-    };
   }
 
   @Override

@@ -537,13 +537,39 @@ class RestCommitTest extends TransactionContract {
   }
 
   @Test
-  void creationThatTheCatalogRejectsIsRefused() {
-    TableTarget target = warehouse.planWrite(CREATE);
-    PendingCommit pending =
-        warehouse.prepareCommit(target, "a", warehouse.stageFile(target, "a", 1));
-    proxy.addFaults("POST", Fault.REPLY_CATALOG_400);
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A REST catalog that allows no rename accepts the definition of a new table and then rejects its commit, for example with HTTP 400",
+      effect = "`OUTCOME_UNKNOWN` after 20 s, with the catalog's message, and the files stay")
+  @ExpectedToFail(
+      value = "A gateway may still forward a direct creation, which cannot be revoked",
+      withExceptions = AssertionError.class)
+  void directCreationThatTheCatalogRejectsIsAborted() {
+    assertRejectedCreationIsAborted("(?s).*(assert-create|/rename ).*");
+  }
 
-    assertThatThrownBy(() -> pending.trySend()).isInstanceOf(CommitRejectedException.class);
+  @Test
+  void creationThatTheCatalogRejectsIsAborted() {
+    assertRejectedCreationIsAborted("(?s).*assert-create.*");
+  }
+
+  private void assertRejectedCreationIsAborted(String requestPattern) { 
+    TableTarget target = warehouse.planWrite(CREATE);
+    DataFile file = warehouse.stageFile(target, "a", 1);
+    proxy.setInterceptor(
+        (header, body, _) ->
+            (header + new String(body, StandardCharsets.UTF_8)).matches(requestPattern)
+                ? FaultyProxy.createErrorReply(
+                    400, "{\"error\": {\"message\": \"policy\", \"type\": \"Error\"}}")
+                : null);
+
+    assertThat(warehouse.runOwnerStep(target, "a", file))
+        .isInstanceOfSatisfying(
+            StepResult.Aborted.class, result -> assertThat(result.message()).contains("policy"));
+    warehouse.cleanJob("a", List.of(target), List.of(), JobCleaner.LogState.UNINTERRUPTED);
+
+    assertThat(warehouse.listFiles(target.location())).noneMatch(uri -> uri.endsWith(".parquet"));
   }
 
   @Test

@@ -8,8 +8,24 @@ import io.lineal.core.error.LinealException;
  * for a limited time.
  */
 public final class CommitBlockedException extends LinealException {
+  private final boolean mayHaveApplied;
+
   public CommitBlockedException(ErrorCode code, String message) {
+    this(code, message, true);
+  }
+
+  private CommitBlockedException(ErrorCode code, String message, boolean mayHaveApplied) {
     super(code, message);
+    this.mayHaveApplied = mayHaveApplied;
+  }
+
+  /** Returns this failure for an attempt that has sent nothing that could publish the table. */
+  CommitBlockedException copyAsUnapplied() {
+    return new CommitBlockedException(getCode(), String.valueOf(getMessage()), false);
+  }
+
+  boolean mayHaveApplied() {
+    return mayHaveApplied;
   }
 
   /** {@code subject} is a table, version or directory that existed earlier in the job. */

@@ -80,6 +80,9 @@ public final class CreationAttempts {
     } catch (CommitRejectedException e) {
       endAttempt(transitName);
       throw e;
+    } catch (CommitBlockedException e) {
+      // Only the rename publishes the table, even if a gateway forwards the creation.
+      throw e.copyAsUnapplied();
     }
     if (isCreated && isNeeded.getAsBoolean() && !isRevoked(transitName)) {
       markSent(transitName);

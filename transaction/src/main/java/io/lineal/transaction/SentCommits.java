@@ -60,6 +60,11 @@ final class SentCommits {
     } catch (CommitRejectedException e) {
       endRejectedRequest();
       throw e;
+    } catch (CommitBlockedException e) {
+      if (!e.mayHaveApplied()) {
+        endRejectedRequest();
+      }
+      throw e;
     } catch (RuntimeException e) {
       if (TransactionErrors.isOutage(e)) {
         hasUnansweredRequest = true;

@@ -1,5 +1,6 @@
 package io.lineal.core.table;
 
+import java.util.stream.Stream;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,26 @@ public record DefinitionChange(
     List<SnapshotOperation> laterOperations) {
   public boolean hasOperations() {
     return !earlierOperations.isEmpty() || !laterOperations.isEmpty();
+  }
+
+  /** Returns the branches whose commits its operations can discard. They count as read. */
+  public List<String> listResetBranches() {
+    return Stream.concat(earlierOperations.stream(), laterOperations.stream())
+        .flatMap(
+            operation ->
+                switch (operation) {
+                  case SnapshotOperation.RollbackToSnapshot _,
+                      SnapshotOperation.RollbackToTime _,
+                      SnapshotOperation.SetCurrentSnapshot _ ->
+                      Stream.of(BranchWrite.MAIN.name());
+                  case SnapshotOperation.SetRef set
+                      when set.isBranch()
+                          && (set.mode() == SnapshotOperation.Mode.REPLACE
+                              || set.mode() == SnapshotOperation.Mode.CREATE_OR_REPLACE) ->
+                      Stream.of(set.name());
+                  default -> Stream.empty();
+                })
+        .toList();
   }
 
   /** Returns whether it only checks {@code baseStructure}, and so needs no commit of its own. */

@@ -1,5 +1,7 @@
 package io.lineal.core.table;
 
+import java.util.TreeMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,15 @@ public record TableBase(
     boolean readsAllRefs,
     boolean readsHistory,
     @Nullable String location) {
+  /** Adds the reads of the references {@code names} that {@code other} has. */
+  public TableBase addReadRefs(TableBase other, List<String> names) {
+    Map<String, Long> refs = new TreeMap<>(other.readRefs);
+    refs.keySet().retainAll(names);
+    refs.putAll(readRefs);
+    return new TableBase(
+        uuid, lastSequenceNumber, schemaId, refs, readsAllRefs, readsHistory, location);
+  }
+
   public TableBase removeReads() {
     return new TableBase(uuid, lastSequenceNumber, schemaId, Map.of(), false, false, location);
   }

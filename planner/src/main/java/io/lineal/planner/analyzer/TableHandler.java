@@ -1,5 +1,6 @@
 package io.lineal.planner.analyzer;
 
+import io.lineal.core.table.TableBase;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.StageOutput;
@@ -95,12 +96,23 @@ final class TableHandler {
                 List.of(column),
                 new StageOutput.TableWrite(
                     alteration.target().hasOperations()
-                        ? writes.addRefReads(alteration.target())
+                        ? addResetBranches(writes.addRefReads(alteration.target()), alteration)
                         : alteration.target()),
                 alteration.commitGroup()));
       }
     }
     return outputs;
+  }
+
+  /** A rollback depends on its branch, even if the script reads no row of the table. */
+  private static TableTarget addResetBranches(TableTarget target, Alteration alteration) {
+    TableBase base = target.base();
+    TableBase alteredBase = alteration.target().base();
+    return base == null || alteredBase == null
+        ? target
+        : target.withBase(
+            base.addReadRefs(
+                alteredBase, Objects.requireNonNull(target.change()).listResetBranches()));
   }
 
   private static boolean needsCommit(TableTarget target) {
@@ -125,7 +137,7 @@ final class TableHandler {
             new QueryOutput(
                 output.plan(),
                 output.columns(),
-                new StageOutput.TableWrite(changed),
+                new StageOutput.TableWrite(addResetBranches(changed, alteration)),
                 output.commitGroup()));
         return true;
       }

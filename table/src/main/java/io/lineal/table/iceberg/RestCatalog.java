@@ -309,9 +309,7 @@ public final class RestCatalog implements MetadataCatalog {
           ErrorCode.STORE_UNAVAILABLE, "The table lacks the commit. " + response.describeReply());
     }
     LinealException reply = response.createException();
-    // The catalog would also refuse the content of any other copy of a creation.
-    boolean isInvalid = base == null && (response.isCatalogError(400) || response.isCatalogError(422));
-    throw response.isDenial() || isInvalid || (current == null && response.isNameConflict() && isView())
+    throw response.isDenial()  || (current == null && response.isNameConflict() && isView())
         ? new CommitRejectedException(reply)
         : new CommitBlockedException(reply.getCode(), String.valueOf(reply.getMessage()));
   }

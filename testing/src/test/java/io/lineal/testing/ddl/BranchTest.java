@@ -160,6 +160,7 @@ class BranchTest extends CatalogFixture {
       ALTER TABLE t CREATE TAG x ==> ALTER TABLE t CREATE TAG x
       CALL system.rollback_to_timestamp('t', TIMESTAMP '2100-01-01') ==> INSERT INTO t VALUES (3)
       CALL system.set_current_snapshot(table => 't', ref => 'b') ==> INSERT INTO t VALUES (3)
+      CALL system.set_current_snapshot(table => 't', ref => 'b'); INSERT INTO t VALUES (4) ==> INSERT INTO t VALUES (3)
       ALTER TABLE t REPLACE BRANCH b ==> INSERT INTO t.branch_b VALUES (3)
       """)
   void dependentChangeConflictsAndMovesNothing(String script, String otherScript) {

@@ -235,20 +235,6 @@ class CatalogReplyTest extends CatalogFixture {
     assertThat(readRows("SELECT * FROM a, t")).containsExactly("1|2");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void creationThatTheCatalogRefusesFailsWithItsMessage(boolean canRename) {
-    gateway.setInterceptor(
-        (header, body, _) ->
-            new String(body, StandardCharsets.UTF_8).contains("assert-create")
-                    || (!canRename && header.contains("/rename"))
-                ? FaultyProxy.createErrorReply(
-                    400, "{\"error\": {\"message\": \"policy\", \"type\": \"BadRequestException\"}}")
-                : null);
-
-    assertFailure("CREATE TABLE t AS SELECT 1 a", ErrorCode.TABLE_UNSUPPORTED, "policy");
-  }
-
   /** The other writer is a job, or an engine that adds a version without a claim. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -258,7 +244,7 @@ class CatalogReplyTest extends CatalogFixture {
         (header, _) -> header.matches("(?s)POST \\S+/views/v .*"),
         () -> {
           if (isJob) {
-            otherEngine.runJob(expandScript("CREATE OR REPLACE VIEW v COMMENT 'x' AS SELECT 2 a"));
+            otherEngine.runJob(expandScript("CREATE OR REPLACE VIEW v TBLPROPERTIES (k = 1) AS SELECT 2 a"));
           } else {
             addVersion("v", "spark");
           }
@@ -305,10 +291,10 @@ class CatalogReplyTest extends CatalogFixture {
   }
 
   @Test
-  void viewAndTableExchangeTheirNames() {
-    runJob("CREATE VIEW v AS SELECT 1 a; CREATE TABLE t AS SELECT 2 a");
+  void viewTakesTheNameOfADroppedTableAndLeavesItsOwnToAnother() {
+    runJob("CREATE VIEW v AS SELECT 1 a; CREATE TABLE t (a INT); CREATE TABLE u AS SELECT 2 a");
 
-    runJob("ALTER VIEW v RENAME TO w; ALTER TABLE t RENAME TO v; ALTER VIEW w RENAME TO t");
+    runJob("DROP TABLE t; ALTER VIEW v RENAME TO t; ALTER TABLE u RENAME TO v");
 
     assertThat(readRows("SELECT * FROM t, v")).containsExactly("1|2");
   }
