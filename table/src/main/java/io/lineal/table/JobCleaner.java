@@ -203,11 +203,12 @@ public final class JobCleaner {
   private int cleanDirectories(Job job, List<TableTarget> targets) {
     listDirectoryUris(job, targets).forEach(store::deleteEmptyDirectories);
     return targets.stream()
-        .filter(target -> target.catalogUrl() == null)
-        .map(TableTarget::location)
-        .distinct()
-        .mapToInt(location -> deleteWriteProbes(location) + cleanSharedMetadata(location))
-        .sum();
+            .filter(target -> target.catalogUrl() == null)
+            .map(TableTarget::location)
+            .distinct()
+            .mapToInt(location -> deleteWriteProbes(location) + cleanSharedMetadata(location))
+            .sum()
+        + OutsideProbes.deleteProbes(store, targets);
   }
 
   /** Removes the candidates that the table names or may name. Most passes need not load it. */

@@ -189,7 +189,9 @@ final class PlannedTables implements Metastore.Tables {
         List<String> resetBranches = change.listResetBranches();
         table.readRefNames.addAll(resetBranches);
         targets.add(
-            readByJob || !resetBranches.isEmpty() ? changed.withBase(table.describeBase()) : changed);
+            readByJob || !resetBranches.isEmpty()
+                ? changed.withBase(table.describeBase())
+                : changed);
       }
     }
     return targets;

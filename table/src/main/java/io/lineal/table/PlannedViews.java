@@ -1,8 +1,5 @@
 package io.lineal.table;
 
-import java.util.stream.Stream;
-import java.util.function.Predicate;
-import java.util.HashSet;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
@@ -12,6 +9,7 @@ import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogNames;
 import io.lineal.table.catalog.IcebergViews;
 import io.lineal.table.iceberg.IcebergColumns;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +17,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.view.ViewMetadata;
@@ -162,13 +162,14 @@ final class PlannedViews implements Metastore.Views {
     Set<String> freedKeys = new HashSet<>();
     for (CatalogChange change : tableChanges) {
       if (change instanceof CatalogChange.RenameTable rename) {
-        
+
         takenKeys.add(CatalogNames.createKey(rename.destination()));
       } else if (change instanceof CatalogChange.RemoveTable removal) {
         freedKeys.add(CatalogNames.createKey(names.qualifyName(removal.name())));
       }
     }
-    Predicate<Entry> isTaken = entry -> takenKeys.contains(CatalogNames.createKey(entry.identifier()));
+    Predicate<Entry> isTaken =
+        entry -> takenKeys.contains(CatalogNames.createKey(entry.identifier()));
     Predicate<Entry> isDroppedLast =
         isTaken.negate().and(source -> updated.stream().anyMatch(copy -> isCopy(copy, source)));
     Predicate<Entry> isSetFirst =

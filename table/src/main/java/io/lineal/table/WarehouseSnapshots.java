@@ -1,6 +1,5 @@
 package io.lineal.table;
 
-import java.util.Optional;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.BranchWrite;

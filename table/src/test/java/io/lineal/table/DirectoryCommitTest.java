@@ -25,7 +25,6 @@ import io.lineal.storage.file.Directories;
 import io.lineal.table.JobCleaner.LogState;
 import io.lineal.table.files.Globs;
 import io.lineal.table.maintenance.TableMaintenance;
-import io.lineal.testsupport.KnownIssue;
 import io.lineal.transaction.StepResult;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -41,7 +40,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DirectoryCommitTest extends TransactionContract {
   private Path directory;
@@ -79,14 +77,6 @@ class DirectoryCommitTest extends TransactionContract {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.STRAY_FILES,
-      trigger =
-          "A coordinator is killed while it probes a warehouse, a `data_directory` or a REST table after a failed write",
-      effect = "The probe of 1 KiB stays")
-  @ExpectedToFail(
-      value = "Cleanup lists only the table's directory",
-      withExceptions = AssertionError.class)
   void cleanupDeletesAWriteProbeInTheWarehouse() throws IOException {
     cleanupDeletesTheWriteProbeOfAKilledCoordinator(".lineal-write-probe-1");
   }

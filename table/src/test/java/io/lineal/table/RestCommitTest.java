@@ -554,7 +554,7 @@ class RestCommitTest extends TransactionContract {
     assertRejectedCreationIsAborted("(?s).*assert-create.*");
   }
 
-  private void assertRejectedCreationIsAborted(String requestPattern) { 
+  private void assertRejectedCreationIsAborted(String requestPattern) {
     TableTarget target = warehouse.planWrite(CREATE);
     DataFile file = warehouse.stageFile(target, "a", 1);
     proxy.setInterceptor(

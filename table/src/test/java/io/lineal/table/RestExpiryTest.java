@@ -9,6 +9,9 @@ import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.StagingOperations;
 import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.table.iceberg.RestClient;
+import io.lineal.testsupport.KnownIssue;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
@@ -18,6 +21,7 @@ import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestExpiryTest {
   private static final long BRANCH_SNAPSHOT_ID = 7;
@@ -42,6 +46,44 @@ class RestExpiryTest {
       delayed.openMaintenance().expireSnapshots(Instant.now().plusSeconds(60), 1);
 
       assertThat(warehouse.readIds(BRANCH_SNAPSHOT_ID, null)).containsExactly(1L);
+    }
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.LOST_DATA,
+      trigger =
+          "Another engine tags an expiring snapshot just before the request of an expiry reaches a REST catalog",
+      effect = "The catalog removes the tag, and its files are deleted, as with Spark's expiry")
+  @ExpectedToFail(
+      value = "The protocol cannot require that a table has no further reference",
+      withExceptions = AssertionError.class)
+  void expiryKeepsATagThatAnotherEngineCreatesBeforeItsCommit(@TempDir Path directory)
+      throws Exception {
+    try (RestCatalogServer server = new RestCatalogServer(Uris.convertToUri(directory))) {
+      TestWarehouse warehouse =
+          new TestWarehouse(Stores.create(), server.getUrl() + "?namespace=analytics");
+      long firstId = warehouse.commitRow(CREATE, "a", 1).snapshotId();
+      warehouse.commitRow(OVERWRITE, "b", 2);
+      MetadataCatalog catalog =
+          new TableResolver(warehouse.store, Map.of(), warehouse.location).getCatalog("t");
+      byte[] tagging =
+          """
+          {"requirements": [], "updates": [{"action": "set-snapshot-ref", "ref-name": "audit", "type": "tag", "snapshot-id": %d}]}"""
+              .formatted(firstId)
+              .getBytes(StandardCharsets.UTF_8);
+      AtomicBoolean hasTag = new AtomicBoolean();
+      TestWarehouse delayed =
+          warehouse.interceptRequests(
+              _ -> {
+                if (!hasTag.getAndSet(true)) {
+                  var _ = RestClient.postRequest(catalog.getAddress(), tagging).getSuccessBody();
+                }
+              });
+
+      delayed.openMaintenance().expireSnapshots(Instant.now().plusSeconds(60), 1);
+
+      assertThat(catalog.loadMetadata().refs()).containsKey("audit");
     }
   }
 

@@ -1,9 +1,9 @@
 package io.lineal.core.table;
 
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +41,12 @@ public record ViewDefinition(
 
   public ViewDefinition withProperties(Map<String, String> newProperties) {
     return new ViewDefinition(
-        sql, columns, queryColumnNames, defaultCatalog, defaultNamespace, newProperties, otherDialects);
+        sql,
+        columns,
+        queryColumnNames,
+        defaultCatalog,
+        defaultNamespace,
+        newProperties,
+        otherDialects);
   }
 }

@@ -133,7 +133,8 @@ final class NameResolver {
   boolean isView(SqlIdentifier resolvedName) {
     return SqlErrors.callAt(
         resolvedName,
-        () -> metastore != null && metastore.getViews().isView(String.join(".", resolvedName.names)));
+        () ->
+            metastore != null && metastore.getViews().isView(String.join(".", resolvedName.names)));
   }
 
   @Nullable ViewDefinition findView(SqlIdentifier resolvedName) {

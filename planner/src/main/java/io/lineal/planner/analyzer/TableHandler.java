@@ -1,12 +1,12 @@
 package io.lineal.planner.analyzer;
 
-import io.lineal.core.table.TableBase;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.Metastore;
 import io.lineal.core.table.SnapshotOperation;
+import io.lineal.core.table.TableBase;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;

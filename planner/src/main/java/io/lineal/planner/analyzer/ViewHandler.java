@@ -81,7 +81,7 @@ record ViewHandler(QueryContext context, NameResolver names) {
     }
     SqlIdentifier name = names.resolveName(statement.name());
     if (names.isView(name)) {
- setView(name, null);
+      setView(name, null);
     } else if (statement.ifExists()) {
       names.checkKnownPrefix(statement.name());
     } else {

@@ -1,8 +1,5 @@
 package io.lineal.table.catalog;
 
-import org.apache.iceberg.view.ViewProperties;
-import org.apache.iceberg.view.ViewRepresentation;
-import java.util.Comparator;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
@@ -10,6 +7,7 @@ import io.lineal.core.table.ColumnDescription;
 import io.lineal.core.table.ViewDefinition;
 import io.lineal.table.iceberg.IcebergColumns;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +19,8 @@ import org.apache.iceberg.view.ImmutableSQLViewRepresentation;
 import org.apache.iceberg.view.ImmutableViewVersion;
 import org.apache.iceberg.view.SQLViewRepresentation;
 import org.apache.iceberg.view.ViewMetadata;
+import org.apache.iceberg.view.ViewProperties;
+import org.apache.iceberg.view.ViewRepresentation;
 import org.apache.iceberg.view.ViewVersion;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +65,9 @@ public final class IcebergViews {
         columns,
         queryNames,
         version.defaultCatalog(),
-        List.of(version.defaultNamespace().levels()), properties, sqlByDialect);
+        List.of(version.defaultNamespace().levels()),
+        properties,
+        sqlByDialect);
   }
 
   private static Map<String, String> readDialects(ViewMetadata view) {
@@ -84,7 +86,8 @@ public final class IcebergViews {
     lostDialects.remove(DIALECT);
     view.otherDialects().keySet().forEach(lostDialects::remove);
     if (!lostDialects.isEmpty()
-        && !Boolean.parseBoolean(view.properties().get(ViewProperties.REPLACE_DROP_DIALECT_ALLOWED))) {
+        && !Boolean.parseBoolean(
+            view.properties().get(ViewProperties.REPLACE_DROP_DIALECT_ALLOWED))) {
       throw new LinealException(
           ErrorCode.TABLE_UNSUPPORTED,
           "The new definition of view %s lacks its SQL in the dialects %s. Drop the view in an earlier job, or give the new one the property '%s' = 'true'"
@@ -113,7 +116,8 @@ public final class IcebergViews {
   /** Returns {@code base}, or a new view, with a current version that identifies its job. */
   static ViewMetadata addVersion(@Nullable ViewMetadata base, ViewDefinition view, String jobId) {
     Schema schema = IcebergColumns.createSchema(view.columns());
-    ImmutableViewVersion.Builder version = ImmutableViewVersion.builder()
+    ImmutableViewVersion.Builder version =
+        ImmutableViewVersion.builder()
             .versionId(1)
             .schemaId(schema.schemaId())
             .timestampMillis(System.currentTimeMillis())
@@ -145,7 +149,9 @@ public final class IcebergViews {
     return ImmutableSQLViewRepresentation.builder().dialect(dialect).sql(sql).build();
   }
 
-  /** Returns a copy of the current version that is equal for all writers who have seen {@code base}. */
+  /**
+   * Returns a copy of the current version that is equal for all writers who have seen {@code base}.
+   */
   static ViewVersion createClaim(ViewMetadata base) {
     return ImmutableViewVersion.builder()
         .from(base.currentVersion())
@@ -154,7 +160,8 @@ public final class IcebergViews {
   }
 
   private static String formatLastVersionId(ViewMetadata view) {
-    return Integer.toString(view.versions().stream().mapToInt(ViewVersion::versionId).max().orElse(0));
+    return Integer.toString(
+        view.versions().stream().mapToInt(ViewVersion::versionId).max().orElse(0));
   }
 
   /** Returns the last version that the job has replaced without having seen it. */
@@ -165,8 +172,12 @@ public final class IcebergViews {
             own ->
                 view.versions().stream()
                     .filter(other -> other.versionId() < own.versionId())
-                    .filter(other -> other.versionId() > Integer.parseInt(own.summary().get(LAST_SEEN_ID))))
-        .filter(other -> !other.summary().keySet().equals(Set.of(LAST_SEEN_ID)) && !isOfJob(other, jobId))
+                    .filter(
+                        other ->
+                            other.versionId() > Integer.parseInt(own.summary().get(LAST_SEEN_ID))))
+        .filter(
+            other ->
+                !other.summary().keySet().equals(Set.of(LAST_SEEN_ID)) && !isOfJob(other, jobId))
         .max(Comparator.comparingInt(ViewVersion::versionId))
         .orElse(null);
   }
@@ -179,7 +190,6 @@ public final class IcebergViews {
     return view != null
         && findOverwrittenVersion(view, jobId) == null
         && (jobId.equals(view.properties().get(JOB_ID))
-            || view.versions().stream()
-                .anyMatch(version -> isOfJob(version, jobId)));
+            || view.versions().stream().anyMatch(version -> isOfJob(version, jobId)));
   }
 }

@@ -1,6 +1,5 @@
 package io.lineal.table.catalog;
 
-import org.apache.iceberg.view.ViewVersion;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
@@ -20,15 +19,16 @@ import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
 import org.apache.iceberg.view.ViewMetadata;
 import org.apache.iceberg.view.ViewProperties;
+import org.apache.iceberg.view.ViewVersion;
 
 /**
  * Creates or replaces a view of a REST catalog with requests that can be revoked.
  *
  * <p>A new view is created under a {@link TransitName}. A replacement can require only the view's
- * UUID, so its first update selects the base version, which fails once that version has expired.
- * It then adds a claim, a copy of that version, and selects the version that it has added last. That
- * fails if another job has added the same claim. Other engines add none, so a version of theirs that
- * arrives after the job's check is made current again.
+ * UUID, so its first update selects the base version, which fails once that version has expired. It
+ * then adds a claim, a copy of that version, and selects the version that it has added last. That
+ * fails if another job has added the same claim. Other engines add none, so a version of theirs
+ * that arrives after the job's check is made current again.
  */
 record RestViewWriter(RestCatalogClient client, TableIdentifier identifier, ChangeContext context) {
   private static final String HISTORY_SIZE = ViewProperties.VERSION_HISTORY_SIZE;

@@ -309,7 +309,7 @@ public final class RestCatalog implements MetadataCatalog {
           ErrorCode.STORE_UNAVAILABLE, "The table lacks the commit. " + response.describeReply());
     }
     LinealException reply = response.createException();
-    throw response.isDenial()  || (current == null && response.isNameConflict() && isView())
+    throw response.isDenial() || (current == null && response.isNameConflict() && isView())
         ? new CommitRejectedException(reply)
         : new CommitBlockedException(reply.getCode(), String.valueOf(reply.getMessage()));
   }

@@ -1,10 +1,6 @@
 package io.lineal.table.maintenance;
 
-import io.lineal.table.iceberg.Relocation;
-import io.lineal.table.commit.MarkerProperties;
-import io.lineal.transaction.Marker;
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.function.Supplier;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableTarget;
@@ -12,6 +8,7 @@ import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.table.TableResolver;
 import io.lineal.table.commit.ConsistencyRecord;
+import io.lineal.table.commit.MarkerProperties;
 import io.lineal.table.commit.StagingOperations;
 import io.lineal.table.commit.TableChanges;
 import io.lineal.table.iceberg.DirectoryCatalog;
@@ -19,14 +16,17 @@ import io.lineal.table.iceberg.ExpiryIntents;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.IcebergTable;
 import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.table.iceberg.Relocation;
 import io.lineal.table.iceberg.TableLocations;
 import io.lineal.table.iceberg.VersionExpiry;
+import io.lineal.transaction.Marker;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
@@ -192,7 +192,8 @@ public final class TableMaintenance {
   }
 
   /** Reads no manifest, so that an attempt is short enough to win against frequent commits. */
-  private List<Long> commitExpiry(Supplier<TableMetadata> loader, @Nullable Instant cutoff, @Nullable Integer retainedCount) {
+  private List<Long> commitExpiry(
+      Supplier<TableMetadata> loader, @Nullable Instant cutoff, @Nullable Integer retainedCount) {
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       TableMetadata base = loader.get();
       TableMetadata updated =

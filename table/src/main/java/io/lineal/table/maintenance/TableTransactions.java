@@ -1,9 +1,9 @@
 package io.lineal.table.maintenance;
 
-import io.lineal.storage.Store;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableCommit;
+import io.lineal.storage.Store;
 import io.lineal.table.TableResolver;
 import io.lineal.table.commit.MarkerProperties;
 import io.lineal.table.commit.PendingCreations;
@@ -104,7 +104,9 @@ public final class TableTransactions {
     if (table != null) {
       return Relocation.create(table).isCopy()
           ? List.of()
-          : MarkerProperties.listMarkers(table).stream().filter(marker -> isUnfinished(context.store(), marker)).toList();
+          : MarkerProperties.listMarkers(table).stream()
+              .filter(marker -> isUnfinished(context.store(), marker))
+              .toList();
     }
     List<Marker> markers =
         catalog instanceof DirectoryCatalog

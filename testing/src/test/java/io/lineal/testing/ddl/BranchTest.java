@@ -131,6 +131,7 @@ class BranchTest extends CatalogFixture {
       INSERT INTO t.branch_b SELECT a + 5 FROM t.branch_b ==> INSERT INTO t VALUES (3) ==> t.branch_b ==> 1 2 6 7
       DELETE FROM t.branch_b WHERE a = 1 ==> INSERT INTO t.branch_b VALUES (3) ==> t.branch_b ==> 2 3
       ALTER TABLE t CREATE BRANCH c; INSERT INTO t.branch_c VALUES (4) ==> INSERT INTO t VALUES (3) ==> t.branch_c ==> 1 2 3 4
+      ALTER TABLE t REPLACE BRANCH b; INSERT INTO t.branch_b VALUES (4) ==> INSERT INTO t VALUES (3) ==> t.branch_b ==> 1 2 3 4
       ALTER TABLE t CREATE TAG x; INSERT INTO t VALUES (4) ==> INSERT INTO t VALUES (3) ==> t.tag_x ==> 1 2 3
       """)
   void independentChangesBothCommit(

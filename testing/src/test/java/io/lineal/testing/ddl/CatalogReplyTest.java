@@ -1,19 +1,14 @@
 package io.lineal.testing.ddl;
 
-import io.lineal.table.iceberg.RestClient;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import com.google.common.util.concurrent.Uninterruptibles;
-import io.lineal.table.maintenance.TableMaintenance;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.CountDownLatch;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.fixtures.FaultyProxy;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Uris;
+import io.lineal.table.iceberg.RestClient;
+import io.lineal.table.maintenance.TableMaintenance;
 import io.lineal.testing.tables.LinealWarehouse;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,9 +17,13 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gateway stands before the REST catalog. A second engine bypasses it. */
 class CatalogReplyTest extends CatalogFixture {
@@ -198,7 +198,9 @@ class CatalogReplyTest extends CatalogFixture {
     assertThat(readRows("TABLE t")).containsExactlyInAnyOrder("1", "3");
   }
 
-  /** The job that the expiry would block has read the first snapshot, which is no longer current. */
+  /**
+   * The job that the expiry would block has read the first snapshot, which is no longer current.
+   */
   @Test
   void expiryWaitsForAPreparedTransaction() throws Exception {
     runJob("CREATE TABLE a (p INT); CREATE TABLE t PARTITIONED BY (p) AS SELECT 1 p");
@@ -244,7 +246,8 @@ class CatalogReplyTest extends CatalogFixture {
         (header, _) -> header.matches("(?s)POST \\S+/views/v .*"),
         () -> {
           if (isJob) {
-            otherEngine.runJob(expandScript("CREATE OR REPLACE VIEW v TBLPROPERTIES (k = 1) AS SELECT 2 a"));
+            otherEngine.runJob(
+                expandScript("CREATE OR REPLACE VIEW v TBLPROPERTIES (k = 1) AS SELECT 2 a"));
           } else {
             addVersion("v", "spark");
           }
