@@ -29,6 +29,9 @@ public record InputFile(
    */
   public static final Field ROW_KEY_COLUMN = new Field("<row key>", DataType.BIGINT);
 
+  /** The file's partition value for it, plus the row's position: it rises in the scan's order. */
+  public static final Field POSITION_COLUMN = new Field("<position>", DataType.BIGINT);
+
   /** The key in {@code partitionValues} of the stride of a file's row keys. The default is 1. */
   public static final String ROW_KEY_STRIDE = "<row key stride>";
 

@@ -289,6 +289,7 @@ public record TableScan(
             i ->
                 readColumns.contains(i)
                     || schema.get(i).equals(InputFile.NAME_COLUMN)
+                    || schema.get(i).equals(InputFile.POSITION_COLUMN)
                     || schema.get(i).equals(InputFile.ROW_KEY_COLUMN));
   }
 }

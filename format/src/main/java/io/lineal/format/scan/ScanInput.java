@@ -81,6 +81,9 @@ public final class ScanInput implements TaskInput {
   /** The index of {@link InputFile#ROW_KEY_COLUMN} among the scanned columns, or -1. */
   private final int rowKeyIndex;
 
+  /** The index of {@link InputFile#POSITION_COLUMN} among the scanned columns, or -1. */
+  private final int positionIndex;
+
   public ScanInput(
       RangeReader store,
       TableScan scan,
@@ -102,6 +105,7 @@ public final class ScanInput implements TaskInput {
     this.partitionValues = new FlatColumn[scan.columns().size()];
     this.addressIndex = scan.columns().indexOf(scan.schema().indexOf(RowAddresses.ADDRESS));
     this.rowKeyIndex = scan.columns().indexOf(scan.schema().indexOf(InputFile.ROW_KEY_COLUMN));
+    this.positionIndex = scan.columns().indexOf(scan.schema().indexOf(InputFile.POSITION_COLUMN));
     SplitCursor.Position blockStart = splits.findBlockStart(batchStart);
     fileIndex = blockStart.fileIndex();
     fileStart = blockStart.byteOffset();
@@ -136,7 +140,8 @@ public final class ScanInput implements TaskInput {
           malformedRowCounts.put(hashUri(file.uri()), reader.getMalformedRowCount());
         }
         if (page != null) {
-          page = addRowKeys(addAddresses(addPartitionValues(page)));
+          page = addAddresses(addPartitionValues(page));
+          page = addPositions(addPositions(page, rowKeyIndex), positionIndex);
           return scan.hasRowIds() ? addRowIds(page, fileRowId + reader.getNextRow()) : page;
         }
         if (scan.hasRowIds()) {
@@ -372,18 +377,20 @@ public final class ScanInput implements TaskInput {
     return new Page(page.rowCount(), columns);
   }
 
-  private Page addRowKeys(Page page) {
-    if (rowKeyIndex < 0 || !(partitionValues[rowKeyIndex] instanceof LongColumn fileHash)) {
+  /** Adds each row's position in its file to the partition value at {@code index}, if any. */
+  private Page addPositions(Page page, int index) {
+    if (index < 0 || !(partitionValues[index] instanceof LongColumn start)) {
       return page;
     }
     long[] keys = Objects.requireNonNull(reader).getRowPositions(page.rowCount());
-    Expression.Literal literal = getOpenFile().partitionValues().get(InputFile.ROW_KEY_STRIDE);
+    Expression.Literal literal =
+        index == rowKeyIndex ? getOpenFile().partitionValues().get(InputFile.ROW_KEY_STRIDE) : null;
     long stride = literal == null ? 1 : Long.parseLong(Objects.requireNonNull(literal.value()));
     for (int row = 0; row < keys.length; row++) {
-      keys[row] = fileHash.values()[0] + keys[row] * stride;
+      keys[row] = start.values()[0] + keys[row] * stride;
     }
     Column[] columns = page.columns().clone();
-    columns[rowKeyIndex] = new LongColumn(keys.length, keys, null);
+    columns[index] = new LongColumn(keys.length, keys, null);
     return new Page(page.rowCount(), columns);
   }
 

@@ -163,12 +163,13 @@ final class FrameRowOperators {
                 step.getNode());
     int partitionCount = step.getItems(1).isEmpty() ? 0 : getPartitionCount(step);
     return input.withPlan(
-        RowOrder.keepInputOrder(
+        SourceOrder.keepOrder(
             new LogicalNode.Repartition(
                 analyzer.builder().getPlan(),
                 keys,
                 partitionCount,
-                SqlErrors.getPosition(step.getNode()))));
+                SqlErrors.getPosition(step.getNode())),
+            step.context()));
   }
 
   /** Gives at most the step's count of partitions. Sorted rows keep their order in a single one. */
@@ -176,12 +177,13 @@ final class FrameRowOperators {
     FrameRows input = step.readInput();
     int partitionCount = getPartitionCount(step);
     return input.withPlan(
-        RowOrder.keepInputOrder(
+        SourceOrder.keepOrder(
             new LogicalNode.Repartition(
                 input.getPlan(),
                 List.of(),
                 RowOrder.findOrder(input.getPlan()).isGlobal() ? 1 : partitionCount,
-                SqlErrors.getPosition(step.getNode()))));
+                SqlErrors.getPosition(step.getNode())),
+            step.context()));
   }
 
   private static int getPartitionCount(FrameStep step) {

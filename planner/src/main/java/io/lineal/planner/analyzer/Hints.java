@@ -3,7 +3,6 @@ package io.lineal.planner.analyzer;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode.Repartition;
-import io.lineal.planner.logical.RowOrder;
 import io.lineal.planner.parser.HintNames;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Syntax;
@@ -68,12 +67,10 @@ final class Hints {
         List<ColumnReference> columns =
             builder.computeColumns(Lists.map(keys, analyzer::analyzeExpression), hint);
         builder.setPlan(
-            RowOrder.keepInputOrder(
+            SourceOrder.keepOrder(
                 new Repartition(
-                    builder.getPlan(),
-                    columns,
-                    (int) partitionCount,
-                    SqlErrors.getPosition(hint))));
+                    builder.getPlan(), columns, (int) partitionCount, SqlErrors.getPosition(hint)),
+                analyzer.context()));
       }
     }
   }

@@ -7,7 +7,6 @@ import io.lineal.planner.logical.LogicalNode.Limit;
 import io.lineal.planner.logical.LogicalNode.Repartition;
 import io.lineal.planner.logical.LogicalNode.Sort;
 import io.lineal.planner.logical.Ordering;
-import io.lineal.planner.logical.RowOrder;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Syntax;
 import java.util.Collections;
@@ -88,7 +87,10 @@ final class OrderAnalyzer {
         List<ColumnReference> keys = columns.subList(sortKeys.size(), columns.size());
         Repartition repartition =
             new Repartition(builder.getPlan(), keys, 0, SqlErrors.getPosition(nodes.getFirst()));
-        builder.setPlan(sortKeys.isEmpty() ? RowOrder.keepInputOrder(repartition) : repartition);
+        builder.setPlan(
+            sortKeys.isEmpty()
+                ? SourceOrder.keepOrder(repartition, analyzer.context())
+                : repartition);
       }
       if (!sortKeys.isEmpty()) {
         List<Ordering> orderings =

@@ -352,7 +352,25 @@ final class PlanBuilder {
       }
     }
     isReordered = true;
-    plan = WindowOperators.addWindows(plan, Lists.map(calls, call -> call.breakTies(inputOrder)));
+    List<ColumnReference> constants =
+        Lists.map(
+            Lists.filter(operands, Expression.Literal.class::isInstance), operandColumns::get);
+    Predicate<WindowOperators.BoundCall> isUnordered =
+        call ->
+            inputOrder.isEmpty()
+                && call.function().dependsOnTieOrder()
+                && constants.containsAll(Ordering.getColumns(call.orderings()));
+    SourceOrder.KeyedRows source =
+        calls.stream().anyMatch(isUnordered)
+            ? SourceOrder.addKeys(plan, context)
+            : new SourceOrder.KeyedRows(plan, List.of());
+    plan =
+        WindowOperators.addWindows(
+            source.plan(),
+            Lists.map(
+                calls,
+                call ->
+                    call.breakTies(isUnordered.test(call) ? source.getOrderings() : inputOrder)));
   }
 
   void addWindowCall(WindowOperators.BoundCall call) {

@@ -44,8 +44,7 @@ public final class LayoutCheck {
   private static boolean returnsAllColumns(LogicalNode plan, List<? extends Expression> columns) {
     return switch (plan) {
       case LogicalNode.Scan scan -> {
-        Catalog.Table table =
-            scan.table() instanceof ExtendedTable extended ? extended.table() : scan.table();
+        Catalog.Table table = ExtendedTable.unwrapTable(scan.table());
         yield columns.containsAll(scan.columns().subList(0, table.getSchema().size()));
       }
       case LogicalNode.Project project ->

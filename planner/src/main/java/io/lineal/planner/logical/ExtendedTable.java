@@ -8,6 +8,10 @@ import java.util.List;
 public interface ExtendedTable extends Catalog.Table {
   Catalog.Table table();
 
+  static Catalog.Table unwrapTable(Catalog.Table table) {
+    return table instanceof ExtendedTable extended ? unwrapTable(extended.table()) : table;
+  }
+
   @Override
   default SchemaGuesses getGuesses() {
     return table().getGuesses();

@@ -110,12 +110,6 @@ public record RowOrder(List<Ordering> keys, Scope scope, boolean isExact) {
         input, Lists.concat(project.assignments(), Assignment.createIdentities(omitted)));
   }
 
-  /** Returns {@code repartition} with the rows of each partition in the order of its input. */
-  public static LogicalNode keepInputOrder(Repartition repartition) {
-    List<Ordering> keys = findOrder(repartition.input()).keys;
-    return keys.isEmpty() ? repartition : new Sort(repartition, keys, false);
-  }
-
   public boolean isGlobal() {
     return scope == Scope.GLOBAL;
   }

@@ -3,6 +3,8 @@ package io.lineal.testing.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.plan.JobPlan;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +76,28 @@ class RowOrderTest {
         .containsExactlyInAnyOrder(7L, 8L);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT /*+ COALESCE(1) */ n FROM t                                                  | 9 3 7 1 8 2
+          SELECT /*+ COALESCE(1) */ * FROM (SELECT 5 UNION ALL SELECT n FROM t WHERE n < 9 UNION ALL SELECT max(n) FROM t) | 5 3 7 1 8 2 9
+          SELECT /*+ COALESCE(1) */ explode(array(id, 0)) FROM range(3, 0, -1, 3)             | 3 0 2 0 1 0
+          WITH v AS (TABLE t) SELECT /*+ COALESCE(1) */ n FROM (TABLE v UNION ALL TABLE v) WHERE n < 4 AND rand(1) < 1 | 3 1 2 3 1 2
+          SELECT n FROM t QUALIFY row_number() OVER (ORDER BY 1) > 3 ORDER BY n               | 1 2 8
+          SELECT n FROM t QUALIFY row_number() OVER (PARTITION BY n % 2 ORDER BY NULL) = 1 ORDER BY n | 8 9
+          SELECT last(n, true) OVER (ROWS UNBOUNDED PRECEDING) f FROM VALUES (7), (NULL), (3), (NULL) v(n) ORDER BY f | 3 3 7 7
+          """)
+  void keepsTheOrderOfFilesWithoutASort(String query, String expected) throws IOException {
+    Path table = Files.createDirectory(directory.resolve("t"));
+    Files.writeString(table.resolve("a.jsonl"), "{\"n\": 9}\n{\"n\": 3}\n{\"n\": 7}\n");
+    Files.writeString(table.resolve("b.jsonl"), "{\"n\": 1}\n{\"n\": 8}\n{\"n\": 2}\n");
+
+    assertThat(readValues(query).stream().map(String::valueOf))
+        .containsExactly(expected.split(" "));
+  }
+
   @Test
   void limitReadsEveryPartitionOfALongChain() {
     String sql =
@@ -106,7 +130,9 @@ class RowOrderTest {
   private List<Object> readValues(String sql) {
     JobPlan plan =
         PlanRunner.planQuery(
-            sql, PlanRunner.createCatalog(directory), Map.of("shuffle.partitions", "3"));
+            sql,
+            PlanRunner.createCatalog(directory),
+            Map.of("shuffle.partitions", "3", "scan.tasks", "3"));
     return PlanRunner.runPlan(plan, 1, 1L << 30, directory).rows().stream()
         .map(List::getFirst)
         .toList();

@@ -1,0 +1,17 @@
+# The order of a file's lines was lost
+
+Found by a model tester. `row_number().over(Window.orderBy(lit(1))) > 1` dropped a record instead of the title, a forward fill filled nothing, and `header.union(records).union(trailer).coalesce(1)` put the trailer in the middle of 3 million lines.
+
+**Cause.** SQL guarantees neither order, but Spark keeps both. A window broke its ties by the rows' values, and `coalesce` is a shuffle.
+
+**Fix.** `SourceOrder` adds deterministic keys: a file's index and the row's position, the index in `VALUES`, and the index of a union's input. They are added during analysis, so the result is the same for every plan.
+
+| Option | Why not |
+| --- | --- |
+| `monotonically_increasing_id` | The stage becomes `RANDOM`, and no filter can pass |
+| A position that the stage planner adds where the input is not shuffled | A view with two readers is shuffled, so the result would depend on the plan |
+| The same for Iceberg tables | A compaction would change the result, which value order does not |
+
+**Cost.** `coalesce(1)` of plain files sorts its rows by one or two integers.
+
+**Test.** `RowOrderTest.keepsTheOrderOfFilesWithoutASort`.
