@@ -2,6 +2,7 @@ package io.lineal.client;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.type.Field;
 import java.util.List;
@@ -111,6 +112,7 @@ public record JobStatus(
     return SubmissionKeys.findUserKey(submissionKey) != null
         && (state == JobState.FAILED || state == JobState.CANCELLED)
         && outputs.isEmpty()
+        && !String.valueOf(errorMessage).contains(CatalogChange.APPLIED_NOTICE)
         && errorCode != ErrorCode.OUTCOME_UNKNOWN
         // The blocked transaction can be that of another job.
         && (errorCode != ErrorCode.TRANSACTION_BLOCKED

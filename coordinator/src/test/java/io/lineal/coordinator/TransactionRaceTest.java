@@ -176,6 +176,16 @@ class TransactionRaceTest {
   }
 
   @Test
+  void queryOfARestTableThatIsNotYetCreatedFinishesItsTransaction() throws Exception {
+    try (TransactionFixture rest =
+        new TransactionFixture(directory.resolve("rest"), CatalogKind.REST)) {
+      rest.killRun("INSERT INTO m SELECT 2 id; " + CREATION_SQL, null, "/start.json");
+
+      assertThat(rest.readRows(rest.cluster.createStore(), "n")).isEqualTo("n1");
+    }
+  }
+
+  @Test
   void queryOfATableThatIsNotYetCreatedFinishesItsTransaction() {
     fixture.killRun(
         "INSERT INTO m SELECT 2 id; " + CREATION_SQL, null, "/m/metadata/v1.metadata.json");

@@ -163,12 +163,11 @@ final class PinnedTables {
             .filter(table -> table.metadata != null || table.writtenName != null)
             .map(table -> new LoadedVersions.Version(table.catalog, table.metadata))
             .toList();
-    List<String> missingLocations =
-        tablesByAddress.entrySet().stream()
-            .filter(entry -> entry.getValue().metadata == null)
-            .map(Map.Entry::getKey)
-            .filter(address -> !TableDefinition.isCatalogUrl(address))
+    List<MetadataCatalog> missingTables =
+        tablesByAddress.values().stream()
+            .filter(table -> table.metadata == null)
+            .map(table -> table.catalog)
             .toList();
-    return new PinnedVersions(markers, new LoadedVersions(versions), missingLocations);
+    return new PinnedVersions(markers, new LoadedVersions(versions), missingTables);
   }
 }

@@ -1,15 +1,16 @@
 package io.lineal.table;
 
+import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.transaction.Marker;
 import java.util.List;
 
 /**
  * The versions that a job's tables had when it pinned them, and their transaction markers.
  *
- * @param missingLocations the directories that had no table
+ * @param missingTables the directories and REST names that had no table
  */
 public record PinnedVersions(
-    List<Marker> markers, LoadedVersions loadedVersions, List<String> missingLocations) {
+    List<Marker> markers, LoadedVersions loadedVersions, List<MetadataCatalog> missingTables) {
   public static final PinnedVersions NONE =
       new PinnedVersions(List.of(), LoadedVersions.NONE, List.of());
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
 import io.lineal.storage.Store;
@@ -89,6 +90,45 @@ class OverlappingTransactionsTest {
     }
 
     assertThat(commitAt(slow, 0).isCommitted()).isEqualTo(hasSameLeader);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void creationWaitsForADecidedTransactionThatCreatesItsTable(boolean hasSecondTable) {
+    TransactionRecord first = createRecord("b", planAppend("t"), planAppend("u"));
+    TransactionRecord second =
+        hasSecondTable
+            ? createRecord("a", planAppend("t"), planAppend("u"))
+            : createRecord("a", planAppend("u"));
+    PendingCommit owner = new PendingCommit(warehouse.store, first);
+    assertThat(owner.trySend()).isTrue();
+
+    assertThatThrownBy(() -> commitAt(second, 0)).hasMessageContaining("b-0 is committing");
+
+    assertThat(owner.resolve().commits()).allMatch(TableCommit::createsTable);
+    assertThat(commitAt(second, 0).commits()).isNotEmpty().noneMatch(TableCommit::createsTable);
+  }
+
+  @Test
+  void laterOfTwoUndecidedCreationsGivesWay() {
+    List<TransactionRecord> records =
+        Stream.of("a", "b").map(id -> createRecord(id, planAppend("t"), planAppend("u"))).toList();
+    // The later transaction is interrupted after it has announced its creations.
+    Store failing =
+        interceptRequest(
+            "/decision.json",
+            () -> {
+              throw new LinealException(ErrorCode.STORE_UNAVAILABLE, "Outage");
+            });
+    assertThatThrownBy(
+            () -> openTransaction(failing, records.getLast(), 0).commit(records.getLast()))
+        .hasMessage("Outage");
+
+    for (TransactionRecord record : records) {
+      assertThatThrownBy(() -> commitAt(record, 0)).hasMessageContaining("is committing to table");
+    }
+
+    assertThat(records.stream().map(record -> commitAt(record, 0))).allMatch(Outcome::isCommitted);
   }
 
   @Test

@@ -52,6 +52,15 @@ public interface LoadedTable {
       TransactionRecord record, TableUpdate update, List<Marker> otherMarkers, boolean isForced);
 
   /**
+   * Returns the markers that {@link #stageUpdate} has left for unfinished creations of the table.
+   */
+  default List<Marker> listCreationMarkers() {
+    return List.of();
+  }
+
+  default void deleteCreationMarker(TransactionRecord record) {}
+
+  /**
    * Keeps the transaction's delayed requests from creating the table after a job has dropped it.
    */
   default void revokeCreations(TransactionRecord record) {}

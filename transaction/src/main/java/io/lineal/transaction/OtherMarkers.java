@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -121,7 +122,17 @@ final class OtherMarkers {
     return false;
   }
 
-  private void finishTransaction(TransactionRecord record, TableTarget target, Marker marker) {
+  /** REST tables can share a location, and with it their creation markers. */
+  boolean isCreating(Marker marker, TableTarget target) {
+    TransactionRecord other = new TransactionDirectory(context.store(), marker.uri()).findRecord();
+    return other != null
+        && other.updates().stream()
+            .map(TableUpdate::target)
+            .anyMatch(created -> Objects.equals(created.catalogUrl(), target.catalogUrl()));
+  }
+
+  /** Throws {@link TableBusyException} while the owner of that transaction is active. */
+  void finishTransaction(TransactionRecord record, TableTarget target, Marker marker) {
     if (waitingUris.contains(marker.uri())) {
       throw TransactionErrors.createConflictError(
           target,

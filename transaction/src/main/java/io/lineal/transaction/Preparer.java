@@ -1,5 +1,6 @@
 package io.lineal.transaction;
 
+import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
 import java.util.Comparator;
 import java.util.List;
@@ -46,6 +47,43 @@ final class Preparer {
           .stageUpdate(record, record.updates().get(index), List.of(), false)
           .awaitFiles();
     }
+  }
+
+  /**
+   * Waits for the other transactions that create one of the missing {@code tables}, whose updates
+   * are staged. Otherwise two could interleave their tables, or one could lose a name after it has
+   * published another table. Returns false if the tables must be loaded again.
+   */
+  boolean tryClaimMissingTables(List<LoadedTable> tables) {
+    // A transaction with a marker has passed this step, and a wait now could be a deadlock.
+    if (tables.stream().anyMatch(table -> table.findMarker(record.getId()) != null)) {
+      return true;
+    }
+    for (int index = 0; index < tables.size(); index++) {
+      TableTarget target = record.updates().get(index).target();
+      if (tables.get(index).exists()) {
+        continue;
+      }
+      for (Marker other : tables.get(index).listCreationMarkers()) {
+        // The creation itself decides between two transactions that have no other table.
+        if (!other.transactionId().equals(record.getId())
+            && (record.hasSeveralTables() || !other.wholeJob())
+            && otherMarkers.isCreating(other, target)) {
+          if (other.transactionId().compareTo(record.getId()) < 0 && !directory.isDecided()) {
+            // Each may have found the other, so the later one gives way.
+            tables.stream()
+                .filter(table -> !table.exists())
+                .forEach(table -> table.deleteCreationMarker(record));
+          }
+          otherMarkers.finishTransaction(record, target, other);
+          return false;
+        }
+      }
+      if (record.hasSeveralTables() && catalog.loadTable(target).exists()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** The order of UUIDs excludes deadlocks, whichever paths two jobs use for a table. */

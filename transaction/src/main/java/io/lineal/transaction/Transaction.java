@@ -94,10 +94,19 @@ public final class Transaction {
       Preparer preparer = new Preparer(context.catalog(), directory, otherMarkers, record);
       if (record.hasSeveralTables()) {
         preparer.checkUpdates(tables);
-        checkNotStopped();
-        preparer.markTables(tables);
       } else {
         staged = preparer.stageUpdate(record.updates().getFirst(), tables.getFirst());
+      }
+      checkNotStopped();
+      if (staged != null && !tables.getFirst().exists()) {
+        // The update may be discarded, and no write may outlast the job.
+        staged.awaitFiles();
+      }
+      if (!preparer.tryClaimMissingTables(tables)) {
+        return commit(proposed);
+      }
+      if (record.hasSeveralTables()) {
+        preparer.markTables(tables);
       }
     } catch (LinealException e) {
       return resolveIfDecided(e);

@@ -62,7 +62,11 @@ public final class TransactionDirectory {
     return decision == null || decision == Decision.COMMIT ? null : Outcome.ABORTED;
   }
 
-  public boolean isDecided() {
+  public String getOutcomeUri() {
+return getObjectUri("outcome");
+}
+
+public boolean isDecided() {
     return findDecision() != null;
   }
 

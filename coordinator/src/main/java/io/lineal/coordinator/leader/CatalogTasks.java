@@ -20,6 +20,7 @@ import io.lineal.format.DataFileWriter;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;
 import io.lineal.storage.MountedStore;
+import io.lineal.storage.ObjectPlacement;
 import io.lineal.storage.Store;
 import io.lineal.table.Warehouse;
 import io.lineal.table.catalog.CatalogClient;
@@ -68,7 +69,7 @@ record CatalogTasks(
                 jobId,
                 command.commits(),
                 leadershipCheck)
-            .applyChanges(update.changes(), progressListener);
+            .applyChanges(update.changes(), getProgressDirectory(command), progressListener);
       }
       Map.Entry<Integer, String> lastTransaction = command.job().listTransactionUris().lastEntry();
       if (lastTransaction != null && !update.describeChanges().isEmpty()) {
@@ -94,6 +95,13 @@ record CatalogTasks(
           String.valueOf(e.getMessage()),
           List.of());
     }
+  }
+
+  /** Cleanup deletes it with the job's checkpoints. */
+  private String getProgressDirectory(Command.UpdateCatalog command) {
+    List<String> directoryUris =
+        JobLayout.listCheckpointDirectories(command.job().rootUri(), command.job().jobId());
+    return ObjectPlacement.selectDirectories(store, directoryUris).getFirst() + "/catalog";
   }
 
   /**

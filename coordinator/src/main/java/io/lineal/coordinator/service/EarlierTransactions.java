@@ -17,6 +17,7 @@ import io.lineal.table.LoadedVersions;
 import io.lineal.table.PinnedVersions;
 import io.lineal.table.SharedInputs;
 import io.lineal.table.commit.PendingCreations;
+import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.transaction.JobIdentity;
 import io.lineal.transaction.Marker;
 import io.lineal.transaction.Outcome;
@@ -110,8 +111,8 @@ final class EarlierTransactions {
       PinnedVersions versions = Objects.requireNonNullElse(pinned.get(), PinnedVersions.NONE);
       markers.addAll(0, versions.markers());
       if (failure != null && failure.getCode() == ErrorCode.TABLE_NOT_FOUND) {
-        for (String location : versions.missingLocations()) {
-          markers.addAll(PendingCreations.listMarkers(context.store(), location));
+        for (MetadataCatalog table : versions.missingTables()) {
+          markers.addAll(PendingCreations.listMarkers(context.store(), table));
         }
       }
       // Checked before any wait, during which the tables would change.

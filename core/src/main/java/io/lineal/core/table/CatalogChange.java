@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * identifier consists of the levels of a namespace and a name, in the catalog's letter case.
  */
 public sealed interface CatalogChange {
+  /** In a job's error, precedes the changes that the job has applied. */
+  String APPLIED_NOTICE = " Already applied: ";
+
   /** One version of a view. */
   record ViewVersion(String uuid, int versionId) {}
 

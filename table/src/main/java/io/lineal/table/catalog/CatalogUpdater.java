@@ -13,8 +13,13 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.view.ViewMetadata;
 import org.jspecify.annotations.Nullable;
 
-/** Applies a job's {@link CatalogUpdate}. After an interruption it is repeated from the start. */
+/**
+ * Applies a job's {@link CatalogUpdate}. After an interruption it is repeated, without the changes
+ * that are recorded as applied: a later job may have undone them.
+ */
 public final class CatalogUpdater {
+  private static final System.Logger LOGGER = System.getLogger(CatalogUpdater.class.getName());
+
   private final CatalogClient client;
   private final Store store;
   private final String requestDirectory;
@@ -38,14 +43,20 @@ public final class CatalogUpdater {
     this.leadershipCheck = leadershipCheck;
   }
 
-  public void applyChanges(List<CatalogChange> changes, Runnable progressListener) {
+  /** {@code progressDirectory} gets one object for each applied change. */
+  public void applyChanges(
+      List<CatalogChange> changes, String progressDirectory, Runnable progressListener) {
     for (int i = 0; i < changes.size(); i++) {
       try {
-        leadershipCheck.run();
-        applyChange(
-            changes.get(i),
-            changes.subList(i + 1, changes.size()),
-            new ChangeContext(store, requestDirectory, jobId, i, leadershipCheck));
+        String progressUri = progressDirectory + "/" + i;
+        if (store.findObject(progressUri) == null) {
+          leadershipCheck.run();
+          applyChange(
+              changes.get(i),
+              changes.subList(i + 1, changes.size()),
+              new ChangeContext(store, requestDirectory, jobId, i, leadershipCheck));
+          recordProgress(progressUri);
+        }
         progressListener.run();
       } catch (LinealException e) {
         List<String> applied =
@@ -58,8 +69,17 @@ public final class CatalogUpdater {
                     e.getMessage(),
                     applied.isEmpty()
                         ? ""
-                        : " Already applied: " + String.join(", ", applied) + "."));
+                        : CatalogChange.APPLIED_NOTICE + String.join(", ", applied) + "."));
       }
+    }
+  }
+
+  /** The change has applied, so a store that is full or unavailable must not fail or repeat it. */
+  private void recordProgress(String uri) {
+    try {
+      store.putObject(uri, List.of());
+    } catch (LinealException e) {
+      LOGGER.log(System.Logger.Level.WARNING, "Cannot record an applied change: " + e.getMessage());
     }
   }
 

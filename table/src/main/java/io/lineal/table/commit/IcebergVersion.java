@@ -230,6 +230,16 @@ final class IcebergVersion implements LoadedTable {
     }
   }
 
+  @Override
+  public List<Marker> listCreationMarkers() {
+    return PendingCreations.listMarkers(store, target.location());
+  }
+
+  @Override
+  public void deleteCreationMarker(TransactionRecord record) {
+    PendingCreations.deleteMarker(store, record, target);
+  }
+
   private CreationAttempts openAttempts(RestCatalog rest, TransactionRecord record) {
     return new CreationRecords(store, rest, target, record.job().jobId(), base).openAttempts();
   }

@@ -1,11 +1,17 @@
 package io.lineal.table.commit;
 
+import java.util.stream.Collectors;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.lineal.core.Serialization;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.IcebergErrors;
+import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.transaction.Marker;
 import io.lineal.transaction.TransactionDirectory;
 import io.lineal.transaction.TransactionRecord;
@@ -15,8 +21,8 @@ import java.util.List;
 
 /**
  * A table that does not exist has no properties, so the PREPARED marker of its creation is a file
- * in the job's directory. It shows the transaction to other jobs, but does not exclude them: the
- * creation itself is the conditional write.
+ * in the job's directory. A transaction writes it and then lists those of others, so of two that
+ * create one table, at least one finds the other.
  */
 public final class PendingCreations {
   private static final String FILE_NAME = "creation.json";
@@ -28,32 +34,36 @@ public final class PendingCreations {
   }
 
   static void writeMarker(Store store, TransactionRecord record, TableTarget target) {
-    String uri =
-        Uris.resolveUri(
-            JobLayout.getMetadataDirectory(target, record.job().jobId()),
-            Uris.getFileName(record.getUri()) + "/" + FILE_NAME);
     String json =
         Serialization.JSON
             .valueToTree(record.createMarker(Marker.State.PREPARED, null, null))
             .toString();
-    store.putObject(uri, List.of(StandardCharsets.UTF_8.encode(json)));
+    store.putObject(formatUri(record, target), List.of(StandardCharsets.UTF_8.encode(json)));
+  }
+
+  static void deleteMarker(Store store, TransactionRecord record, TableTarget target) {
+    store.deleteObjects(List.of(formatUri(record, target)));
+  }
+
+  private static String formatUri(TransactionRecord record, TableTarget target) {
+    return Uris.resolveUri(
+        JobLayout.getMetadataDirectory(target, record.job().jobId()),
+        Uris.getFileName(record.getUri()) + "/" + FILE_NAME);
   }
 
   /** Returns the markers of the unfinished transactions that create a table at {@code location}. */
   public static List<Marker> listMarkers(Store store, String location) {
     List<Marker> markers = new ArrayList<>();
-    for (Store.ObjectInfo object : store.listObjects(location + "/metadata")) {
+    Set<String> uris = store.listObjects(location + "/metadata").stream().map(Store.ObjectInfo::uri).collect(Collectors.toCollection(LinkedHashSet::new));
+for (String uri : uris) {
+// A name that is often dropped has many markers, most of them beside their outcomes.
       byte[] content =
-          isMarkerUri(object.uri())
-                  && object
-                      .uri()
-                      .startsWith(location + "/metadata/" + JobLayout.JOB_DIRECTORY_PREFIX)
-              ? store.readObject(object.uri())
+          isMarkerUri(uri) && uri.startsWith(location + "/metadata/" + JobLayout.JOB_DIRECTORY_PREFIX) && !uris.contains(new TransactionDirectory(store, uri.substring(0, uri.lastIndexOf('/'))).getOutcomeUri()) ? store.readObject(uri)
               : null;
       if (content != null) {
         Marker marker =
             IcebergErrors.translateErrors(
-                object.uri(), () -> Serialization.JSON.readValue(content, Marker.class));
+                uri, () -> Serialization.JSON.readValue(content, Marker.class));
         TransactionDirectory directory = new TransactionDirectory(store, marker.uri());
         if (directory.findOutcome() == null && directory.hasRecord()) {
           markers.add(marker);
@@ -61,6 +71,19 @@ public final class PendingCreations {
       }
     }
     return markers;
+  }
+
+  /** Finds none in a REST catalog that hides the location, or gives each attempt another one. */
+  public static List<Marker> listMarkers(Store store, MetadataCatalog missingTable) {
+    if (missingTable instanceof DirectoryCatalog) {
+      return listMarkers(store, missingTable.getAddress());
+    }
+    try {
+      return listMarkers(store, missingTable.resolveWriteLocation(null));
+    } catch (LinealException _) {
+      // For example, the token may only read.
+      return List.of();
+    }
   }
 
   public static boolean isPending(Store store, String location) {

@@ -7,7 +7,6 @@ import io.lineal.storage.Store;
 import io.lineal.table.TableResolver;
 import io.lineal.table.commit.MarkerProperties;
 import io.lineal.table.commit.PendingCreations;
-import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.Relocation;
 import io.lineal.transaction.Marker;
@@ -108,10 +107,7 @@ public final class TableTransactions {
               .filter(marker -> isUnfinished(context.store(), marker))
               .toList();
     }
-    List<Marker> markers =
-        catalog instanceof DirectoryCatalog
-            ? PendingCreations.listMarkers(context.store(), catalog.getAddress())
-            : List.of();
+    List<Marker> markers = PendingCreations.listMarkers(context.store(), catalog);
     if (markers.isEmpty()) {
       throw new LinealException(
           ErrorCode.TABLE_NOT_FOUND,

@@ -147,6 +147,12 @@ public final class FaultTestCommand implements Callable<Integer> {
   boolean runsMaintenance;
 
   @Option(
+      names = "--transfers",
+      description =
+          "Runs transactions on two tables, and queries of both, beside the jobs. Needs a local cluster.")
+  boolean runsTransfers;
+
+  @Option(
       names = "--fault-interval",
       paramLabel = "DURATION",
       description = "The mean time between two faults.")
@@ -234,6 +240,15 @@ public final class FaultTestCommand implements Callable<Integer> {
       throw new CommandLine.ParameterException(
           specification.commandLine(),
           "--bad-queries needs --broken-workers, which needs a local cluster with --store=minio");
+    }
+    if (runsTransfers
+        && (standalone
+            || coordinatorUrls != null
+            || !permanentFaultKinds.isEmpty()
+            || !commitFaultKinds.isEmpty())) {
+      throw new CommandLine.ParameterException(
+          specification.commandLine(),
+          "--transfers needs a local cluster without --broken-workers and --commit-faults");
     }
     if (runsMaintenance
         && (standalone

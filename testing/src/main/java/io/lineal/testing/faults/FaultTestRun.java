@@ -186,6 +186,10 @@ final class FaultTestRun {
                   warehouse.getAddress(),
                   Uris.resolveUri(rootUri, "exports/rows"))
               : null;
+      TransferStream transfers =
+          options.runsTransfers
+              ? new TransferStream(cluster.createClient(), warehouse.getAddress())
+              : null;
       try (var _ =
               new FaultInjector(
                   cluster,
@@ -202,6 +206,9 @@ final class FaultTestRun {
       }
       if (maintenance != null) {
         violations.addAll(maintenance.stopAndListViolations());
+      }
+      if (transfers != null) {
+        violations.addAll(transfers.stopAndListViolations());
       }
       load.recordFinalState(cluster::listWorkerFiles);
     }

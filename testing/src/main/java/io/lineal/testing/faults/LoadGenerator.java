@@ -1,6 +1,7 @@
 package io.lineal.testing.faults;
 
 import io.lineal.core.error.LinealException;
+import io.lineal.testing.faults.commit.CommitFaultKind;
 import io.lineal.testing.faults.commit.LoadGate;
 import io.lineal.testing.faults.history.HistoryChecker;
 import io.lineal.testing.faults.history.HistoryEvent.ExpectedOutput;
@@ -119,6 +120,11 @@ final class LoadGenerator {
     history.recordEvent(scan);
     for (String table : listTables()) {
       observer.recordRead(table);
+      if (table.startsWith("client")
+          && options.commitFaultKinds.contains(CommitFaultKind.DELAY_COMMIT)) {
+        // The job that follows a blocked transaction replaces its rows at once.
+        observer.recordAllVersions(table);
+      }
     }
     observer.recordAllVersions(WorkloadData.PARTITIONED_TABLE);
   }

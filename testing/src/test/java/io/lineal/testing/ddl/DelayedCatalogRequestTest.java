@@ -205,6 +205,33 @@ class DelayedCatalogRequestTest extends CatalogFixture {
     assertThat(readRows("TABLE t")).containsExactly("2");
   }
 
+  @Test
+  void repeatedUpdateDoesNotUndoAJobThatFollowedItsEarlierChange() {
+    runJob("CREATE VIEW w AS SELECT 1 a");
+
+    // The first two requests create v.
+    delayChange(3, () -> runJob("DROP VIEW v"));
+    runJob("CREATE VIEW v AS SELECT 1 a; CREATE OR REPLACE VIEW w AS SELECT 2 a");
+
+    assertThat(readRows("SHOW VIEWS")).containsExactly("$N|w|false");
+  }
+
+  @Test
+  void jobThatHasFailedAfterARenameKeepsItsKey() {
+    runJob("CREATE TABLE t AS SELECT 1 a; CREATE VIEW w AS SELECT 1 a");
+    JobRequest request =
+        new JobRequest(
+                expandScript("ALTER TABLE t RENAME TO u; CREATE OR REPLACE VIEW w AS SELECT 2 a"),
+                Map.of(),
+                warehouse.getUri())
+            .withSubmissionKey(namespace);
+    delayChange(3, () -> runJob("CREATE OR REPLACE VIEW w AS SELECT 3 a"));
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> warehouse.runJob(request)).hasMessageContaining("Already applied");
+    }
+  }
+
   /** The token may rename only after the creation, which therefore names the table directly. */
   @Test
   void directCreationIsRepeatedAndKeepsItsNameOccupied() throws Exception {

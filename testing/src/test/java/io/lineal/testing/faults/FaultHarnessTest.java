@@ -40,6 +40,7 @@ class FaultHarnessTest {
             FaultTestCommand.runCommand(
                 "--directory=" + directory,
                 "--maintenance",
+                "--transfers",
                 "--workloads=APPEND",
                 "--jobs=8",
                 "--clicks=5000",

@@ -1,6 +1,8 @@
 package io.lineal.testing.faults.commit;
 
+import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.fixtures.FaultyProxy;
 import io.lineal.testing.faults.cluster.Disks;
@@ -18,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -237,10 +240,36 @@ public final class CommitFaultInjector implements AutoCloseable {
       waitForEnd(request.jobId());
       Thread.sleep(CLEANUP_MILLIS);
       history.recordEvent(new GatewayReply(request.jobId(), 504, false, request.applyRequest()));
-      // The next job on its tables completes a blocked transaction.
       catalog.releaseJob(request.jobId());
+      submitQuery(request.table());
     }
     return request.table();
+  }
+
+  /** Its planning completes a blocked transaction, also if no further job writes the table. */
+  private void submitQuery(String table) throws InterruptedException {
+    JobRequest query =
+        new JobRequest(
+            "SELECT 1 FROM %s LIMIT 0".formatted(table),
+            Map.of(),
+            targets.maintenance().getWarehouseAddress());
+    long deadlineMillis = history.getTimeMillis() + END_TIMEOUT_MILLIS;
+    while (true) {
+      try {
+        Objects.requireNonNull(targets.service()).submitJob(query);
+        return;
+      } catch (LinealException e) {
+        if (e.getCode() == ErrorCode.TABLE_NOT_FOUND) {
+          // The creation was revoked.
+          return;
+        }
+        if (e.getCode().getCategory() != ErrorCode.Category.TRANSIENT
+            || history.getTimeMillis() > deadlineMillis) {
+          throw e;
+        }
+        Thread.sleep(200);
+      }
+    }
   }
 
   private void waitForEnd(String jobId) throws InterruptedException {

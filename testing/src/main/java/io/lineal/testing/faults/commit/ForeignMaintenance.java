@@ -43,6 +43,10 @@ public final class ForeignMaintenance {
     return tableName;
   }
 
+  String getWarehouseAddress() {
+    return warehouseAddress;
+  }
+
   boolean hasTable() {
     return catalog.loadMetadata() != null;
   }

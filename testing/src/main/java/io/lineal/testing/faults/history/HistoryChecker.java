@@ -49,6 +49,7 @@ public final class HistoryChecker {
       checker.checkResult(submission);
       checker.checkAttempts(submission);
       checker.checkRecoveries(submission);
+      checker.checkCompletion(submission);
     }
     for (TableRead read : checker.reads) {
       read.jobRows().forEach(rows -> checker.checkRows(read, rows));
@@ -350,11 +351,6 @@ public final class HistoryChecker {
       addViolation("P3: the history has no last scan for stray files");
     }
     List<Acknowledgement> jobs = history.getEvents(Acknowledgement.class);
-    List<String> blockedJobIds =
-        jobs.stream()
-            .filter(job -> remainsBlocked(job.marker()))
-            .map(Acknowledgement::jobId)
-            .toList();
     for (FileScan scan : scans) {
       List<String> expiredJobIds =
           jobs.stream()
@@ -365,20 +361,32 @@ public final class HistoryChecker {
               .toList();
       scan.files().stream()
           .filter(file -> scan.last() || expiredJobIds.stream().anyMatch(file::contains))
-          .filter(file -> blockedJobIds.stream().noneMatch(file::contains))
           .forEach(file -> addViolation("P3: stray file %s", file));
     }
   }
 
-  /** A blocked transaction keeps its files until the next job on its tables completes it. */
-  private boolean remainsBlocked(long marker) {
-    Outcome outcome = history.findOutcome(marker);
-    return outcome != null
-        && outcome.errorCode() == ErrorCode.TRANSACTION_BLOCKED
-        && history.getSubmissions().stream()
-            .filter(later -> later.timeMillis() >= outcome.timeMillis())
-            .flatMap(later -> later.outputs().stream())
-            .noneMatch(output -> history.listUndecidedTables(marker).contains(output.table()));
+  /** Once its fault has ended, the next job completes a transaction that has published a table. */
+  private void checkCompletion(Submission job) {
+    List<String> undecidedTables = history.listUndecidedTables(job.marker());
+    Outcome outcome = history.findOutcome(job.marker());
+    if (outcome == null
+        || outcome.errorCode() != ErrorCode.TRANSACTION_BLOCKED
+        || undecidedTables.isEmpty()) {
+      return;
+    }
+    List<String> tables = job.outputs().stream().map(ExpectedOutput::table).toList();
+    List<String> missingTables =
+        tables.stream()
+            .filter(
+                table ->
+                    reads.stream()
+                        .noneMatch(
+                            read -> read.table().equals(table) && containsJob(read, job.marker())))
+            .toList();
+    if (!missingTables.isEmpty() && missingTables.size() < tables.size()) {
+      addViolation(
+          "P3: the blocked transaction of job %d never published %s", job.marker(), missingTables);
+    }
   }
 
   private boolean hasEndedBefore(long marker, long timeMillis) {

@@ -169,13 +169,14 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void acceptsTheFilesOfABlockedTransactionOnlyUntilTheNextJob() {
+  void rejectsABlockedTransactionThatIsNeverCompleted() {
     addJob(3, JobState.FAILED, ErrorCode.TRANSACTION_BLOCKED, "t");
     addRead("t", createRows(3));
     events.add(new CommitFault(305, 306, CommitFaultKind.DELAY_COMMIT, "log"));
-    events.add(new FileScan(950, true, List.of("log/job-3/0")));
+    assertViolation("P3: the blocked transaction of job 3 never published [log]");
+    addRead("log", createRows(1), createRows(2), createRows(3));
     assertViolation(null);
-    addJob(4, JobState.CANCELLED, null);
+    events.add(new FileScan(950, true, List.of("log/job-3/0")));
     assertViolation("P3: stray file log/job-3/0");
   }
 
@@ -335,6 +336,7 @@ class HistoryCheckerTest {
       CommitFaultKind kind, String table, boolean isExplained) {
     addJob(3, JobState.FAILED, ErrorCode.TRANSACTION_BLOCKED, "t");
     addRead("t", createRows(3));
+    addRead("log", createRows(1), createRows(2), createRows(3));
     events.add(new CommitFault(305, 306, kind, table));
     assertViolation(isExplained ? null : "P4: job 3 is FAILED without a valid cause");
   }
