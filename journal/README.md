@@ -30,6 +30,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [table-directories](table-directories.md) | Table directories that other engines change |
 | [volume-identity](volume-identity.md) | Recognizing a warehouse whose mount may be missing |
 | [closed-defaults](closed-defaults.md) | Tokens by default, private files and renewable credentials |
+| [consistent-reads](consistent-reads.md) | Pinning one state of several tables without a lock |
 | [transactions](transactions.md) | Recording the decision, so that any process can finish a group of commits |
 | [output-manifests](output-manifests.md) | Keeping output files out of the leader |
 | [read-validation](read-validation.md) | Conflicts by what a job has read |

@@ -53,7 +53,7 @@ Seed 6122 of the cluster simulation left two jobs waiting for each other until t
 | Release one's markers while it waits | A paused release could arrive after that transaction's decision, and block it |
 | **The job that holds the later table passes the other's marker, and keeps it** | Built. The other is still undecided, and sees the commit as it would see another engine's |
 
-A cycle of three such jobs still ends by the abort.
+The job follows the chain of waits, so [longer cycles](bugs/commits/transactions-wait-wrongly.md) end in the same way.
 
 ## Latency
 

@@ -6,5 +6,6 @@ Script: `operator-5-resumed-job-deletes-rows-after-warehouse-restore`, found by 
 - **Cause.** The log was trusted for the job's earlier commits.
 - **Fix.** Before a new leader prepares a commit, it loads the tables of the earlier ones. The job fails after 20 s if one is missing, is another table, or has not reached the commit's sequence number or has given it to another snapshot.
 - **Cost.** One load per earlier commit and takeover. A resumed job also fails if a user has dropped or renamed a table that it had published.
-- **Not covered.** An intent that was already logged is sent if the backup has all its files. A sequence number whose new snapshot has expired too looks like the job's.
+- **Not covered.** An intent that was already logged is sent if the backup has all its files.
+- **Second fix** (`known-R7`, by a model tester). A sequence number whose new snapshot had expired too looked like the job's. The table must now prove the commit, by its snapshot, its marker or `lineal.last-transaction`. A resumed job therefore also fails if its snapshot has expired and another job with several commits has written the table since. `OverlappingTransactionsTest.resumedJobTellsAnUndoneCommitFromAnExpiredOne` shows both cases.
 - **Test.** `StoreTasksTest.resumedJobCommitsOnlyIfItsEarlierCommitWasNotUndone`.

@@ -1,6 +1,11 @@
-# Write skew between two tables (kept)
+# Write skew between two tables
 
-Script: `commits-K27-write-skew`. A known bug, from a model's fault audit.
+Script: `commits-K27-write-skew`, from a model's fault audit; row R14.
 
-Two concurrent jobs that each read the other's target both commit. That is snapshot isolation, and nothing promises more across tables.
-Checking every input would fail each nightly job that overlaps an ingest, so the behaviour stays, and the README lists it under its limits.
+- **Symptom.** Two concurrent jobs that each read the other's target both committed, with a result that no serial order gives.
+- **Cause.** Only a job's targets were checked for conflicts.
+- **Rejected.** Checking every input would fail each nightly job that overlaps an ingest. Delaying the second job's planning would block its submit for as long as the first runs. Counting a job that has read another's output as part of a cycle would fail the nightly job because of a report.
+- **Fix.** The leader remembers what its last 10,000 transactions have read and written. It refuses a commit if another job has changed files that this job scanned, and has itself read one of this job's targets, directly or through overlapping jobs. If that job is still committing, this one waits.
+- **Cost.** No request without such a cycle. The other job's read is judged by table and not by partition, so a serializable pair can conflict. A long job loses against a frequent one that reads its target and writes its input; snapshot isolation on that input restores the earlier behavior.
+- **What remains.** The memory is one leader's, so standalone runs, two clusters and a failover still allow write skew. A shared record would need a commit to each table that a job only reads.
+- **Test.** `WriteSkewTest`.

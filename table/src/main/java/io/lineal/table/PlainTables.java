@@ -15,6 +15,7 @@ import io.lineal.storage.Uris;
 import io.lineal.table.files.FileLister.ListedFile;
 import io.lineal.table.files.FileTable;
 import io.lineal.table.files.TableListing;
+import io.lineal.table.iceberg.VersionListing;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +72,12 @@ final class PlainTables {
     if (files.isEmpty()
         || (isDirectory && metadataFiles.stream().anyMatch(PlainTables::isOwnMetadata))) {
       // Such metadata is of a first commit that came after the table was pinned as missing.
+      return null;
+    }
+    if (isDirectory
+        && files.findFiles(VersionListing.HINT_NAME).stream()
+            .anyMatch(file -> file.relativePath().equals("metadata/" + VersionListing.HINT_NAME))) {
+      // A delayed request has written it after DROP TABLE.
       return null;
     }
     checkPlainFiles(name, metadataFiles);

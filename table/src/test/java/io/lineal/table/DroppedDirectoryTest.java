@@ -119,6 +119,16 @@ class DroppedDirectoryTest {
   }
 
   @Test
+  void hintAloneIsNoTableOfPlainFiles() throws IOException {
+    warehouse.commitRow(CREATE, "a", 1);
+    dropTable();
+
+    Files.writeString(getPath("version-hint.text"), "1");
+
+    assertThat(warehouse.createCatalog().findTable("t", null)).isNull();
+  }
+
+  @Test
   void commitFailsThePendingRenameOfAHadoopCatalog() throws IOException {
     warehouse.commitRow(CREATE, "a", 1);
     Path temporary =

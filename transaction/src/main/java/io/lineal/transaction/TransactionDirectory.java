@@ -63,10 +63,10 @@ public final class TransactionDirectory {
   }
 
   public String getOutcomeUri() {
-return getObjectUri("outcome");
-}
+    return getObjectUri("outcome");
+  }
 
-public boolean isDecided() {
+  public boolean isDecided() {
     return findDecision() != null;
   }
 

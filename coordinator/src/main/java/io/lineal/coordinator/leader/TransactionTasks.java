@@ -42,6 +42,7 @@ final class TransactionTasks {
   private final Predicate<JobIdentity> isOwnerAlive;
   private final CommitTimeouts timeouts;
   private final ManifestPrefetcher manifestPrefetcher;
+  private final WriteSkewGuard writeSkewGuard = new WriteSkewGuard();
   private final Map<String, OpenTransaction> transactionsByJobId = new ConcurrentHashMap<>();
 
   TransactionTasks(
@@ -74,6 +75,7 @@ final class TransactionTasks {
     OpenTransaction open = transactionsByJobId.remove(jobId);
     if (open != null) {
       open.owner().markEnded();
+      writeSkewGuard.endTransaction(jobId, List.of());
     }
     timeouts.removeJob(jobId);
   }
@@ -134,6 +136,12 @@ final class TransactionTasks {
   private TransactionRecord createRecord(Command.RunTransaction command) {
     JobSubmission job = command.job();
     List<TableScan> scans = PlanScans.listScans(job.plan());
+    writeSkewGuard.admitTransaction(
+        getJobStore(job), job, scans, command.updates().stream().map(TableUpdate::target).toList());
+    if (!transactionsByJobId.containsKey(job.jobId())) {
+      // A stop has overtaken this step, and other jobs must not wait for it.
+      writeSkewGuard.endTransaction(job.jobId(), List.of());
+    }
     for (TableUpdate update : command.updates()) {
       InputLists.exportLists(getJobStore(job), job.rootUri(), job.jobId(), update.target(), scans);
     }
@@ -176,6 +184,7 @@ final class TransactionTasks {
     long requestId = command.requestId();
     return switch (result) {
       case StepResult.Committed(List<TableCommit> commits) -> {
+        writeSkewGuard.endTransaction(jobId, commits);
         if (context.isAbandonedRun() && !isSingleUpdate(command, commits)) {
           context.recoveredTransactionUris().add(command.getUri());
         }

@@ -1,8 +1,5 @@
 package io.lineal.table.commit;
 
-import java.util.stream.Collectors;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
@@ -17,7 +14,10 @@ import io.lineal.transaction.TransactionDirectory;
 import io.lineal.transaction.TransactionRecord;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A table that does not exist has no properties, so the PREPARED marker of its creation is a file
@@ -54,11 +54,19 @@ public final class PendingCreations {
   /** Returns the markers of the unfinished transactions that create a table at {@code location}. */
   public static List<Marker> listMarkers(Store store, String location) {
     List<Marker> markers = new ArrayList<>();
-    Set<String> uris = store.listObjects(location + "/metadata").stream().map(Store.ObjectInfo::uri).collect(Collectors.toCollection(LinkedHashSet::new));
-for (String uri : uris) {
-// A name that is often dropped has many markers, most of them beside their outcomes.
+    Set<String> uris =
+        store.listObjects(location + "/metadata").stream()
+            .map(Store.ObjectInfo::uri)
+            .collect(Collectors.toCollection(LinkedHashSet::new));
+    for (String uri : uris) {
+      // A name that is often dropped has many markers, most of them beside their outcomes.
       byte[] content =
-          isMarkerUri(uri) && uri.startsWith(location + "/metadata/" + JobLayout.JOB_DIRECTORY_PREFIX) && !uris.contains(new TransactionDirectory(store, uri.substring(0, uri.lastIndexOf('/'))).getOutcomeUri()) ? store.readObject(uri)
+          isMarkerUri(uri)
+                  && uri.startsWith(location + "/metadata/" + JobLayout.JOB_DIRECTORY_PREFIX)
+                  && !uris.contains(
+                      new TransactionDirectory(store, uri.substring(0, uri.lastIndexOf('/')))
+                          .getOutcomeUri())
+              ? store.readObject(uri)
               : null;
       if (content != null) {
         Marker marker =

@@ -6,12 +6,14 @@ import io.lineal.core.table.FileDeletes;
 import io.lineal.core.table.FileList;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.TableBase;
+import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.iceberg.IcebergTable;
 import io.lineal.table.iceberg.Manifests;
+import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.PinnedSnapshot;
 import io.lineal.table.iceberg.TableLocations;
 import java.util.Collections;
@@ -23,6 +25,7 @@ import java.util.stream.Collectors;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.types.Types;
@@ -33,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * both give the same files and deletes, the job would compute the same rows now. See
  * journal/read-validation.md.
  */
-final class ReadValidator {
+public final class ReadValidator {
   private static final List<String> ISOLATION_PROPERTIES =
       List.of(
           TableProperties.DELETE_ISOLATION_LEVEL,
@@ -104,6 +107,36 @@ final class ReadValidator {
                         && (scan.isCopy() || validator.hasSameFiles(scan)));
   }
 
+  /**
+   * Returns whether one of {@code scans} would have read other files after another job's {@code
+   * commit} to {@code input}, unless that table has snapshot isolation.
+   */
+  public static boolean hasMissedCommit(
+      Store store, TableTarget input, TableCommit commit, List<TableScan> scans) {
+    Long writtenId = commit.getChangedRefs().get(SnapshotRef.MAIN_BRANCH);
+    TableMetadata table = MetadataCatalog.openForTarget(store, input).loadMetadata();
+    if (writtenId == null
+        || table == null
+        || !Objects.equals(table.uuid(), commit.tableUuid())
+        || hasSnapshotIsolation(table)) {
+      return false;
+    }
+    Snapshot written = table.snapshot(writtenId);
+    return scans.stream()
+        .filter(scan -> scan.location().equals(input.location()))
+        .anyMatch(
+            scan -> {
+              Snapshot read = scan.snapshotId() == null ? null : table.snapshot(scan.snapshotId());
+              if (read != null && read.sequenceNumber() >= commit.sequenceNumber()) {
+                return false;
+              }
+              // An expired snapshot can no longer be compared.
+              return written == null
+                  || (read == null && scan.snapshotId() != null)
+                  || !new ReadValidator(store, table, read, written).hasSameFiles(scan);
+            });
+  }
+
   private boolean hasSameFiles(TableScan scan) {
     FileList read = planFiles(scan, readSnapshot);
     FileList current = planFiles(scan, latestSnapshot);
@@ -121,9 +154,12 @@ final class ReadValidator {
 
   /** One commit can combine DELETE, UPDATE and MERGE, so each must have snapshot isolation. */
   private boolean ignoresAddedFiles(TableScan scan) {
-    return scan.isChangeTarget()
-        && ISOLATION_PROPERTIES.stream()
-            .allMatch(property -> table.property(property, "").equalsIgnoreCase("snapshot"));
+    return scan.isChangeTarget() && hasSnapshotIsolation(table);
+  }
+
+  private static boolean hasSnapshotIsolation(TableMetadata table) {
+    return ISOLATION_PROPERTIES.stream()
+        .allMatch(property -> table.property(property, "").equalsIgnoreCase("snapshot"));
   }
 
   /** A table can list a file twice, and then has its rows twice. */

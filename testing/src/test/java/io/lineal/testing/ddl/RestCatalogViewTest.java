@@ -16,6 +16,7 @@ import io.lineal.table.Warehouse;
 import io.lineal.table.catalog.CatalogUpdater;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,7 +46,9 @@ class RestCatalogViewTest extends CatalogViewTest {
             List.of(),
             () -> {})
         .applyChanges(
-            List.of(new CatalogChange.SetView(List.of(namespace, "w"), null, view)), () -> {});
+            List.of(new CatalogChange.SetView(List.of(namespace, "w"), null, view)),
+            Uris.convertToUri(directory.resolve("progress-" + UUID.randomUUID())),
+            () -> {});
     JobRequest request = new JobRequest(expandScript("TABLE w"), Map.of(), warehouse.getUri());
 
     assertThatThrownBy(

@@ -1,0 +1,23 @@
+# A catalog change applied again, or to a later table
+
+Scripts: `history-23`, `history-41`, `history-42` and `known-R1`, found by model testers; and rows R12 and R18.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A cancelled rename applied again after its job's end | The stop started a second update, and the first passed the leadership check | That check also fails for an update with a successor. A directory runs it between reading a view's version and writing the next |
+| After one 503, a dropped view returned | A retry began with the first change | Each applied change gets an object among the job's checkpoints |
+| A rerun with the key swapped two tables back | Only tables counted as published | A job whose error lists applied changes keeps its key |
+| Two delayed requests of a `DROP TABLE` renamed a later table | The delayed deletion removed the placeholder that refused the delayed rename | After an unanswered rename, the table moves on to a further transit name. Only the last name, which needs no placeholder, is ever freed |
+
+A view as the placeholder was rejected, because not every catalog has views. A leader that dies between a change and its record still repeats that one change.
+
+The cost is one HEAD and one PUT per change, and one more rename after an unanswered one. The tests are `DelayedCatalogRequestTest` and `StaleRequestSweepTest`.
+
+## What the REST protocol cannot fence
+
+A request can be fenced only if the catalog can be put in a lasting state that refuses it.
+
+- **A creation without renames (R12)** requires only a free name. Once another engine has dropped the table, the catalog is in the very state for which the request was sent, and Lineal is not running.
+- **A change of a namespace (R18)** has no requirement at all, and a namespace cannot be renamed. A delayed copy is indistinguishable from a new request.
+
+The optional `Idempotency-Key` could suppress the first case, but only a catalog that implements it can, and it was not tried. Both stay detected: the first by `_lineal-unanswered-creation`, and the second by `OUTCOME_UNKNOWN`.

@@ -1,0 +1,76 @@
+package io.lineal.testing.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Other jobs commit between a job's planning and its commit. */
+class WriteSkewTest extends CatalogFixture {
+  private static final String SETUP =
+      "CREATE TABLE a AS SELECT 1 id; CREATE TABLE b AS SELECT 2 id; CREATE TABLE c AS SELECT 3 id; CREATE TABLE e (id INT); CREATE TABLE f (id INT)";
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      INSERT OVERWRITE a TABLE b | INSERT OVERWRITE b TABLE a
+      INSERT INTO a SELECT count(*) FROM b | INSERT INTO b SELECT count(*) FROM a
+      INSERT INTO e SELECT 1 WHERE NOT EXISTS (TABLE f) | INSERT INTO f SELECT 1 WHERE NOT EXISTS (TABLE e)
+      DELETE FROM a WHERE EXISTS (TABLE b) | DELETE FROM b WHERE EXISTS (TABLE a)
+      """)
+  void secondOfTwoJobsThatReadEachOthersTargetConflicts(String sql, String otherSql) {
+    runJob(SETUP);
+
+    assertThatThrownBy(() -> runAroundAction(sql, () -> runJob(otherSql)))
+        .hasMessageContaining("since this job read it");
+
+    runJob(sql);
+  }
+
+  @Test
+  void lastJobOfACycleOfThreeConflicts() {
+    runJob(SETUP);
+    String sql = "INSERT OVERWRITE a TABLE b";
+
+    assertThatThrownBy(
+            () ->
+                runAroundAction(
+                    sql,
+                    () ->
+                        runAroundAction(
+                            "INSERT OVERWRITE b TABLE c",
+                            () -> runJob("INSERT OVERWRITE c TABLE a"))))
+        .hasMessageContaining("since this job read it");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      INSERT OVERWRITE a TABLE b | INSERT OVERWRITE b TABLE c
+      INSERT OVERWRITE a SELECT * FROM b WHERE id = 2 | INSERT INTO b TABLE a
+      """)
+  void jobCommitsIfASerialOrderGivesItsResult(String sql, String otherSql) {
+    runJob(SETUP);
+
+    runAroundAction(sql, () -> runJob(otherSql));
+
+    assertThat(readRows("TABLE a")).containsExactly("2");
+  }
+
+  @Test
+  void snapshotIsolationOfTheChangedInputAllowsWriteSkew() {
+    runJob(SETUP);
+    runJob(
+        "ALTER TABLE b SET TBLPROPERTIES ('write.delete.isolation-level' = 'snapshot', 'write.update.isolation-level' = 'snapshot', 'write.merge.isolation-level' = 'snapshot')");
+
+    runAroundAction("INSERT OVERWRITE a TABLE b", () -> runJob("INSERT OVERWRITE b TABLE a"));
+
+    assertThat(readRows("SELECT * FROM a, b")).containsExactly("2|1");
+  }
+}
