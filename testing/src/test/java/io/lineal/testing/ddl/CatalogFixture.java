@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.task.Cancellation;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.DroppedTables;
@@ -99,19 +100,20 @@ abstract class CatalogFixture {
             LinealException.class, error -> assertThat(error.getCode()).isEqualTo(code));
   }
 
-  /** The planning ends with a request for another table, during which {@code action} runs. */
+  /** Runs {@code action} when the script is planned, and its submit checks for a cancellation. */
   void runAroundAction(String script, Runnable action) {
-    Map<String, String> tables = Map.of("barrier", server.getUrl() + "?table=analytics.unused");
     FutureTask<Boolean> task = new FutureTask<>(action, true);
-    server.setGate(
-        request -> {
-          if (request.path().endsWith("/tables/unused")) {
-            task.run();
+    Runnable check =
+        () -> {
+          if (StackWalker.getInstance()
+              .walk(
+                  frames -> frames.anyMatch(frame -> frame.getMethodName().equals("submitPlan")))) {
+            Thread.startVirtualThread(task);
+            assertThat(task).succeedsWithin(Duration.ofMinutes(2));
           }
-          return 0;
-        });
+        };
     try {
-      warehouse.runJob(expandScript(script + "; DROP TABLE IF EXISTS barrier"), tables);
+      Cancellation.runWithCheck(check, () -> warehouse.runJob(expandScript(script)));
     } finally {
       assertThat(task).succeedsWithin(Duration.ZERO);
     }
