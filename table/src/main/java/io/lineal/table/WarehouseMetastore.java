@@ -133,6 +133,12 @@ public final class WarehouseMetastore implements Metastore {
         && tables.isIcebergTable(identifier.getLast())) {
       throw PlannedNamespaces.createUnknownPrefixException(identifier);
     }
+    TableSuffix suffix = TableSuffix.parseName(name);
+    if (!mode.definesTable() && suffix != null && suffix.findBranch(name) != null && namespaces.findProperties(levels) == null) {
+      throw new LinealException(
+          ErrorCode.TABLE_NOT_FOUND,
+          "Table %s does not exist, so %s is no branch; create the table first".formatted(suffix.tableName(), name));
+    }
     namespaces.addMember(identifier);
     views.checkNewTable(name);
     return namespaces.canLocateTable(levels);

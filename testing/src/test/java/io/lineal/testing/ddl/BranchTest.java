@@ -188,6 +188,7 @@ class BranchTest extends CatalogFixture {
     """
     INSERT INTO t.branch_x VALUES (3) ==> TABLE_NOT_FOUND ==> CREATE BRANCH
     INSERT OVERWRITE t.branch_x VALUES (3) ==> TABLE_NOT_FOUND ==> CREATE BRANCH
+    INSERT INTO missing.branch_b SELECT 3 a ==> TABLE_NOT_FOUND ==> is no branch
     ALTER TABLE t CREATE TAG x; INSERT INTO t.branch_x VALUES (3) ==> SQL_INVALID ==> is a tag
     ALTER TABLE t CREATE BRANCH b ==> SQL_INVALID ==> already exists
     ALTER TABLE t DROP BRANCH main ==> SQL_INVALID ==> Cannot remove main

@@ -1,0 +1,8 @@
+package io.lineal.testing.ddl;
+
+class RestRandomScriptTest extends RandomScriptTest {
+  @Override
+  boolean isRest() {
+    return true;
+  }
+}
