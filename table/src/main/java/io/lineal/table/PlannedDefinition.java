@@ -103,6 +103,9 @@ final class PlannedDefinition {
     }
     TableMetadata before = Objects.requireNonNull(current);
     TableMetadata after = TableAlterer.applyAlteration(name, before, alteration);
+    if (!after.schema().sameSchema(before.schema())) {
+      snapshots.checkNoTagOfNewSnapshot(name);
+    }
     // A property is also set if it has that value, which another job may change before the commit.
     PropertyChange properties =
         alteration instanceof TableAlteration.ChangeProperties(PropertyChange requested)

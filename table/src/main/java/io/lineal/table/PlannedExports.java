@@ -17,6 +17,7 @@ import io.lineal.table.commit.WritePlanner;
 import io.lineal.table.files.ExportDirectory;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.IcebergErrors;
+import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.Relocation;
 import io.lineal.table.iceberg.TableLocations;
 import java.util.ArrayList;
@@ -29,6 +30,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
@@ -60,8 +63,34 @@ final class PlannedExports implements Metastore.Exports {
     this.writeCheck = writeCheck;
   }
 
+  /** Ends the planning, after which the job has pinned all of its tables. */
   List<String> listUris() {
+    if (!exportUris.isEmpty()) {
+      pinnedTables.getTables().stream()
+          .flatMap(table -> Stream.ofNullable(table.metadata))
+          .forEach(this::checkImportedFiles);
+    }
     return List.copyOf(exportUris);
+  }
+
+  /** A table with a name mapping can have data files in any directory. */
+  private void checkImportedFiles(TableMetadata table) {
+    if (table.properties().containsKey(TableProperties.DEFAULT_NAME_MAPPING)) {
+      Manifests manifests = new Manifests(store, table);
+      Set<String> directoryUris =
+          Set.copyOf(
+              manifests.mapDataFiles(
+                  manifests.listLiveManifests(table.currentSnapshot(), ManifestContent.DATA),
+                  file -> Uris.normalizeUri(file.location()).replaceFirst("[^/]*$", "")));
+      for (String exportUri : exportUris) {
+        checkSeparate(
+            exportUri,
+            directoryUris.stream()
+                .filter(uri -> (TableLocations.resolveLinks(uri) + "/").startsWith(exportUri + "/"))
+                .map(Uris::normalizeUri)
+                .toList());
+      }
+    }
   }
 
   /** {@code uris} may be globs. */

@@ -110,6 +110,9 @@ final class PlannedNames implements Metastore.Names {
       if (hasSuffix.test(name)) {
         return name;
       }
+      // The job keeps a renamed table's first name, of which the script can no longer use a suffix.
+      String tableName = resolveTableName(givenName, namespace);
+      return hasSuffix.test(tableName) ? name : tableName;
     }
     return resolveTableName(givenName, namespace);
   }

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.SnapshotRef;
@@ -132,6 +133,26 @@ final class PlannedSnapshots {
         || writtenBranches.stream().anyMatch(branch -> !branch.equals(SnapshotRef.MAIN_BRANCH))) {
       throw createUnsupportedException(
           "Table %s is altered, replaced or dropped after a compaction or a write to a branch; use two jobs"
+              .formatted(name));
+    }
+  }
+
+  /**
+   * A commit changes the columns before it applies any operation. A tag is read with the columns of
+   * its snapshot, so one that an operation has added would get the later ones.
+   */
+  void checkNoTagOfNewSnapshot(String name) {
+    List<SnapshotOperation> operations =
+        Stream.concat(earlierOperations.stream(), laterOperations.stream()).toList();
+    if (operations.stream()
+        .dropWhile(
+            operation ->
+                !(operation instanceof SnapshotOperation.CherryPick
+                    || operation instanceof SnapshotOperation.RewriteManifests))
+        .anyMatch(
+            operation -> operation instanceof SnapshotOperation.SetRef set && !set.isBranch())) {
+      throw createUnsupportedException(
+          "The columns of table %s change after the tag of a procedure's snapshot; add COMMIT before ALTER TABLE"
               .formatted(name));
     }
   }
@@ -247,6 +268,9 @@ final class PlannedSnapshots {
       movedRefs.add(set.name());
     } else if (operation instanceof SnapshotOperation.FastForward forward) {
       movedRefs.add(forward.branch());
+      if (isWritten(forward.branch())) {
+        writtenBranches.add(forward.branch());
+      }
     } else if (operation instanceof SnapshotOperation.SetCurrentSnapshot) {
       movedRefs.add(SnapshotRef.MAIN_BRANCH);
     }

@@ -134,10 +134,14 @@ public final class WarehouseMetastore implements Metastore {
       throw PlannedNamespaces.createUnknownPrefixException(identifier);
     }
     TableSuffix suffix = TableSuffix.parseName(name);
-    if (!mode.definesTable() && suffix != null && suffix.findBranch(name) != null && namespaces.findProperties(levels) == null) {
+    if (!mode.definesTable()
+        && suffix != null
+        && suffix.findBranch(name) != null
+        && namespaces.findProperties(levels) == null) {
       throw new LinealException(
           ErrorCode.TABLE_NOT_FOUND,
-          "Table %s does not exist, so %s is no branch; create the table first".formatted(suffix.tableName(), name));
+          "Table %s does not exist, so %s is no branch; create the table first"
+              .formatted(suffix.tableName(), name));
     }
     namespaces.addMember(identifier);
     views.checkNewTable(name);

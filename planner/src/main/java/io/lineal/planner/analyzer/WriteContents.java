@@ -125,13 +125,12 @@ record WriteContents(QueryContext context) {
       List<Expression> conditions =
           matchPartitionValues(
               keys, PartitionValues.createValues(target.layout(), replacing.getColumns()::get));
+      // Each row of a static overwrite is in a cleared partition, so that needs no join.
       kept =
           content.withPlan(
-              new Join(
-                  JoinKind.ANTI,
-                  Plans.addFilter(content.plan(), notCleared),
-                  replacing.plan(),
-                  conditions));
+              notCleared.isEmpty()
+                  ? new Join(JoinKind.ANTI, content.plan(), replacing.plan(), conditions)
+                  : Plans.addFilter(content.plan(), notCleared));
     }
     return SetOperations.createUnion(List.of(kept, written), context);
   }

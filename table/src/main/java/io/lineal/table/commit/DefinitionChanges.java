@@ -162,6 +162,11 @@ public final class DefinitionChanges {
     Set<Integer> schemaIds = new TreeSet<>(table.schemasById().keySet());
     specIds.remove(table.defaultSpecId());
     schemaIds.remove(table.currentSchemaId());
+    return removeDefinitions(table, specIds, schemaIds);
+  }
+
+  static TableMetadata removeDefinitions(
+      TableMetadata table, Set<Integer> specIds, Set<Integer> schemaIds) {
     TableMetadata.Builder builder = TableChanges.startChange(table);
     if (!specIds.isEmpty()) {
       new MetadataUpdate.RemovePartitionSpecs(specIds).applyTo(builder);

@@ -88,7 +88,8 @@ public record SnapshotOperator(Store store, String metadataDirectory) {
       }
       case SnapshotOperation.RewriteManifests rewrite ->
           new ManifestRewrite(store, metadataDirectory).rewriteManifests(table, rewrite);
-      case SnapshotOperation.ExpireSnapshots expiry -> new Applied(expireSnapshots(table, expiry));
+      case SnapshotOperation.ExpireSnapshots expiry ->
+          new Applied(expireSnapshotsAndMetadata(table, expiry));
     };
   }
 
@@ -207,8 +208,16 @@ public record SnapshotOperator(Store store, String metadataDirectory) {
             : update -> update.removeTag(remove.name()));
   }
 
-  private TableMetadata expireSnapshots(
+  private TableMetadata expireSnapshotsAndMetadata(
       TableMetadata table, SnapshotOperation.ExpireSnapshots expiry) {
+    TableMetadata expired = expireSnapshots(table, expiry, false);
+    return expiry.cleansMetadata()
+        ? ExpiredMetadata.removeUnused(store, expired, expireSnapshots(table, expiry, true))
+        : expired;
+  }
+
+  private TableMetadata expireSnapshots(
+      TableMetadata table, SnapshotOperation.ExpireSnapshots expiry, boolean cleansMetadata) {
     return runTransaction(
         table,
         transaction -> {
@@ -216,7 +225,7 @@ public record SnapshotOperator(Store store, String metadataDirectory) {
               transaction
                   .expireSnapshots()
                   .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
-                  .cleanExpiredMetadata(expiry.cleansMetadata());
+                  .cleanExpiredMetadata(cleansMetadata);
           Optional.ofNullable(expiry.cutoffMillis()).ifPresent(update::expireOlderThan);
           Optional.ofNullable(expiry.retainedCount()).ifPresent(update::retainLast);
           expiry.snapshotIds().forEach(update::expireSnapshotId);

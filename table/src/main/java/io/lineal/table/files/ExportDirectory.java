@@ -16,6 +16,10 @@ public record ExportDirectory(Store store, String uri) {
   /** Finds each directory that is a table, if the destination is among its files. */
   private static final Pattern TABLE_CHILD = Pattern.compile("/(data|metadata)(?=/|$)");
 
+  /** The objects in which a warehouse directory stores a view or a namespace. */
+  private static final Pattern CATALOG_OBJECT =
+      Pattern.compile("(_view-.+|_namespace)\\.v\\d+\\.json");
+
   /** Readers do not skip a name with an underscore if it looks like a partition. */
   public String getStagingUri() {
     return uri.substring(0, uri.lastIndexOf('/') + 1)
@@ -42,7 +46,12 @@ public record ExportDirectory(Store store, String uri) {
         || store.findObject(uri) != null) {
       throw createRefusal("it is a file, a root or reserved");
     }
-    for (String childUri : store.listDirectory(uri).directoryUris()) {
+    Store.DirectoryListing listing = store.listDirectory(uri);
+    if (listing.objects().stream()
+        .anyMatch(object -> CATALOG_OBJECT.matcher(Uris.getFileName(object.uri())).matches())) {
+      throw createRefusal("it is a namespace, or has views");
+    }
+    for (String childUri : listing.directoryUris()) {
       // An export to one partition leaves its staging table in this directory.
       if (!Uris.getFileName(childUri)
           .matches("(?s)[^=]+=.*|_temporary|" + STAGING_PREFIX + ".*%3D.*")) {

@@ -43,7 +43,7 @@ public final class IcebergSchemas {
   }
 
   /** Returns the newest schema that has the field, which may have been dropped since. */
-  static @Nullable Schema findLatestSchema(TableMetadata table, int fieldId) {
+  public static @Nullable Schema findLatestSchema(TableMetadata table, int fieldId) {
     return Stream.concat(Stream.of(table.schema()), table.schemas().reversed().stream())
         .filter(schema -> schema.findField(fieldId) != null)
         .findFirst()

@@ -18,6 +18,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
@@ -104,6 +106,48 @@ class ColumnIdentityTest extends CatalogFixture {
     assertThat(table.schema().columns()).hasSize(1);
     assertThat(warehouse.openMaintenance(namespace + ".t").verifySnapshot(null).problems())
         .isEmpty();
+  }
+
+  @Test
+  void expiryKeepsTheLastSchemaOfADroppedPartitionSourceOrDeleteKey() {
+    runJob("CREATE TABLE t PARTITIONED BY (region) AS SELECT 1 id, 'eu' region");
+    runJob(
+        "ALTER TABLE t DROP PARTITION FIELD region; ALTER TABLE t DROP COLUMN region; ALTER TABLE t ADD COLUMN key INT");
+    TableMetadata base = loadMetadata("t");
+    DeleteFile file =
+        FileMetadata.deleteFileBuilder(base.spec())
+            .ofEqualityDeletes(3)
+            .withPath(base.location() + "/keys.parquet")
+            .withFileSizeInBytes(1)
+            .withRecordCount(1)
+            .build();
+    Snapshot snapshot =
+        StagingOperations.createTable(store, base, base.location() + "/metadata", 1)
+            .newRowDelta()
+            .addDeletes(file)
+            .apply();
+    changeMetadata(table -> TableMetadata.buildFrom(table).setBranchSnapshot(snapshot, "main"));
+    runJob("ALTER TABLE t DROP COLUMN key; ALTER TABLE t ADD COLUMN unused INT");
+    runJob("ALTER TABLE t DROP COLUMN unused; INSERT INTO t VALUES (2)");
+
+    runJob(
+        "CALL system.expire_snapshots(table => 't', older_than => TIMESTAMP '2999-01-01 00:00:00', clean_expired_metadata => true)");
+
+    assertThat(
+            loadMetadata("t").schemas().stream()
+                .flatMap(schema -> schema.idToName().values().stream()))
+        .containsOnly("id", "region", "key");
+  }
+
+  @Test
+  void exportDoesNotReplaceTheImportedFilesOfItsInput() throws IOException {
+    importExport();
+
+    assertFailure(
+        "INSERT OVERWRITE DIRECTORY '%s' USING parquet TABLE t"
+            .formatted(directory.resolve("export-" + namespace)),
+        ErrorCode.SQL_UNSUPPORTED,
+        "also reads or writes");
   }
 
   @Test

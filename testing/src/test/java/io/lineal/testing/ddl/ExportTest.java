@@ -350,4 +350,14 @@ class ExportTest extends CatalogFixture {
       return paths.map(path -> path.getFileName().toString()).sorted().toList();
     }
   }
+
+  @Test
+  void refusesANamespaceThatHasOnlyViews() {
+    runJob("CREATE VIEW v AS SELECT 1 a");
+
+    assertFailure(
+        "INSERT OVERWRITE DIRECTORY '%s/$N' USING csv SELECT 1 a".formatted(warehouse.getUri()),
+        ErrorCode.INVALID_ARGUMENT,
+        "has views");
+  }
 }

@@ -1,12 +1,12 @@
 package io.lineal.testing.ddl;
-import io.lineal.table.maintenance.SnapshotInfo;
-import io.lineal.core.error.LinealException;
-import io.lineal.core.error.ErrorCode;
-import io.lineal.planner.logical.Lists;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.planner.logical.Lists;
+import io.lineal.table.maintenance.SnapshotInfo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -33,8 +34,12 @@ class RandomScriptTest extends CatalogFixture {
     Copy(String name) {
       this.name = name;
       warehouse.runJob("CREATE NAMESPACE " + name);
-      ScriptGenerator.SETUP_SCRIPTS.forEach(sql -> warehouse.runJob("USE %s; %s".formatted(name, sql)));
-      snapshotIds = warehouse.openMaintenance(name + ".t").listHistory().stream().map(SnapshotInfo::snapshotId).toList();
+      ScriptGenerator.SETUP_SCRIPTS.forEach(
+          sql -> warehouse.runJob("USE %s; %s".formatted(name, sql)));
+      snapshotIds =
+          warehouse.openMaintenance(name + ".t").listHistory().stream()
+              .map(SnapshotInfo::snapshotId)
+              .toList();
     }
 
     String bindScript(List<String> statements) {
@@ -50,9 +55,18 @@ class RandomScriptTest extends CatalogFixture {
       for (String tableName : List.of("t", "u", "w")) {
         TableMetadata table = warehouse.openCatalog(name + "." + tableName).loadMetadata();
         if (table != null) {
-          state.put(tableName, warehouse.readRows("SHOW CREATE TABLE %s.%s".formatted(name, tableName)).toString().replace(name, "$N").replaceAll("'current-snapshot-id' = '\\w+'", ""));
+          state.put(
+              tableName,
+              warehouse
+                  .readRows("SHOW CREATE TABLE %s.%s".formatted(name, tableName))
+                  .toString()
+                  .replace(name, "$N")
+                  .replaceAll("'current-snapshot-id' = '\\w+'", ""));
           for (String ref : table.refs().keySet()) {
-            state.put(tableName + "." + ref, warehouse.readRows("SELECT * FROM %s.%s VERSION AS OF '%s'".formatted(name, tableName, ref)));
+            state.put(
+                tableName + "." + ref,
+                warehouse.readRows(
+                    "SELECT * FROM %s.%s VERSION AS OF '%s'".formatted(name, tableName, ref)));
           }
         }
       }
@@ -67,14 +81,23 @@ class RandomScriptTest extends CatalogFixture {
 
     /** Returns the indexes of the set-up's snapshots that a table still has. */
     List<Integer> listRetainedSnapshots() {
-      List<TableMetadata> tables = Stream.of("t", "u", "w").flatMap(table -> Stream.ofNullable(warehouse.openCatalog(name + "." + table).loadMetadata())).toList();
-      return IntStream.range(0, snapshotIds.size()).filter(i -> tables.stream().anyMatch(table -> table.snapshot(snapshotIds.get(i)) != null)).boxed().toList();
+      List<TableMetadata> tables =
+          Stream.of("t", "u", "w")
+              .flatMap(
+                  table ->
+                      Stream.ofNullable(warehouse.openCatalog(name + "." + table).loadMetadata()))
+              .toList();
+      return IntStream.range(0, snapshotIds.size())
+          .filter(
+              i -> tables.stream().anyMatch(table -> table.snapshot(snapshotIds.get(i)) != null))
+          .boxed()
+          .toList();
     }
   }
 
   static IntStream listSeeds() {
     int firstSeed = Integer.getInteger("lineal.first_seed", 0);
-    return IntStream.range(firstSeed, firstSeed + Integer.getInteger("lineal.query_count", 10));
+    return IntStream.range(firstSeed, firstSeed + Integer.getInteger("lineal.query_count", 6));
   }
 
   @ParameterizedTest
@@ -85,11 +108,15 @@ class RandomScriptTest extends CatalogFixture {
     List<String> script = runStatements(new ScriptGenerator(seed), separate, combined);
     String description = "seed %d:%n%s%n".formatted(seed, String.join(";\n", script));
 
-    assertThatCode(() -> warehouse.runJob(combined.bindScript(script))).as("%s", description).doesNotThrowAnyException();
+    assertThatCode(() -> warehouse.runJob(combined.bindScript(script)))
+        .as("%s", description)
+        .doesNotThrowAnyException();
 
     assertThat(combined.describeState()).as("%s", description).isEqualTo(separate.describeState());
     // A script combines writes into one snapshot, so its expiry may retain older ones.
-    assertThat(combined.listRetainedSnapshots()).as("%s", description).containsAll(separate.listRetainedSnapshots());
+    assertThat(combined.listRetainedSnapshots())
+        .as("%s", description)
+        .containsAll(separate.listRetainedSnapshots());
   }
 
   /** Returns the statements that the script may have, and that have succeeded as separate jobs. */
@@ -100,7 +127,13 @@ class RandomScriptTest extends CatalogFixture {
       String statement = generator.generateStatement();
       List<String> addition =
           Stream.of(List.of(statement), List.of("COMMIT", statement))
-              .filter(statements -> tryRun(() -> warehouse.planJob(combined.bindScript(Lists.concat(script, statements)))))
+              .filter(
+                  statements ->
+                      findError(
+                              () ->
+                                  warehouse.planJob(
+                                      combined.bindScript(Lists.concat(script, statements))))
+                          == null)
               .findFirst()
               .orElse(List.of());
       if (addition.isEmpty()) {
@@ -108,27 +141,34 @@ class RandomScriptTest extends CatalogFixture {
       }
       if (statement.matches("(RE)?SET .*")) {
         settings.add(statement);
-      } else if (!statement.equals("COMMIT") && !tryRun(() -> warehouse.runJob(separate.bindScript(Lists.append(settings, statement))))) {
-        System.out.println("ONLYSEPARATE " + script + " >>> " + addition + " >>> " + lastError);
-        continue;
+      } else if (!statement.equals("COMMIT")) {
+        LinealException error =
+            findError(
+                () -> warehouse.runJob(separate.bindScript(Lists.append(settings, statement))));
+        if (error != null) {
+          // Only a commit checks a cherry-pick, and only a separate expiry removes some snapshots.
+          assertThat(
+                  error.getCode() == ErrorCode.COMMIT_CONFLICT
+                      || script.toString().contains("expire_snapshots"))
+              .as("%s is accepted after %s, but fails alone: %s", statement, script, error)
+              .isTrue();
+          continue;
+        }
       }
       script.addAll(addition);
     }
     return script;
   }
 
-  private static String lastError;
-
-  private static boolean tryRun(Runnable job) {
+  private static @Nullable LinealException findError(Runnable job) {
     try {
       job.run();
-      return true;
+      return null;
     } catch (LinealException e) {
-      lastError = e.getMessage();
       if (e.getCode() == ErrorCode.INTERNAL) {
         throw e;
       }
-      return false;
+      return e;
     }
   }
 

@@ -39,6 +39,14 @@ class RestStatementOrderTest extends StatementOrderTest {
   }
 
   @Test
+  void formerNameHasNoBranch() {
+    assertFailure(
+        "ALTER TABLE t RENAME TO u; TABLE $N.t.branch_b",
+        ErrorCode.TABLE_NOT_FOUND,
+        "does not exist");
+  }
+
+  @Test
   void nameDenotesTheTableThatHasItLast() {
     runJob("CREATE TABLE u AS SELECT 7 id");
     runJob(

@@ -10,12 +10,10 @@ import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
-import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Uris;
-import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,7 +26,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs INSERT and CREATE TABLE statements through the coordinator, a worker and Iceberg commits.
@@ -50,15 +47,6 @@ class WriteStatementTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.FAILURE,
-      trigger =
-          "A script overwrites about 200 or more partitions of one table, each in its own statement",
-      effect =
-          "It is refused for its nesting. Use one dynamic overwrite, or `COMMIT` after every 100 statements")
-  @ExpectedToFail(
-      value = "Each overwrite nests the earlier ones, which exceeds the limit of a stage",
-      withExceptions = LinealException.class)
   void overwritesHundredsOfPartitionsInOneScript() {
     runJob(
         "CREATE TABLE daily_overwrites (v INT, d INT) PARTITIONED BY (d);"
