@@ -50,6 +50,10 @@ class ShellTest(unittest.TestCase):
         self.assertEqual(result.stdout.split(), ["b", "2"], result.stderr)
         self.assertRegex(result.stderr, "SQL_SYNTAX.*comment")
 
+    def test_leaves_a_dropped_namespace(self):
+        result = self.run_script("CREATE NAMESPACE a; USE a; CREATE TEMP VIEW v AS SELECT 1; DROP NAMESPACE a; USE default; SELECT 2 AS b")
+        self.assertEqual(result.stdout.split(), ["b", "2"], result.stderr)
+
     def test_refuses_a_view_that_replaces_its_source(self):
         result = self.run_script(
             """CREATE TABLE t AS SELECT * FROM range(9); CREATE TEMP VIEW t AS SELECT * FROM t WHERE id < 3;

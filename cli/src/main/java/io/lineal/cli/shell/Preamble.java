@@ -9,7 +9,6 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 record Preamble(List<Entry> entries) {
   static final Preamble EMPTY = new Preamble(List.of());
-  private static final Pattern LISTS_VIEWS = Pattern.compile("(?i)^SHOW\\s+VIEWS\\b");
 
   private static final Pattern UNQUOTED_PARAMETER = Pattern.compile("[^'\"]*\\$\\{");
 
@@ -34,15 +32,8 @@ record Preamble(List<Entry> entries) {
         result.removeIf(entry -> entry.statement() instanceof Statement.SetTimeZone);
         result.addFirst(new Entry(sql, statement, null));
       }
-      case Statement.Use _, Statement.SetAudit _, Statement.SetOverwriteMode _ -> {
-        // The earlier namespace may have been dropped.
-        if (statement instanceof Statement.Use
-            && !result.isEmpty()
-            && result.getLast().statement() instanceof Statement.Use) {
-          result.removeLast();
-        }
-        result.add(new Entry(sql, statement, null));
-      }
+      case Statement.Use _, Statement.SetAudit _, Statement.SetOverwriteMode _ ->
+          result.add(new Entry(sql, statement, null));
       case Statement.CreateView view -> {
         Entry entry = new Entry(sql, statement, formatName(view.name().names));
         result.add(entry);
@@ -79,11 +70,11 @@ record Preamble(List<Entry> entries) {
     return names;
   }
 
-  /** Omits the views that {@code sql} cannot read, because their tables may no longer exist. */
+  /** Omits the views and namespaces that {@code sql} cannot use, because they may be broken now. */
   String formatFor(String sql) {
     List<String> readers = new ArrayList<>(List.of(sql));
     Set<String> neededNames = new TreeSet<>();
-    boolean listsViews = LISTS_VIEWS.matcher(sql).find();
+    boolean listsViews = startsWithWords(sql, "show", "views");
     for (int index = 0; index < readers.size(); index++) {
       for (Entry entry : entries) {
         String name = entry.viewName();
@@ -97,10 +88,26 @@ record Preamble(List<Entry> entries) {
         }
       }
     }
-    return entries.stream()
-        .filter(entry -> entry.viewName() == null || neededNames.contains(entry.viewName()))
-        .map(entry -> terminateStatement(entry.sql()))
-        .collect(Collectors.joining());
+    StringBuilder script = new StringBuilder();
+    boolean needsNamespace = !startsWithWords(sql, "use");
+    for (Entry entry : entries.reversed()) {
+      boolean isUse = entry.statement() instanceof Statement.Use;
+      if (isUse
+          ? needsNamespace
+          : entry.viewName() == null || neededNames.contains(entry.viewName())) {
+        script.insert(0, terminateStatement(entry.sql()));
+        needsNamespace = !isUse && (needsNamespace || entry.viewName() != null);
+      }
+    }
+    return script.toString();
+  }
+
+  private static boolean startsWithWords(String sql, String... words) {
+    return SqlToken.listTokens(sql).stream()
+        .limit(words.length)
+        .map(SqlToken::findName)
+        .toList()
+        .equals(List.of(words));
   }
 
   /** SET needs its semicolon on its own line, whereas a comment would hide one there. */
