@@ -35,4 +35,4 @@ A write outlives its client's connection. At first only the request that reporte
 
 The first plan was to store only nondeterministic inputs. But a seeded draw depends on the row's file and position, so `cache()` or `unpersist()` between two parts would have made them overlap. The input is now always stored, with its draw. That costs one copy.
 
-The key was at first the seed and the input, so the same call after an `INSERT` returned 100 of 200 rows. Discarding the rows at a write would instead break a split whose first part overwrites its source. The protocol does not say which call a part belongs to, but the plan ids of one call are consecutive. So a write only marks the entry, and parts with later ids get a new one. That is exact for up to three parts. With more, a part that follows two unread ones gets the new rows, as in Spark.
+The key was at first the seed and the input, so the same call after an `INSERT` returned 100 of 200 rows. Discarding the rows at a write would instead break a split whose first part overwrites its source. The protocol does not say which call a part belongs to, but the plan ids of one call are consecutive. So a write only marks the entry, and parts with later ids get a new one. That is exact for up to three parts; [a bug note](bugs/determinism/split-part-gets-later-rows.md) has the rule for more.

@@ -262,6 +262,52 @@ class ProgramGenerator:
         return "\n".join(self.lines + [f"result = {frame.variable}.{ending}"]), is_ordered
 
 
+class SelfJoinGenerator:
+    """Joins DataFrames that derive from one table, and selects their stars. Spark refuses many as ambiguous."""
+
+    def __init__(self, seed):
+        self.random = random.Random(seed)
+        self.lines = []
+
+    def add_frame(self, source):
+        self.lines.append(f"df{len(self.lines)} = {source}")
+        return f"df{len(self.lines) - 1}"
+
+    def add_table(self, names):
+        rows = [tuple(self.random.choice([1, 2, 3, None]) for _ in names) for _ in range(5)]
+        schema = ", ".join(f"{name} int" for name in self.random.sample(names, len(names)))
+        return self.add_frame(f"spark.createDataFrame({rows!r}, {schema!r})")
+
+    def derive_input(self, frame):
+        call = self.random.choice([
+            "where('k > 1')", "groupBy('k').agg(F.count('*').alias('n'))", "withColumn('c', F.col('k') + 1)",
+            "withColumn('a', F.col('k') * 2)", "select('a', 'k')", "drop('b')", "distinct()", f"union({frame})",
+            "withColumnRenamed('b', 'e')", "select('*')", None, None,
+        ])
+        return self.add_frame(f"{frame}.{call}") if call else frame
+
+    def generate_program(self):
+        tables = [self.add_table(["k", "a", "b"])] * 3 + [self.add_table(["k", "a", "d"])]
+        inputs, stars = [], []
+        for index in range(self.random.choice([2, 2, 3])):
+            inputs.append(self.derive_input(self.random.choice(tables)))
+            if self.random.random() < 0.4:
+                inputs[-1] = self.add_frame(f"{inputs[-1]}.alias('t{index}')")
+                stars.append(f"F.col('t{index}.*')")
+        joined = inputs[0]
+        for right in inputs[1:]:
+            condition = self.random.choice(["'k'", "'k'", "['a', 'k']", f"{inputs[0]}.k == {right}.k"])
+            how = self.random.choice(["inner", "inner", "left", "right", "full", "semi"])
+            joined = self.add_frame(f"{joined}.join({right}, {condition}, {how!r})")
+            call = self.random.choice(["withColumn('w', F.lit(0))", "drop('d')", f"where({right}.k.isNotNull())", None, None])
+            joined = self.add_frame(f"{joined}.{call}") if call else joined
+        stars += [f"{frame}['*']" for frame in inputs * 2 + tables[:1]]
+        templates = ["{star}", "{star}", "{star}", "F.concat_ws('-', {star})", "F.to_json(F.struct({star})).alias('j')", "{frame}.k"]
+        items = [self.random.choice(templates).format(star=self.random.choice(stars), frame=self.random.choice(inputs))
+                 for _ in range(self.random.choice([1, 1, 2]))]
+        return "\n".join(self.lines + [f"result = {joined}.select({', '.join(items)})"]), False
+
+
 def run_program(spark, source, is_ordered):
     variables = {"spark": spark, "F": F, "Window": Window, "datetime": datetime}
     try:
@@ -290,6 +336,7 @@ def main():
     parser.add_argument("--seed", type=int, default=0, help="of the first program")
     parser.add_argument("--count", type=int, default=100)
     parser.add_argument("--digests", help="a file of Spark's results, which is written with --spark and otherwise read")
+    parser.add_argument("--self-joins", action="store_true", help="generates self-joins with stars")
     options = parser.parse_args()
     logging.disable(logging.ERROR)
     # The finalizers of PySpark can deadlock with a second session.
@@ -303,7 +350,7 @@ def main():
             digests = {int(seed): digest for seed, digest in map(str.split, file)}
     counts = collections.Counter()
     for seed in list(digests):
-        source, is_ordered = ProgramGenerator(seed).generate_program()
+        source, is_ordered = (SelfJoinGenerator if options.self_joins else ProgramGenerator)(seed).generate_program()
         expected = run_program(spark, source, is_ordered) if spark else {}
         if "error" in expected:
             counts["refused by Spark: " + expected["error"].split("]")[0].strip("[")[:60]] += 1

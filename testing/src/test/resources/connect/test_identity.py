@@ -2,6 +2,8 @@
 
 import concurrent.futures
 import gc
+import os
+import pathlib
 import shutil
 import time
 import unittest
@@ -129,6 +131,24 @@ class ActionTest(SessionTest):
         for responses in [list(second_call), list(self.send_request(request))]:
             self.assertEqual([metrics.values[0].long for response in responses for metrics in response.observed_metrics], [1])
         self.assertEqual(self.gate.calls_path.read_text(), "xx")
+
+    def test_a_failure_of_the_session_does_not_fail_a_write(self):
+        state = pathlib.Path(os.environ["CLUSTER_DIRECTORY"], "state/sessions-v1")
+        self.spark.conf.set("marker", marker := str(uuid.uuid4()))
+        [directory] = {path.parent for path in state.glob("*/*.json") if marker in path.read_text()}
+        cached = self.spark.table("events").cache()
+        self.assertEqual(cached.count(), 3)
+        obstacles = []
+
+        def damage_next_record():
+            number = max(int(path.stem) for path in directory.glob("*.json"))
+            obstacles.append(directory / f"{number + 1:012}.json")
+            obstacles[0].write_text("damaged")
+
+        row = self.spark.range(1).select(self.gate.function("id"))
+        self.gate.run_action(lambda: row.write.insertInto("events"), damage_next_record)
+        obstacles[0].unlink()
+        self.assertEqual(cached.count(), 4)
 
     def test_a_large_row_resumes_between_its_chunks(self):
         client = self.spark.client
