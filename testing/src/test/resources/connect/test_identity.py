@@ -178,6 +178,7 @@ class ListingTest(SessionTest):
         landing = str(self.directory / "landing")
         self.write_file("landing/1.json", '{"id": 1}\n')
         batch = self.spark.read.json(landing)
+        self.assertEqual(batch.count(), 1)
         batch.createTempView("batch")
         self.write_file("landing/2.json", '{"id": 2}\n')
         self.assertEqual([read_rows(batch), read_rows(self.spark.table("batch"))], [[(1,)], [(1,), (2,)]])
@@ -189,7 +190,7 @@ class ListingTest(SessionTest):
     def test_only_cached_rows_outlast_their_files(self):
         self.write_rows("source", 1)
         self.write_rows("other", 2)
-        plain, cached = (self.spark.read.parquet(str(self.directory / "source")) for _ in range(2))
+        plain, cached = (self.spark.read.parquet(str(self.directory / "source")).coalesce(1) for _ in range(2))
         self.assertEqual([read_rows(plain), read_rows(cached.cache())], [[(1,)]] * 2)
         shutil.rmtree(self.directory / "source")
         shutil.copytree(self.directory / "other", self.directory / "source")
@@ -295,6 +296,15 @@ class RandomTest(SessionTest):
         self.assert_refused("before or after that change", parts[5].collect)
 
 
+class PartitionTest(SessionTest):
+    def test_coalesce_and_cache_divide_no_partition(self):
+        rows = self.spark.range(0, 4000, 1, 4).withColumn("user", F.col("id") % 10)
+        by_user = rows.repartition(8, "user")
+        for frame in [by_user.coalesce(2), by_user.select("user").cache(), rows.repartition(3, F.col("user") + 1).localCheckpoint()]:
+            self.assertEqual(frame.select("user", F.spark_partition_id()).distinct().count(), 10)
+        self.assertEqual(rows.repartition(1).cache().select(F.spark_partition_id()).distinct().count(), 1)
+
+
 class NameTest(SessionTest):
     def test_a_star_has_the_columns_of_its_dataframe(self):
         transfers = self.spark.createDataFrame([(1, 2, 500)], "sender int, receiver int, amount int")
@@ -308,6 +318,18 @@ class NameTest(SessionTest):
         self.assert_refused("replaced or dropped", transfers.drop("amount").select(transfers["*"]).collect)
         both = transfers.union(transfers)
         self.assertEqual(transfers.join(both, transfers.sender == both.sender).select(transfers.sender).count(), 2)
+
+    def test_a_hidden_key_leads_its_alias(self):
+        left, right = self.spark.sql("SELECT 1 AS k"), self.spark.sql("SELECT 2 AS v, 1 AS k").alias("r")
+        joined = left.join(right, "k").withColumn("w", F.lit(3))
+        self.assertEqual(joined.select("r.*").columns, ["k", "v"])
+        self.assertEqual(joined.localCheckpoint().columns, ["k", "v", "w"])
+
+    def test_a_reader_returns_the_table_and_version_that_it_names(self):
+        self.spark.sql("CREATE TABLE orders AS SELECT 1 AS id")
+        self.spark.range(5).createTempView("orders")
+        self.assertEqual(self.spark.read.format("iceberg").load("orders").count(), 1)
+        self.assert_refused("set only one", self.spark.read.options(branch="main", timestampAsOf="2020-01-01").table("orders").count)
 
     def test_a_lambda_parameter_hides_no_column(self):
         row = self.spark.range(1).select([F.lit(100).alias(f"x_{index}") for index in range(100)])

@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import io.lineal.core.column.JavaValues;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
@@ -130,6 +131,11 @@ final class PlainTables {
 
     @Override
     public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
+      if (pruningPredicate instanceof Expression.Literal literal
+          && Boolean.FALSE.equals(JavaValues.getValue(literal))) {
+        // The analyzer only describes the table this way.
+        return current.planScan(columns, pruningPredicate);
+      }
       throw new LinealException(
           ErrorCode.INPUT_CHANGED,
           "The files of a DataFrame have changed since its first use; create it again, or call spark.catalog.refreshByPath. "

@@ -170,6 +170,18 @@ record CatalogRequests(Operation operation) {
         analysis.inspectionRows());
   }
 
+  String qualifyTableName(String name) {
+    return isTemporaryView(operation.session.getRecord(), splitName(name))
+        ? quoteName(
+            Stream.of(
+                    List.of(getCatalogName()),
+                    splitNamespace(getCurrentNamespace()),
+                    splitName(name))
+                .flatMap(List::stream)
+                .toList())
+        : name;
+  }
+
   static boolean isTemporaryView(SessionRecord record, List<String> name) {
     return name.size() == 1
         && record.sqlState().temporaryViews().containsKey(name.getFirst().toLowerCase(Locale.ROOT));

@@ -206,6 +206,11 @@ final class Operation implements QueryRunner {
   }
 
   @Override
+  public String qualifyTableName(String name) {
+    return new CatalogRequests(this).qualifyTableName(name);
+  }
+
+  @Override
   public String storeFiles(String filesKey, List<Supplier<byte[]>> files) {
     return session.store().writeFiles(session, filesKey, files);
   }

@@ -23,6 +23,10 @@ final class Options {
         .orElse(null);
   }
 
+  boolean hasValue(String name) {
+    return values.containsKey(name);
+  }
+
   Map<String, String> takeAll() {
     Map<String, String> remaining = new TreeMap<>(values);
     values.clear();

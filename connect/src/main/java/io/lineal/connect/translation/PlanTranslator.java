@@ -65,8 +65,9 @@ public final class PlanTranslator {
 
   /** Returns a query whose result has the cache key {@code key}. */
   public String translateKeyed(Relation relation, String key) {
-    return relations.formatQuery(
-        relations.addStep(Step.createIdentity(relations.addRelation(relation)).addKey(key)));
+    // An alias removes the keys that a join has hidden, which a checkpoint would show.
+    Step rows = new Step("alias", relations.addRelation(relation)).addKey(key).addList("'stored'");
+    return relations.formatQuery(relations.addStep(rows));
   }
 
   /** Returns a script. */

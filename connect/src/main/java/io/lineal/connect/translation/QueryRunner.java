@@ -21,6 +21,9 @@ public interface QueryRunner {
    */
   ArrowRows readCatalog(Catalog request);
 
+  /** Returns a name for the table {@code name} that no temporary view hides. */
+  String qualifyTableName(String name);
+
   /** Returns the keys of the session's cached relations. */
   Set<String> listCacheKeys();
 

@@ -60,7 +60,7 @@ final class ReadTranslator {
         paths.stream().anyMatch(PathTables::hasOptions),
         "An option after ? in a reader's path, unlike option(name, value),");
     if (format.equals("iceberg") && paths.size() == 1 && !paths.getFirst().contains("/")) {
-      return readTable(paths.getFirst(), options);
+      return readTable(relations.qualifyTableName(paths.getFirst().strip()), options);
     }
     return new ReadTranslator(
             relations, options, String.join(",", Lists.map(paths, PathTables::translatePattern)))
@@ -74,6 +74,15 @@ final class ReadTranslator {
   }
 
   private static Step readTable(String name, Options options) {
+    List<String> selectors =
+        Lists.filter(
+            List.of(
+                "versionAsOf", "snapshot-id", "branch", "tag", "timestampAsOf", "as-of-timestamp"),
+            options::hasValue);
+    if (selectors.size() > 1) {
+      throw Refusals.createInvalid(
+          "The options %s each select a version of %s; set only one".formatted(selectors, name));
+    }
     String version = options.takeValue("versionAsOf", "snapshot-id", "branch", "tag");
     String time = options.takeValue("timestampAsOf");
     String millis = options.takeValue("as-of-timestamp");

@@ -74,6 +74,10 @@ final class RelationTranslator {
     return options;
   }
 
+  String qualifyTableName(String name) {
+    return runner.qualifyTableName(name);
+  }
+
   String addStep(Step step) {
     return steps.addStep(step);
   }

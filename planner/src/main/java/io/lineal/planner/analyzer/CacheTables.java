@@ -14,16 +14,20 @@ import io.lineal.core.type.TypeKind;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Repartition;
 import io.lineal.planner.logical.Ordering;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.logical.RowOrder;
+import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.session.CacheState.Layout;
+import io.lineal.planner.session.CacheState.Partitioning;
 import io.lineal.planner.session.CacheState.SortKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
 
 /** Converts between a relation and the Iceberg table that stores its rows. */
 final class CacheTables {
@@ -32,13 +36,18 @@ final class CacheTables {
   static Layout describeLayout(Relation rows, QueryContext context) {
     Relation stored = selectStoredColumns(rows);
     List<ColumnReference> columns = stored.getColumns();
+    Repartition repartition = findPartitioning(rows);
     return new Layout(
         Nullability.describeColumns(stored, context.namespace()),
         rows.namedColumns().size(),
         Lists.map(
             RowOrder.findOrder(rows.plan()).keys(),
             key -> new SortKey(columns.indexOf(key.column()), key.descending(), key.nullsFirst())),
-        RowOrder.findOrder(rows.plan()).isGlobal());
+        RowOrder.findOrder(rows.plan()).isGlobal(),
+        repartition == null
+            ? null
+            : new Partitioning(
+                Lists.map(repartition.keys(), columns::indexOf), repartition.partitionCount()));
   }
 
   static QueryOutput createWrite(
@@ -62,7 +71,7 @@ final class CacheTables {
         stored.plan(), stored.getColumns(), new StageOutput.TableWrite(target), 0);
   }
 
-  /** A scan is unordered, so the read repeats the relation's sort. */
+  /** A scan is unordered, so the read repeats the relation's partitioning and sort. */
   static Relation readTable(String location, Layout layout, SqlNode node, QueryContext context) {
     Relation table;
     try {
@@ -84,6 +93,10 @@ final class CacheTables {
       }
     }
     LogicalNode plan = Plans.renameColumns(table.plan(), values, columns);
+    if (layout.partitioning() instanceof Partitioning(List<Integer> indexes, int count)) {
+      plan =
+          new Repartition(plan, Lists.select(columns, indexes), count, SqlErrors.getPosition(node));
+    }
     List<Ordering> orderings =
         Lists.map(
             layout.order(),
@@ -102,15 +115,28 @@ final class CacheTables {
             .formatted(subject));
   }
 
-  /** Includes the keys that USING has hidden, and the sort keys. */
+  /** No program can rely on which rows share a partition of a round robin. */
+  private static @Nullable Repartition findPartitioning(Relation rows) {
+    Repartition repartition = Coalescing.findRepartition(rows.plan());
+    return repartition == null
+            || (repartition.keys().isEmpty() && repartition.partitionCount() != 1)
+        ? null
+        : repartition;
+  }
+
+  /** Includes the keys that USING has hidden, and those of the sort and the partitioning. */
   private static Relation selectStoredColumns(Relation rows) {
     List<String> names = new ArrayList<>(Lists.map(rows.namedColumns(), NamedColumn::name));
     List<ColumnReference> columns =
         new ArrayList<>(Lists.map(rows.namedColumns(), NamedColumn::column));
-    for (Ordering key : RowOrder.findOrder(rows.plan()).keys()) {
-      if (!columns.contains(key.column())) {
-        names.add("(sort key)");
-        columns.add(key.column());
+    Repartition repartition = findPartitioning(rows);
+    for (ColumnReference key :
+        Lists.<ColumnReference>concat(
+            Ordering.getColumns(RowOrder.findOrder(rows.plan()).keys()),
+            repartition == null ? List.of() : repartition.keys())) {
+      if (!columns.contains(key)) {
+        names.add("(key)");
+        columns.add(key);
       }
     }
     return Relation.create(rows.plan(), names, columns);

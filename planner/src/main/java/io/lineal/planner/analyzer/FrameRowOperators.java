@@ -172,18 +172,10 @@ final class FrameRowOperators {
             step.context()));
   }
 
-  /** Gives at most the step's count of partitions. Sorted rows keep their order in a single one. */
   static FrameRows coalesceRows(FrameStep step) {
     FrameRows input = step.readInput();
-    int partitionCount = getPartitionCount(step);
     return input.withPlan(
-        SourceOrder.keepOrder(
-            new LogicalNode.Repartition(
-                input.getPlan(),
-                List.of(),
-                RowOrder.findOrder(input.getPlan()).isGlobal() ? 1 : partitionCount,
-                SqlErrors.getPosition(step.getNode())),
-            step.context()));
+        Coalescing.mergePartitions(step, input.getPlan(), getPartitionCount(step)));
   }
 
   private static int getPartitionCount(FrameStep step) {

@@ -40,9 +40,9 @@ record FrameRows(Relation relation, List<List<NamedColumn>> dropped) {
     Set<NamedColumn> kept = new HashSet<>(columns);
     List<NamedColumn> removed = Lists.filter(getColumns(), column -> !kept.contains(column));
     List<NamedColumn> qualified = Lists.filter(relation.namedColumns(), NamedColumn::qualifiedOnly);
-    // In Spark, alias.* starts with the keys that USING has hidden.
+
     return new FrameRows(
-        new Relation(plan, Lists.concat(qualified, columns)),
+        new Relation(plan, Lists.concat(columns, qualified)),
         removed.isEmpty() ? dropped : Lists.concat(List.of(removed), dropped));
   }
 

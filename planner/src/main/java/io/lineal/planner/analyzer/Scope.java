@@ -6,6 +6,7 @@ import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.Frame;
 import io.lineal.planner.parser.SqlErrors;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,9 +52,12 @@ record Scope(List<NamedColumn> columns, @Nullable Scope outer) {
   /** Returns the columns of {@code qualifier.*}, or of {@code *} for null. */
   List<NamedColumn> expandStar(@Nullable String qualifier, SqlNode node) {
     List<NamedColumn> matches = Lists.filter(columns, column -> column.isVisibleWith(qualifier));
-    return qualifier != null && Frame.isStepId(qualifier)
-        ? selectOutput(matches, qualifier, node)
-        : matches;
+    if (qualifier != null && Frame.isStepId(qualifier)) {
+      return selectOutput(matches, qualifier, node);
+    }
+    // In Spark, alias.* starts with the keys that USING has hidden.
+    matches.sort(Comparator.comparing(column -> !column.qualifiedOnly()));
+    return matches;
   }
 
   /**

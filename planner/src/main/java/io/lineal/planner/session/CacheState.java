@@ -18,12 +18,16 @@ public record CacheState(String scope, Map<String, Entry> entries, @Nullable Str
   /** {@code layout} is null until the table at {@code location} has the rows. */
   public record Entry(String location, @Nullable Layout layout) {}
 
-  /** The first {@code namedCount} columns are those of the relation; the others are sort keys. */
+  /** The first {@code namedCount} columns are those of the relation; the others are keys. */
   public record Layout(
       List<ColumnDescription> columns,
       int namedCount,
       List<SortKey> order,
-      boolean isOrderGlobal) {}
+      boolean isOrderGlobal,
+      @Nullable Partitioning partitioning) {}
+
+  /** That of a preceding {@code repartition}. The planner chooses a {@code partitionCount} of 0. */
+  public record Partitioning(List<Integer> columnIndexes, int partitionCount) {}
 
   public record SortKey(int columnIndex, boolean descending, boolean nullsFirst) {}
 

@@ -39,7 +39,8 @@ class DataFrameTest {
 
   @Test
   void keepsTheMeaningOfDataFrames() {
-    runProgram("test_identity.py", "ListingTest", "ViewTest", "RandomTest", "NameTest");
+    runProgram(
+        "test_identity.py", "ListingTest", "ViewTest", "RandomTest", "PartitionTest", "NameTest");
   }
 
   @Test
