@@ -1,4 +1,5 @@
 package io.lineal.table.commit;
+import io.lineal.table.iceberg.RetypedFields;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -212,31 +213,30 @@ public final class WritePlanner {
     }
     Map<String, Types.NestedField> newFields = IcebergSchemas.indexFields(numbered);
     Map<String, Types.NestedField> oldFields = IcebergSchemas.indexFields(base.schema());
+ Map<String, Integer> oldIds = RetypedFields.indexIds(base.schema());
     AtomicInteger lastColumnId = new AtomicInteger(base.lastColumnId());
     return IcebergSchemas.createSchema(
         querySchema,
         path -> {
           Types.NestedField oldField = oldFields.get(path);
           Type newType = Objects.requireNonNull(newFields.get(path)).type();
-          if (oldField == null) {
-            return lastColumnId.incrementAndGet();
+          if (oldField != null && IcebergSchemas.canPromote(oldField.type(), newType)) { return oldField.fieldId(); }
+          if (oldField != null) {
+            checkNoOtherBranch(base, path, "from %s to %s; keep the type".formatted(oldField.type(), newType));
+          } else if (oldIds.containsKey(path)) {
+            checkNoOtherBranch(base, path, "of letter case; keep the spelling");
           }
-          if (IcebergSchemas.canPromote(oldField.type(), newType)) {
-            return oldField.fieldId();
-          }
-          checkNoOtherBranch(base, path, oldField.type(), newType);
           return lastColumnId.incrementAndGet();
         });
   }
 
   /** A branch is read with the table's current schema, in which the field would have a new id. */
-  private void checkNoOtherBranch(TableMetadata table, String path, Type oldType, Type newType) {
+  private void checkNoOtherBranch(TableMetadata table, String path, String change) {
     String branch = findOtherBranch(table);
     if (branch != null) {
       throw IcebergErrors.createUnsupportedException(
           name,
-          "has branch %s, which would read column %s as NULL after its change from %s to %s; keep the type, rename the column or drop the branch"
-              .formatted(branch, path, oldType, newType));
+          "has branch %s, which would read column %s as NULL after its change %s, rename the column or drop the branch".formatted(branch, path, change));
     }
   }
 

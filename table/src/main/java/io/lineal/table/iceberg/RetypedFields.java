@@ -26,7 +26,7 @@ public final class RetypedFields {
   /** Returns the properties that record the change from {@code before} to {@code after}. */
   public static Map<String, String> createProperties(Schema before, Schema after) {
     Map<String, String> properties = new TreeMap<>();
-    Map<String, Integer> oldIds = IcebergSchemas.getFieldIds(before);
+    Map<String, Integer> oldIds = indexIds(before);
     IcebergSchemas.getFieldIds(after)
         .forEach(
             (path, id) -> {
@@ -78,7 +78,7 @@ public final class RetypedFields {
     if (written == null) {
       return;
     }
-    Map<String, Integer> writtenIds = IcebergSchemas.getFieldIds(written);
+    Map<String, Integer> writtenIds = indexIds(written);
     IcebergSchemas.indexFields(table.schema())
         .forEach(
             (path, field) -> {
@@ -97,6 +97,13 @@ public final class RetypedFields {
                   isReplaced ? "replaced" : "made NOT NULL",
                   snapshot.snapshotId());
             });
+  }
+
+  /** A name in another letter case also gets a new id, although queries cannot tell it apart. */
+  public static Map<String, Integer> indexIds(Schema schema) {
+    Map<String, Integer> idsByPath = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    idsByPath.putAll(IcebergSchemas.getFieldIds(schema));
+    return idsByPath;
   }
 
   private static @Nullable Schema findSchema(TableMetadata table, @Nullable Snapshot snapshot) {
