@@ -3,7 +3,8 @@
 Found by a model tester, and a known issue of 0.4.0.
 
 - **Cause:** each overwrite anti-joined the earlier rows with its own partitions.
-- **Fix:** a static overwrite only filters them, because its rows are all in the partitions that it clears.
-- **Cost:** The filters are quadratic in the statements: the test of 365 took 11 s on a loaded machine.
-- **Open:** Dynamic overwrites still nest.
+- **Fix:** an overwrite whose `PARTITION` constants differ from those of all earlier ones only adds its rows. Any other static overwrite filters the earlier rows, without a join.
+- **Rejected:** the filters alone, which are quadratic in the statements: 365 took 11 s on a loaded machine.
+- **Cost:** None.
+- **Open:** Dynamic overwrites without constants still nest.
 - **Tests:** `WriteStatementTest.overwritesHundredsOfPartitionsInOneScript`.

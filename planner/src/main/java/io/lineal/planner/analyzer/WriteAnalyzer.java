@@ -1,5 +1,6 @@
 package io.lineal.planner.analyzer;
 
+import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.plan.StageOutput;
@@ -61,6 +62,10 @@ final class WriteAnalyzer {
   /** By the name of each table without its branch, the keys that the job has given its files. */
   private final Map<String, Map<String, Integer>> fileKeysByTable =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+  /** By key and commit group, the PARTITION clause of each partition overwrite. */
+  private final Map<List<Object>, List<List<Expression.@Nullable Literal>>> clauses =
+      new HashMap<>();
 
   private final WriteTargets targets;
   private final TableDependencies dependencies;
@@ -168,18 +173,26 @@ final class WriteAnalyzer {
         !target.mode().keepsRows(),
         new WriteContents(context)
             .findVisibleContent(content, rows, target, catalog.getExcludedColumns(target.name())));
+    boolean isDisjoint =
+        target.mode() == WriteMode.OVERWRITE_PARTITIONS
+            && addClause(statement, target, commitGroup);
     boolean usesDefinition = false;
     if (earlier != null && earlier.commitGroup() == commitGroup) {
       usesDefinition =
           earlier.usesDefinition()
               || (target.mode().definesTable() && !earlier.target().mode().definesTable());
       writes.remove(earlier);
+      // Hundreds of overwrites of different partitions must not each filter all earlier ones.
+      TableTarget effect =
+          isDisjoint && earlier.target().mode() == WriteMode.OVERWRITE_PARTITIONS
+              ? target.withMode(WriteMode.APPEND, false)
+              : target;
       rows =
           new SharedRelation(
               target.name(),
               new WriteContents(context)
                   .applyWrite(
-                      earlier.rows().createRead(context.registry()), rows, target, Set.of()));
+                      earlier.rows().createRead(context.registry()), rows, effect, Set.of()));
       target =
           target
               .withMode(
@@ -193,6 +206,21 @@ final class WriteAnalyzer {
     addPendingWrite(
         new PendingWrite(
             Namespace.getKey(name), commitGroup, target, rows, rewritten, usesDefinition));
+  }
+
+  /** Returns whether no earlier partition overwrite of the group shares a partition with it. */
+  private boolean addClause(Statement.Write statement, TableTarget target, int commitGroup) {
+    var clause = new WriteContents(context).evaluateClause(statement, target);
+    var earlierClauses =
+        clauses.computeIfAbsent(
+            List.of(Namespace.getKey(statement.table()), commitGroup), _ -> new ArrayList<>());
+    boolean isDisjoint =
+        earlierClauses.stream()
+            .allMatch(
+                earlier ->
+                    earlier.size() == clause.size() && WriteContents.areDisjoint(earlier, clause));
+    earlierClauses.add(clause);
+    return isDisjoint;
   }
 
   /** Applies DELETE, UPDATE or MERGE to the stored rows and to those of the pending write. */

@@ -1,5 +1,6 @@
 package io.lineal.planner.analyzer;
 
+import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.settings.SqlSettings.PartitionOverwriteMode;
 import io.lineal.core.table.PartitionField;
@@ -7,6 +8,7 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableTarget.WriteMode;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
+import io.lineal.core.type.TypeKind;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.JoinKind;
 import io.lineal.planner.logical.Lists;
@@ -30,17 +32,8 @@ record WriteContents(QueryContext context) {
   /** Chooses the rows that INSERT OVERWRITE replaces. */
   TableTarget planOverwrite(
       Statement.Write statement, TableTarget target, PartitionOverwriteMode overwriteMode) {
-    Map<String, SqlNode> constants = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    constants.putAll(statement.partitionValues());
-    List<Expression.@Nullable Literal> values = new ArrayList<>();
-    for (PartitionField field : target.layout().partitionFields()) {
-      SqlNode node = field.isColumn() ? constants.get(field.getSourcePath()) : null;
-      values.add(
-          node == null
-              ? null
-              : evaluatePartitionValue(
-                  new Field(field.getSourcePath(), target.layout().getValueType(field)), node));
-    }
+    Map<String, SqlNode> constants = statement.partitionValues();
+    List<Expression.@Nullable Literal> values = evaluateClause(statement, target);
     // Spark's choice depends on its configuration and the table's format, and either can lose rows.
     if (overwriteMode == PartitionOverwriteMode.AUTO
         && statement.partitionFields() != null
@@ -59,6 +52,38 @@ record WriteContents(QueryContext context) {
             target.readByJob())
         .withClearedPartitions(
             replacesAllRows || replacesWrittenPartitions ? List.of() : List.of(values));
+  }
+
+  /** Returns the constant that PARTITION gives each partition field, or null. */
+  List<Expression.@Nullable Literal> evaluateClause(Statement.Write statement, TableTarget target) {
+    Map<String, SqlNode> constants = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    constants.putAll(statement.partitionValues());
+    List<Expression.@Nullable Literal> values = new ArrayList<>();
+    for (PartitionField field : target.layout().partitionFields()) {
+      SqlNode node = field.isColumn() ? constants.get(field.getSourcePath()) : null;
+      values.add(
+          node == null
+              ? null
+              : evaluatePartitionValue(
+                  new Field(field.getSourcePath(), target.layout().getValueType(field)), node));
+    }
+    return values;
+  }
+
+  /** Returns true only if no partition matches both results of {@link #evaluateClause}. */
+  static boolean areDisjoint(
+      List<Expression.@Nullable Literal> first, List<Expression.@Nullable Literal> second) {
+    return IntStream.range(0, first.size())
+        .anyMatch(i -> areDifferent(first.get(i), second.get(i)));
+  }
+
+  /** Two decimals can have one value in different scales. */
+  private static boolean areDifferent(
+      Expression.@Nullable Literal first, Expression.@Nullable Literal second) {
+    return first != null
+        && second != null
+        && first.type().kind() != TypeKind.DECIMAL
+        && !Objects.deepEquals(JavaValues.getValue(first), JavaValues.getValue(second));
   }
 
   private Expression.Literal evaluatePartitionValue(Field column, SqlNode node) {

@@ -1,5 +1,4 @@
 package io.lineal.table.commit;
-import io.lineal.table.iceberg.RetypedFields;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -10,6 +9,7 @@ import io.lineal.core.table.TableTarget.WriteMode;
 import io.lineal.core.type.Field;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.IcebergSchemas;
+import io.lineal.table.iceberg.RetypedFields;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -213,16 +213,19 @@ public final class WritePlanner {
     }
     Map<String, Types.NestedField> newFields = IcebergSchemas.indexFields(numbered);
     Map<String, Types.NestedField> oldFields = IcebergSchemas.indexFields(base.schema());
- Map<String, Integer> oldIds = RetypedFields.indexIds(base.schema());
+    Map<String, Integer> oldIds = RetypedFields.indexIds(base.schema());
     AtomicInteger lastColumnId = new AtomicInteger(base.lastColumnId());
     return IcebergSchemas.createSchema(
         querySchema,
         path -> {
           Types.NestedField oldField = oldFields.get(path);
           Type newType = Objects.requireNonNull(newFields.get(path)).type();
-          if (oldField != null && IcebergSchemas.canPromote(oldField.type(), newType)) { return oldField.fieldId(); }
+          if (oldField != null && IcebergSchemas.canPromote(oldField.type(), newType)) {
+            return oldField.fieldId();
+          }
           if (oldField != null) {
-            checkNoOtherBranch(base, path, "from %s to %s; keep the type".formatted(oldField.type(), newType));
+            checkNoOtherBranch(
+                base, path, "from %s to %s; keep the type".formatted(oldField.type(), newType));
           } else if (oldIds.containsKey(path)) {
             checkNoOtherBranch(base, path, "of letter case; keep the spelling");
           }
@@ -236,7 +239,8 @@ public final class WritePlanner {
     if (branch != null) {
       throw IcebergErrors.createUnsupportedException(
           name,
-          "has branch %s, which would read column %s as NULL after its change %s, rename the column or drop the branch".formatted(branch, path, change));
+          "has branch %s, which would read column %s as NULL after its change %s, rename the column or drop the branch"
+              .formatted(branch, path, change));
     }
   }
 

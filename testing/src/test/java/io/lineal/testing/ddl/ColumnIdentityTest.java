@@ -55,16 +55,19 @@ class ColumnIdentityTest extends CatalogFixture {
 
   @Test
   void columnInAnotherLetterCaseIsAReplacedColumn() {
-    runJob("CREATE TABLE t (amount INT) TBLPROPERTIES ('write.wap.enabled' = true); ALTER TABLE t CREATE BRANCH b");
+    runJob(
+        "CREATE TABLE t (amount INT) TBLPROPERTIES ('write.wap.enabled' = true); ALTER TABLE t CREATE BRANCH b");
     runJob("SET spark.wap.id = x; INSERT INTO t VALUES (250)");
 
-    assertFailure("CREATE OR REPLACE TABLE t (AMOUNT INT)", ErrorCode.TABLE_UNSUPPORTED, "letter case");
+    assertFailure(
+        "CREATE OR REPLACE TABLE t (AMOUNT INT)", ErrorCode.TABLE_UNSUPPORTED, "letter case");
     runJob("ALTER TABLE t DROP BRANCH b");
     runJob("CREATE OR REPLACE TABLE t (AMOUNT INT)");
     assertFailure("CALL system.publish_changes('t', 'x')", ErrorCode.SQL_INVALID, "was replaced");
   }
 
-  @Test void rollbackPassesTheAdditionOfADroppedColumn() {
+  @Test
+  void rollbackPassesTheAdditionOfADroppedColumn() {
     runJob("CREATE TABLE t AS SELECT 1 id, 2 c; COMMIT; INSERT INTO t VALUES (3, 4)");
     runJob("ALTER TABLE t DROP COLUMN c; ALTER TABLE t ADD COLUMN c STRING");
     runJob(bindSnapshotIds("CALL system.rollback_to_snapshot('t', @0)"));

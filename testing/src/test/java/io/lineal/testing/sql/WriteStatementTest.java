@@ -26,6 +26,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs INSERT and CREATE TABLE statements through the coordinator, a worker and Iceberg commits.
@@ -46,16 +48,22 @@ class WriteStatementTest {
     engine.close();
   }
 
-  @Test
-  void overwritesHundredsOfPartitionsInOneScript() {
+  @ParameterizedTest
+  @ValueSource(strings = {"static", "dynamic"})
+  void overwritesHundredsOfPartitionsInOneScript(String mode) {
+    runJob("CREATE OR REPLACE TABLE daily_overwrites (v INT, d INT) PARTITIONED BY (d)");
     runJob(
-        "CREATE TABLE daily_overwrites (v INT, d INT) PARTITIONED BY (d);"
-            + IntStream.range(0, 365)
+        "SET spark.sql.sources.partitionOverwriteMode = %s;".formatted(mode)
+            + IntStream.rangeClosed(0, 365)
                 .mapToObj(
-                    "INSERT OVERWRITE daily_overwrites PARTITION (d = %d) SELECT 1;"::formatted)
+                    i ->
+                        "INSERT OVERWRITE daily_overwrites PARTITION (d = %d) SELECT %d;"
+                            .formatted(i % 365, i))
                 .collect(Collectors.joining()));
 
-    assertThat(readRows("SELECT d FROM daily_overwrites")).hasSize(365);
+    assertThat(readRows("SELECT v FROM daily_overwrites"))
+        .hasSize(365)
+        .noneMatch(row -> row.matches("\\D*0\\D*"));
   }
 
   private static JobStatus runJob(String sql) {
