@@ -32,4 +32,14 @@ Rounds take one or two round trips, and a commit about ten, so two equal rounds 
 
 ## Cost
 
-COSTS
+Requests to an S3 warehouse, counted by `s3_proxy.py` for the second and third run of each statement:
+
+| Statement | Until the submit returns, 0.4.0 | Now | Until the job ends, 0.4.0 | Now |
+| --- | --- | --- | --- | --- |
+| One-row `INSERT` | 5 | 5 | 29 to 30 | 29 |
+| Query of one table | 6 | 6 | 7 | 7 |
+| Query of two tables | 11 | 17 | 13 | 19 |
+| `INSERT` from another table | 10 | 16 | 35 | 41 |
+
+A job with two or more Iceberg tables thus sends three more requests per table, all at once; in a REST catalog it is one. Plain files are not loaded again, so the main job sends none.
+If a table changes during the planning, the job is planned twice.

@@ -3,6 +3,7 @@ package io.lineal.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.coordinator.TransactionFixture.CatalogKind;
+import io.lineal.testsupport.KnownIssue;
 import java.nio.file.Path;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries of the tables a and b, between whose loads other jobs commit. */
 @Timeout(120)
@@ -98,6 +100,30 @@ class ConsistentReadTest {
 
       assertThat(fixture.readRows(store, "a")).isEqualTo("a1 a2 a3");
     }
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "Two overlapping jobs each read the other's target, and have different leaders, as two standalone runs have",
+      effect = "Both commit, with a result that no serial order gives")
+  @ExpectedToFail(
+      value = "Only one leader's memory has the reads of both jobs",
+      withExceptions = AssertionError.class)
+  void standaloneRunsHaveNoWriteSkew() {
+    FaultyStore store = fixture.cluster.createStore();
+    AtomicBoolean hasRun = new AtomicBoolean();
+    store.setRequestListener(
+        uri -> {
+          if (uri.endsWith("/record.json") && !hasRun.getAndSet(true)) {
+            fixture.runScript("INSERT OVERWRITE b TABLE a", null);
+          }
+        });
+
+    fixture.runRequest(store, fixture.createRequest("INSERT OVERWRITE a TABLE b", null));
+
+    assertThat(fixture.readRows()).isIn("a1 a2 b1 b2", "a3 b3");
   }
 
   /** Runs the scripts after the query has first loaded a, and before it loads b. */

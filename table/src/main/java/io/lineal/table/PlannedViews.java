@@ -43,6 +43,8 @@ final class PlannedViews implements Metastore.Views {
   private final Consumer<String> writeCheck;
   private final Map<String, Entry> entriesByKey = new TreeMap<>();
 
+  private final Set<String> requiredKeys = new HashSet<>();
+
   /** The original name of each renamed view. */
   private final Map<String, String> sourceKeysByKey = new TreeMap<>();
 
@@ -112,6 +114,14 @@ final class PlannedViews implements Metastore.Views {
   }
 
   @Override
+  public void requireView(String name) {
+    Entry entry = getEntry(names.qualifyName(name));
+    if (!entry.isChanged()) {
+      requiredKeys.add(CatalogNames.createKey(entry.identifier()));
+    }
+  }
+
+  @Override
   public void renameView(String name, String newName) {
     setView(newName, Objects.requireNonNull(findView(name)));
     setView(name, null);
@@ -177,11 +187,11 @@ final class PlannedViews implements Metastore.Views {
             !freedKeys.contains(CatalogNames.createKey(copy.identifier()))
                 && dropped.stream().filter(isTaken).anyMatch(source -> isCopy(copy, source));
     return Stream.of(
-            updated.stream().filter(isSetFirst).map(PlannedViews::createChange),
-            dropped.stream().filter(isDroppedLast.negate()).map(PlannedViews::createChange),
+            updated.stream().filter(isSetFirst).map(this::createChange),
+            dropped.stream().filter(isDroppedLast.negate()).map(this::createChange),
             tableChanges.stream(),
-            updated.stream().filter(isSetFirst.negate()).map(PlannedViews::createChange),
-            dropped.stream().filter(isDroppedLast).map(PlannedViews::createChange))
+            updated.stream().filter(isSetFirst.negate()).map(this::createChange),
+            dropped.stream().filter(isDroppedLast).map(this::createChange))
         .flatMap(changes -> changes)
         .toList();
   }
@@ -191,10 +201,13 @@ final class PlannedViews implements Metastore.Views {
         .equals(sourceKeysByKey.get(CatalogNames.createKey(copy.identifier())));
   }
 
-  private static CatalogChange createChange(Entry entry) {
+  private CatalogChange createChange(Entry entry) {
     CatalogChange.ViewVersion base = IcebergViews.findVersion(entry.stored());
     return entry.planned() == null
-        ? new CatalogChange.DropView(entry.identifier(), Objects.requireNonNull(base))
+        ? new CatalogChange.DropView(
+            entry.identifier(),
+            Objects.requireNonNull(base),
+            requiredKeys.contains(CatalogNames.createKey(entry.identifier())))
         : new CatalogChange.SetView(entry.identifier(), base, entry.planned());
   }
 

@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
 /** Maps table names, in any letter case, to definitions and catalogs. */
@@ -128,6 +129,24 @@ public final class TableResolver {
       }
     }
     return null;
+  }
+
+  /** Returns the stored name of the warehouse's view that has {@code name} in any letter case. */
+  public @Nullable String findView(String name) {
+    List<String> parts = CatalogNames.splitName(name);
+    if (parts.contains("")) {
+      return null;
+    }
+    CatalogClient client = getWarehouse().getClient();
+    TableIdentifier identifier =
+        new CatalogNames(client)
+            .findView(
+                CatalogNames.createNamespace(
+                    getWarehouse().resolveNamespace(parts.subList(0, parts.size() - 1))),
+                parts.getLast());
+    return client.loadView(identifier) == null
+        ? null
+        : String.join(".", CatalogNames.listParts(identifier));
   }
 
   private boolean containsTable(String uri, boolean isRecursive, boolean includesPending) {

@@ -11,6 +11,7 @@ import io.lineal.storage.Uris;
 import io.lineal.table.catalog.DirectoryCatalogClient;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.DroppedTables;
+import io.lineal.testsupport.KnownIssue;
 import io.lineal.transaction.CommitBlockedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests that reach the directory of table t after DROP TABLE, or beside another engine's. */
 class DroppedDirectoryTest {
@@ -158,6 +160,28 @@ class DroppedDirectoryTest {
     racing.commitRow(APPEND, "b", 2);
 
     assertThat(isReplaced).isTrue();
+    assertThat(warehouse.readIds()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.LOST_DATA,
+      trigger =
+          "A `hadoop` catalog and Lineal commit to one S3 table at the same time, and that catalog's copy request is delayed after it has read its source",
+      effect =
+          "The copy replaces a version that Lineal has confirmed, whose rows are lost. Use a REST catalog")
+  @ExpectedToFail(
+      value = "That catalog's write is unconditional",
+      withExceptions = AssertionError.class)
+  void commitSurvivesACopyThatHasAlreadyReadItsSource() throws IOException {
+    warehouse.commitRow(CREATE, "a", 1);
+    Path temporary =
+        Files.copy(getPath("v1.metadata.json"), getPath(UUID.randomUUID() + ".metadata.json"));
+    byte[] content = Files.readAllBytes(temporary);
+    warehouse.commitRow(APPEND, "b", 2);
+
+    Files.write(getPath("v2.metadata.json"), content);
+
     assertThat(warehouse.readIds()).containsExactly(1L, 2L);
   }
 

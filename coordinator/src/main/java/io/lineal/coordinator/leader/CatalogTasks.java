@@ -45,7 +45,8 @@ record CatalogTasks(
     StateLayout layout,
     CommitTimeouts timeouts,
     CatalogProgress progress,
-    Runnable leadershipCheck) {
+    Runnable leadershipCheck,
+    boolean isFirstAttempt) {
   private static final long RESULT_BUFFER_BYTES = 1 << 20;
 
   Event updateCatalog(Command.UpdateCatalog command) {
@@ -60,7 +61,11 @@ record CatalogTasks(
               target ->
                   new ExportPublisher(jobStore, target, progressListener).publishExportSerially());
       Map<String, DeletedFiles> deletions = deleteExpiredFiles(jobStore, command, progressListener);
-      if (update.warehouse() != null) {
+      Map.Entry<Integer, String> lastTransaction = command.job().listTransactionUris().lastEntry();
+      if (update.warehouse() != null
+          && (isFirstAttempt
+              || lastTransaction == null
+              || !hasMarker(lastTransaction.getValue()))) {
         CatalogClient client = Warehouse.open(jobStore, update.warehouse()).getClient();
         new CatalogUpdater(
                 client,
@@ -69,9 +74,10 @@ record CatalogTasks(
                 jobId,
                 command.commits(),
                 leadershipCheck)
-            .applyChanges(update.changes(), getProgressDirectory(command), progressListener);
+            .applyChanges(
+                update.changes(), getProgressDirectory(command), isFirstAttempt, progressListener);
       }
-      Map.Entry<Integer, String> lastTransaction = command.job().listTransactionUris().lastEntry();
+
       if (lastTransaction != null && !update.describeChanges().isEmpty()) {
         writeMarker(jobId, lastTransaction.getValue());
       }
@@ -97,6 +103,19 @@ record CatalogTasks(
     }
   }
 
+  /** A restored log can lack the end of a job whose changes later jobs have undone. */
+  private boolean hasMarker(String transactionUri) {
+    try {
+      return store.findObject(JobLayout.getCatalogMarkerUri(transactionUri)) != null;
+    } catch (LinealException e) {
+      if (e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
+        throw e;
+      }
+      // See writeMarker.
+      return false;
+    }
+  }
+
   /** Cleanup deletes it with the job's checkpoints. */
   private String getProgressDirectory(Command.UpdateCatalog command) {
     List<String> directoryUris =
@@ -105,8 +124,8 @@ record CatalogTasks(
   }
 
   /**
-   * The marker only spares a rerun without the log its TRANSACTION_RECOVERED. It is in a table's
-   * directory, for which a catalog vends no credentials after the table's drop or rename.
+   * The marker only matters if the log is lost or restored. It is in a table's directory, for which
+   * a catalog vends no credentials after the table's drop or rename.
    */
   private void writeMarker(String jobId, String transactionUri) {
     try {

@@ -62,6 +62,10 @@ final class CleanupTasks {
     submittedJobIds.add(jobId);
   }
 
+  boolean isSubmittedJob(String jobId) {
+    return submittedJobIds.contains(jobId);
+  }
+
   Event finishJob(Command.CleanJob command) {
     String jobId = command.job().status().jobId();
     try {

@@ -94,9 +94,10 @@ final class CommitExecutor {
    * A stop repeats the update without waiting for it, so the earlier one is fenced like a former
    * leader's.
    */
-  void updateCatalog(Command.UpdateCatalog update) {
+  void updateCatalog(Command.UpdateCatalog update, boolean isOwnJob) {
     String jobId = update.job().jobId();
-    catalogRequestIdsByJobId.put(jobId, update.requestId());
+    boolean isFirstAttempt =
+        catalogRequestIdsByJobId.put(jobId, update.requestId()) == null && isOwnJob;
     Runnable ownershipCheck =
         () -> {
           leadershipCheck.run();
@@ -108,7 +109,12 @@ final class CommitExecutor {
         };
     CatalogTasks catalogTasks =
         new CatalogTasks(
-            context.store(), context.layout(), timeouts, catalogProgress, ownershipCheck);
+            context.store(),
+            context.layout(),
+            timeouts,
+            catalogProgress,
+            ownershipCheck,
+            isFirstAttempt);
     executeCommitTask(
         "catalog",
         update.job(),

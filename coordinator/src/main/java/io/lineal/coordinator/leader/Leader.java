@@ -339,7 +339,8 @@ public final class Leader implements AutoCloseable {
       case Command.CheckVolumes check -> commitExecutor.checkVolumes(check);
       case Command.RunTransaction run -> commitExecutor.runTransaction(run);
       case Command.PublishIntent publish -> commitExecutor.publishIntent(publish);
-      case Command.UpdateCatalog update -> commitExecutor.updateCatalog(update);
+      case Command.UpdateCatalog update ->
+          commitExecutor.updateCatalog(update, cleanupTasks.isSubmittedJob(update.job().jobId()));
       case Command.CleanJob clean -> cleanupExecutor.startPass(clean);
       case Command.AnnounceJobEnd announcement -> announceJobEnd(announcement.job());
       case Command.WriteHistory write ->

@@ -68,10 +68,16 @@ public sealed interface CatalogChange {
     }
   }
 
-  record DropView(List<String> identifier, ViewVersion base) implements CatalogChange {
+  /** {@code mustExist} is false after IF EXISTS, and in a plan of release 0.4.0. */
+  record DropView(List<String> identifier, ViewVersion base, boolean mustExist)
+      implements CatalogChange {
     @Override
     public String describeChange() {
-      return "DROP VIEW " + String.join(".", identifier);
+      return describeDrop(String.join(".", identifier));
+    }
+
+    public static String describeDrop(String name) {
+      return "DROP VIEW " + name;
     }
   }
 }

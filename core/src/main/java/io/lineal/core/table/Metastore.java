@@ -64,6 +64,9 @@ public interface Metastore {
     /** Creates or replaces a view, or drops it if {@code definition} is null. */
     void setView(String name, @Nullable ViewDefinition definition);
 
+    /** Makes the job conflict with another one that drops or renames the view first. */
+    void requireView(String name);
+
     /** Unlike {@link #findView}, this accepts a view whose SQL is only in other dialects. */
     boolean isView(String name);
 

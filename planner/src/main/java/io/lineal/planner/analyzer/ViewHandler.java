@@ -81,6 +81,9 @@ record ViewHandler(QueryContext context, NameResolver names) {
     }
     SqlIdentifier name = names.resolveName(statement.name());
     if (names.isView(name)) {
+      if (!statement.ifExists()) {
+        names.getMetastore().getViews().requireView(name.getSimple());
+      }
       setView(name, null);
     } else if (statement.ifExists()) {
       names.checkKnownPrefix(statement.name());

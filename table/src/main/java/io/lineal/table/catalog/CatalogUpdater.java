@@ -43,9 +43,15 @@ public final class CatalogUpdater {
     this.leadershipCheck = leadershipCheck;
   }
 
-  /** {@code progressDirectory} gets one object for each applied change. */
+  /**
+   * @param progressDirectory gets one object for each applied change
+   * @param isFirstAttempt whether a change that seems to have applied must be another writer's
+   */
   public void applyChanges(
-      List<CatalogChange> changes, String progressDirectory, Runnable progressListener) {
+      List<CatalogChange> changes,
+      String progressDirectory,
+      boolean isFirstAttempt,
+      Runnable progressListener) {
     for (int i = 0; i < changes.size(); i++) {
       try {
         String progressUri = progressDirectory + "/" + i;
@@ -54,6 +60,7 @@ public final class CatalogUpdater {
           applyChange(
               changes.get(i),
               changes.subList(i + 1, changes.size()),
+              isFirstAttempt,
               new ChangeContext(store, requestDirectory, jobId, i, leadershipCheck));
           recordProgress(progressUri);
         }
@@ -96,7 +103,10 @@ public final class CatalogUpdater {
   }
 
   private void applyChange(
-      CatalogChange change, List<CatalogChange> laterChanges, ChangeContext context) {
+      CatalogChange change,
+      List<CatalogChange> laterChanges,
+      boolean isFirstAttempt,
+      ChangeContext context) {
     switch (change) {
       case CatalogChange.CreateNamespace creation ->
           client.createNamespace(
@@ -108,14 +118,18 @@ public final class CatalogUpdater {
           client.dropNamespace(CatalogNames.createNamespace(drop.levels()), context);
       case CatalogChange.RemoveTable removal ->
           client.removeTable(removal.address(), removal.purges(), context);
-      case CatalogChange.RenameTable rename -> renameTable(rename, laterChanges, context);
+      case CatalogChange.RenameTable rename ->
+          renameTable(rename, laterChanges, isFirstAttempt, context);
       case CatalogChange.SetView view -> setView(view, context);
-      case CatalogChange.DropView drop -> dropView(drop, context);
+      case CatalogChange.DropView drop -> dropView(drop, isFirstAttempt, context);
     }
   }
 
   private void renameTable(
-      CatalogChange.RenameTable rename, List<CatalogChange> laterChanges, ChangeContext context) {
+      CatalogChange.RenameTable rename,
+      List<CatalogChange> laterChanges,
+      boolean isFirstAttempt,
+      ChangeContext context) {
     String uuid =
         rename.uuid() != null
             ? rename.uuid()
@@ -127,8 +141,9 @@ public final class CatalogUpdater {
     if (!client.renameTable(
             CatalogNames.createIdentifier(rename.source()), uuid,
             CatalogNames.createIdentifier(rename.destination()), context)
-        && !hasTable(rename.destination(), uuid)
-        && laterChanges.stream().noneMatch(later -> movesTable(later, rename.name()))) {
+        && (isFirstAttempt
+            || (!hasTable(rename.destination(), uuid)
+                && laterChanges.stream().noneMatch(later -> movesTable(later, rename.name()))))) {
       throw createConflict("another writer has dropped or renamed the table");
     }
   }
@@ -181,13 +196,19 @@ public final class CatalogUpdater {
         identifier, current, IcebergViews.addVersion(current, change.definition(), jobId), context);
   }
 
-  private void dropView(CatalogChange.DropView drop, ChangeContext context) {
+  private void dropView(
+      CatalogChange.DropView drop, boolean isFirstAttempt, ChangeContext context) {
     TableIdentifier identifier = CatalogNames.createIdentifier(drop.identifier());
     ViewMetadata current = client.loadView(identifier);
     if (current != null
         && current.uuid().equals(drop.base().uuid())
         && current.currentVersionId() != drop.base().versionId()) {
       throw createConflict("another writer has changed the view");
+    }
+    if (isFirstAttempt
+        && drop.mustExist()
+        && (current == null || !current.uuid().equals(drop.base().uuid()))) {
+      throw createConflict("another writer has dropped or renamed the view");
     }
     client.dropView(identifier, drop.base(), context);
   }

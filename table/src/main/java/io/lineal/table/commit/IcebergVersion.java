@@ -2,6 +2,7 @@ package io.lineal.table.commit;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.OutputFiles;
 import io.lineal.core.table.TableCommit;
@@ -261,6 +262,13 @@ final class IcebergVersion implements LoadedTable {
   private void announceCreation(TransactionRecord record) {
     PendingCreations.writeMarker(store, record, target);
     if (catalog instanceof DirectoryCatalog && target.warehouse() != null) {
+      String view = new TableResolver(store, Map.of(), target.warehouse()).findView(target.name());
+      // A job drops its views after its commits.
+      if (view != null
+          && !record.job().catalogChanges().contains(CatalogChange.DropView.describeDrop(view))) {
+        throw ConflictChecker.createConflictException(
+            target, "another job has created the view " + view);
+      }
       String other =
           new TableResolver(store, Map.of(), target.warehouse())
               .findClashingTable(target.name(), catalog.getAddress(), true);

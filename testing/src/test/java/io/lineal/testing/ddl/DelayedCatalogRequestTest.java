@@ -9,6 +9,7 @@ import io.lineal.client.JobRequest;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Uris;
+import io.lineal.testsupport.KnownIssue;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway answers a request with 503, and forwards it after later jobs have finished. */
 class DelayedCatalogRequestTest extends CatalogFixture {
@@ -133,6 +135,27 @@ class DelayedCatalogRequestTest extends CatalogFixture {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "A gateway delays a REST request that [changes a namespace](ddl.md#commits), whose job fails with `OUTCOME_UNKNOWN`",
+      effect = "The request can undo a later job's change of that namespace")
+  @ExpectedToFail(
+      value = "The protocol has no requirement for a change of a namespace",
+      withExceptions = AssertionError.class)
+  void delayedChangeOfANamespaceDoesNotUndoALaterOne() throws Exception {
+    runJob("CREATE NAMESPACE $N.sub");
+    delayChange(1);
+    var _ = catchThrowable(() -> runJob("ALTER NAMESPACE $N.sub SET PROPERTIES (k = 1)"));
+    runJob("ALTER NAMESPACE $N.sub SET PROPERTIES (k = 2)");
+    List<List<String>> expected = describeNamespaces();
+
+    forwardDelayedChange();
+
+    assertThat(describeNamespaces()).isEqualTo(expected);
+  }
+
+  @Test
   void outageBeforeTheRequestOnlyDelaysAChangeOfANamespace() {
     AtomicInteger remainingCount = new AtomicInteger();
     server.setGate(
@@ -214,6 +237,17 @@ class DelayedCatalogRequestTest extends CatalogFixture {
     runJob("CREATE VIEW v AS SELECT 1 a; CREATE OR REPLACE VIEW w AS SELECT 2 a");
 
     assertThat(readRows("SHOW VIEWS")).containsExactly("$N|w|false");
+  }
+
+  @Test
+  void swapConflictsWithAConcurrentSwap() {
+    runJob("CREATE TABLE a AS SELECT 1 x; CREATE TABLE b AS SELECT 2 x");
+    String swap = "ALTER TABLE a RENAME TO t; ALTER TABLE b RENAME TO a; ALTER TABLE t RENAME TO b";
+
+    assertThatThrownBy(() -> runAroundAction(swap, () -> runJob(swap)))
+        .hasMessageContaining("dropped or renamed the table");
+
+    assertThat(readRows("SELECT * FROM a, b")).containsExactly("2|1");
   }
 
   @Test

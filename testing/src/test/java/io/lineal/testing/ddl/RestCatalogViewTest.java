@@ -48,6 +48,7 @@ class RestCatalogViewTest extends CatalogViewTest {
         .applyChanges(
             List.of(new CatalogChange.SetView(List.of(namespace, "w"), null, view)),
             Uris.convertToUri(directory.resolve("progress-" + UUID.randomUUID())),
+            true,
             () -> {});
     JobRequest request = new JobRequest(expandScript("TABLE w"), Map.of(), warehouse.getUri());
 

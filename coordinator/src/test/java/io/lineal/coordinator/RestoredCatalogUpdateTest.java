@@ -1,0 +1,61 @@
+package io.lineal.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.client.JobService;
+import io.lineal.client.JobState;
+import io.lineal.coordinator.TransactionFixture.CatalogKind;
+import io.lineal.testsupport.KnownIssue;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The state lacks the end of a job that has created the view v, which a later job has dropped. */
+@Timeout(120)
+class RestoredCatalogUpdateTest {
+  private static final String VIEW_SQL = "CREATE VIEW v AS SELECT 1 id";
+
+  @TempDir private Path directory;
+
+  @Test
+  void jobWithATableCommitDoesNotRepeatItsChanges() throws Exception {
+    checkViewStaysDropped("INSERT INTO a SELECT 4; " + VIEW_SQL, "/catalog.json");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "Only the state is restored, with a pending job that writes no table, and later jobs have undone its changes of views or names",
+      effect = "The job applies them again")
+  @ExpectedToFail(
+      value = "Only a transaction's directory records the end of a catalog update",
+      withExceptions = AssertionError.class)
+  void jobWithoutATableCommitDoesNotRepeatItsChanges() throws Exception {
+    checkViewStaysDropped(VIEW_SQL, "/catalog/0");
+  }
+
+  private void checkViewStaysDropped(String sql, String lastUriPart) throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
+      FaultyStore store = fixture.cluster.createStore();
+      store.crashAfterWriteTo(lastUriPart);
+      Coordinator first = fixture.cluster.startLeader(store);
+      fixture.cluster.startWorker(fixture.cluster.createStore(), first);
+      String jobId = first.getJobService().submitJob(fixture.createRequest(sql, null)).jobId();
+      TestCluster.waitUntil("the leader has crashed", store::hasCrashed);
+      first.close();
+      fixture.deleteDirectory("state/checkpoints");
+      fixture.runScript("DROP VIEW v", null);
+
+      Coordinator second = fixture.cluster.startLeader(fixture.cluster.createStore());
+      fixture.cluster.startWorker(fixture.cluster.createStore(), second);
+      JobService service = second.getJobService();
+
+      assertThat(service.waitForJob(jobId, TestCluster.TIMEOUT).state())
+          .isEqualTo(JobState.SUCCEEDED);
+      assertThat(TestCluster.queryRows(service, "SHOW VIEWS")).isEmpty();
+    }
+  }
+}
