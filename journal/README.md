@@ -45,7 +45,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [burst-cost](burst-cost.md) | What a burst of losses costs |
 | [idle-cluster](idle-cluster.md) | Few store requests without a slower takeover |
 | [named-tokens](named-tokens.md) | Roles and redaction |
-| [backup](backup.md) | Backup and restore as commands |
+| [backup](backup.md) | A backup is the state of all directories at one instant |
 
 ## Planning and execution
 

@@ -9,6 +9,7 @@ import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.client.JobSummary;
 import io.lineal.coordinator.leader.LogCodec;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.scheduler.api.LogRecord;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
@@ -56,6 +57,33 @@ class StoredFormatTest {
     saveSample(StoredFormatSample.createSample(scratchDirectory), directory);
 
     assertResumes(loadSample(directory), true);
+  }
+
+  @Test
+  void keepsTheKeyOfAnEarlierReleasesJobWhoseCommitTheLogLacks() throws Exception {
+    Path sample = MODULE.resolve("src/test/resources/stored-formats/0.3.0");
+    Store store = loadSample(sample);
+    try (Coordinator leader = StoredFormatSample.startLeader(store)) {
+      JobService service = leader.getJobService();
+      service.waitForJob(service.submitJob(StoredFormatSample.COMMITTING_JOB).jobId(), TIMEOUT);
+    }
+    // The backup's log ends before entry 13, which has the job's intent.
+    Store restored = loadSample(sample);
+    restored.deleteObjects(
+        Stream.of(13, 14).map((ROOT_URI + "/state/log/entries/%019d")::formatted).toList());
+    copyObjects(store, ROOT_URI + "/warehouse", restored, ROOT_URI + "/warehouse");
+
+    try (Coordinator leader = StoredFormatSample.startLeader(restored);
+        Worker _ = StoredFormatSample.startWorker(restored, leader, scratchDirectory)) {
+      JobService service = leader.getJobService();
+      String jobId = service.submitJob(StoredFormatSample.COMMITTING_JOB).jobId();
+
+      assertThat(service.waitForJob(jobId, TIMEOUT).errorCode())
+          .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+      assertThat(service.submitJob(StoredFormatSample.COMMITTING_JOB).jobId()).isEqualTo(jobId);
+      assertThat(TestCluster.queryRows(service, "SELECT COUNT(*), SUM(id) FROM t"))
+          .hasToString("[[6, 31]]");
+    }
   }
 
   @Test

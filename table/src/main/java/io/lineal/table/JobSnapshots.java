@@ -7,6 +7,7 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.ConsistencyRecord;
 import io.lineal.table.iceberg.Manifests;
+import io.lineal.table.iceberg.MetadataCatalog;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -20,7 +21,7 @@ import org.apache.iceberg.TableMetadata;
  * What the current version of a table has from one job. The job's log cannot tell, because it may
  * be a copy or a restored backup. Only snapshots after the job's submit are read.
  */
-final class JobSnapshots {
+public final class JobSnapshots {
   private final Store store;
   private final String jobId;
   private final TableTarget target;
@@ -33,6 +34,16 @@ final class JobSnapshots {
     this.target = target;
     this.table = table;
     this.baseSequenceNumber = target.base() == null ? 0 : target.base().lastSequenceNumber();
+  }
+
+  /** Returns whether the table has a snapshot of the job, or may have expired one. */
+  public static boolean mayHaveCommit(Store store, String jobId, TableTarget target) {
+    TableMetadata table = MetadataCatalog.openForTarget(store, target).loadMetadata();
+    if (table == null) {
+      return false;
+    }
+    JobSnapshots snapshots = new JobSnapshots(store, jobId, target, table);
+    return !snapshots.listOwnSnapshots().isEmpty() || snapshots.hasExpiredSnapshot();
   }
 
   /** Returns whether this is the table that the job saw at submit, and no older version of it. */

@@ -4,7 +4,6 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogNames;
-import io.lineal.table.catalog.RestCatalogClient;
 import io.lineal.table.iceberg.MetadataCatalog;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +32,7 @@ final class RestWarehouse implements Warehouse {
   @Override
   public CatalogClient getClient() {
     if (client == null) {
-      client = new RestCatalogClient(catalog.path(), catalog.options().get("warehouse"));
+      client = catalog.openCatalog();
     }
     return client;
   }

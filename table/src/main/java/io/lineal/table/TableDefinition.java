@@ -3,6 +3,7 @@ package io.lineal.table;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Uris;
+import io.lineal.table.catalog.RestCatalogClient;
 import io.lineal.table.files.Globs;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -118,6 +119,11 @@ public record TableDefinition(String path, Map<String, String> options) {
 
   public static boolean isCatalogUrl(String path) {
     return CATALOG_URL.matcher(path).matches();
+  }
+
+  /** Asks the REST catalog at this URL for its configuration. */
+  public RestCatalogClient openCatalog() {
+    return new RestCatalogClient(path, options.get("warehouse"));
   }
 
   public List<String> getUris() {

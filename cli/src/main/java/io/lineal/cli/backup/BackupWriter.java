@@ -1,5 +1,6 @@
 package io.lineal.cli.backup;
 
+import com.google.common.collect.Lists;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.core.Digests;
 import io.lineal.core.error.ErrorCode;
@@ -7,6 +8,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.storage.JsonEnvelope;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.table.catalog.CatalogImage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -14,82 +16,121 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the copies, the manifests and the index of a backup. */
 final class BackupWriter {
+  /**
+   * {@code source} is the object as it was listed, which may have been replaced before its copy.
+   */
+  private record Copy(Store.ObjectInfo source, BackupIndex.Entry entry) {}
+
   private static final int PERMISSION_BITS = 07777;
+  private static final int MAX_MANIFEST_ENTRY_COUNT = 20_000;
 
   private final Store store;
   private final String backupUri;
-  private final Map<String, String> roots;
-  private final List<BackupIndex.Part> parts = new ArrayList<>();
-  private long fileCount;
-  private long byteCount;
+  private final Sources sources;
+  private final Map<String, Copy> copiesByUri = new ConcurrentHashMap<>();
 
-  BackupWriter(Store store, String backupUri, Map<String, String> roots) {
+  BackupWriter(Store store, String backupUri, Sources sources) {
     this.store = store;
     this.backupUri = backupUri;
-    this.roots = roots;
+    this.sources = sources;
   }
 
-  /** Omits the objects that have been deleted since they were listed. */
-  List<BackupIndex.Entry> copyObjects(String root, List<Store.ObjectInfo> objects) {
-    return ObjectCopier.mapConcurrently(objects, object -> copyObject(root, object)).stream()
-        .flatMap(Optional::stream)
-        .toList();
+  /** Copies the objects that have no copy of this version, unless they have been deleted. */
+  void copyObjects(Collection<Store.ObjectInfo> objects) {
+    var _ =
+        ObjectCopier.mapConcurrently(
+            objects.stream().filter(object -> findCopy(object).isEmpty()).toList(),
+            this::tryCopyObject);
   }
 
-  /** Deletes copies that will be in no manifest. */
-  void discardCopies(String root, List<BackupIndex.Entry> entries) {
+  boolean hasExactCopy(Store.ObjectInfo object) {
+    return findCopy(object).filter(copy -> copy.entry().size() == object.size()).isPresent();
+  }
+
+  @Nullable String findCopyUri(String uri) {
+    return copiesByUri.containsKey(uri) ? getCopyUri(uri) : null;
+  }
+
+  /** Deletes the copies that are not in {@code cut}, and lists the others. */
+  Backup.Summary finishBackup(
+      Cut cut,
+      List<BackupIndex.UnfinishedVersion> unfinishedVersions,
+      @Nullable CatalogImage catalog) {
     store.deleteObjects(
-        entries.stream()
-            .map(entry -> BackupIndex.getCopyUri(backupUri, root, entry.path()))
+        copiesByUri.keySet().stream()
+            .filter(uri -> !cut.getObjects().containsKey(uri))
+            .map(this::getCopyUri)
             .toList());
-  }
-
-  /** Returns nothing for an object store, which has no directories. */
-  Optional<BackupIndex.Entry> describeDirectory(String root, String uri) {
-    return Optional.ofNullable(findMode(uri))
-        .map(mode -> new BackupIndex.Entry(getPath(root, uri), null, 0, 0, mode));
-  }
-
-  void addManifest(String root, List<BackupIndex.Entry> entries, boolean isVisible) {
-    if (entries.isEmpty()) {
-      return;
+    copiesByUri.keySet().retainAll(cut.getObjects().keySet());
+    Map<String, List<BackupIndex.Entry>> entriesByRoot = new TreeMap<>();
+    sources.roots().keySet().forEach(root -> entriesByRoot.put(root, new ArrayList<>()));
+    for (String uri : cut.listDirectories()) {
+      Objects.requireNonNull(entriesByRoot.get(getRoot(uri)))
+          .add(new BackupIndex.Entry(getPath(uri), null, 0, 0, findMode(uri)));
     }
-    byte[] content = StoredJson.encodeObject(new BackupIndex.Manifest(entries));
-    parts.add(new BackupIndex.Part(root, Digests.computeDigest(content), isVisible));
-    store.putObject(parts.getLast().getUri(backupUri), List.of(ByteBuffer.wrap(content)));
-    fileCount += entries.stream().filter(entry -> entry.sha256() != null).count();
-    byteCount += entries.stream().mapToLong(BackupIndex.Entry::size).sum();
-  }
-
-  Backup.Summary finishBackup() {
-    byte[] index = StoredJson.encodeObject(new BackupIndex(roots, parts));
+    new TreeMap<>(copiesByUri)
+        .forEach(
+            (uri, copy) ->
+                Objects.requireNonNull(entriesByRoot.get(getRoot(uri))).add(copy.entry()));
+    List<BackupIndex.Part> parts = new ArrayList<>();
+    entriesByRoot.forEach(
+        (root, entries) ->
+            Lists.partition(entries, MAX_MANIFEST_ENTRY_COUNT)
+                .forEach(batch -> parts.add(writeManifest(root, batch))));
+    byte[] index =
+        StoredJson.encodeObject(
+            new BackupIndex(sources.roots(), parts, unfinishedVersions, catalog));
     store.putObject(
         Uris.resolveUri(backupUri, BackupIndex.FILE_NAME),
         List.of(ByteBuffer.wrap(JsonEnvelope.wrapValue(BackupIndex.FORMAT_VERSION, index))));
-    return new Backup.Summary(fileCount, byteCount);
+    return new Backup.Summary(
+        copiesByUri.size(),
+        copiesByUri.values().stream().mapToLong(copy -> copy.entry().size()).sum());
   }
 
-  private Optional<BackupIndex.Entry> copyObject(String root, Store.ObjectInfo object) {
-    String path = getPath(root, object.uri());
-    Integer mode = findMode(object.uri());
+  private BackupIndex.Part writeManifest(String root, List<BackupIndex.Entry> entries) {
+    byte[] content = StoredJson.encodeObject(new BackupIndex.Manifest(entries));
+    BackupIndex.Part part = new BackupIndex.Part(root, Digests.computeDigest(content));
+    store.putObject(part.getUri(backupUri), List.of(ByteBuffer.wrap(content)));
+    return part;
+  }
+
+  private Optional<Copy> findCopy(Store.ObjectInfo object) {
+    return Optional.ofNullable(copiesByUri.get(object.uri()))
+        .filter(copy -> copy.source().equals(object));
+  }
+
+  private boolean tryCopyObject(Store.ObjectInfo object) {
+    String uri = object.uri();
+    Integer mode = findMode(uri);
     ObjectCopier.Content content =
-        new ObjectCopier(store)
-            .copyObject(object.uri(), object.size(), BackupIndex.getCopyUri(backupUri, root, path));
+        new ObjectCopier(store).copyObject(uri, object.size(), getCopyUri(uri));
     if (content == null) {
       checkDeleted(object);
-      return Optional.empty();
+      return false;
     }
-    return Optional.of(
-        new BackupIndex.Entry(
-            path, content.sha256(), content.size(), object.modifiedTimeMillis(), mode));
+    copiesByUri.put(
+        uri,
+        new Copy(
+            object,
+            new BackupIndex.Entry(
+                getPath(uri),
+                content.sha256(),
+                content.size(),
+                object.modifiedTimeMillis(),
+                mode)));
+    return true;
   }
 
   /** A link without a target may stand for a table whose file system is not mounted. */
@@ -103,8 +144,17 @@ final class BackupWriter {
     }
   }
 
-  private String getPath(String root, String uri) {
-    return uri.substring(Objects.requireNonNull(roots.get(root)).length()).replaceFirst("^/", "");
+  private String getRoot(String uri) {
+    return Objects.requireNonNull(sources.findRoot(uri));
+  }
+
+  private String getPath(String uri) {
+    return uri.substring(Objects.requireNonNull(sources.roots().get(getRoot(uri))).length())
+        .replaceFirst("^/", "");
+  }
+
+  private String getCopyUri(String uri) {
+    return BackupIndex.getCopyUri(backupUri, getRoot(uri), getPath(uri));
   }
 
   private static @Nullable Integer findMode(String uri) {

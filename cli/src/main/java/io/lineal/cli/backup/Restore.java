@@ -7,27 +7,46 @@ import io.lineal.core.error.LinealException;
 import io.lineal.storage.JsonEnvelope;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.table.TableDefinition;
+import io.lineal.table.catalog.CatalogImage;
+import io.lineal.table.catalog.RestCatalogClient;
+import io.lineal.table.files.ExportDirectory;
+import io.lineal.table.iceberg.DirectoryCatalog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a backup. */
 public final class Restore {
+  /** An entry of the directory {@code root}, and the URI to which it is restored. */
+  private record Target(String root, BackupIndex.Entry entry, String uri) {}
+
+  /** The order of the writes, so that an interrupted restore shows no older or partial value. */
+  private enum Step {
+    CONTENT,
+    CURRENT_VERSIONS,
+    /** Older versions, the first version of a view, from which readers count, and _SUCCESS. */
+    REMAINDER
+  }
+
   private static final int OWNER_PERMISSIONS = 0700;
-  private static final Pattern VERSION =
-      Pattern.compile("(.*/metadata)/v(\\d{1,18})(\\.gz)?\\.metadata\\.json");
+
+  /** In a state directory that may lack its log or some submission keys. */
+  private static final String INCOMPLETE_NAME = ".lineal-restore-incomplete";
 
   private final Store store;
   private final String backupUri;
@@ -43,73 +62,157 @@ public final class Restore {
     }
     byte[] json = JsonEnvelope.unwrapValue(BackupIndex.FORMAT_VERSION, content);
     if (json == null) {
+      json = JsonEnvelope.unwrapValue(BackupIndex.PREVIOUS_FORMAT_VERSION, content);
+    }
+    if (json == null) {
       throw createDamageError(uri);
     }
     index = StoredJson.decodeObject(uri, json, BackupIndex.class);
   }
 
-  /** Returns the original URI of each directory, by its name. */
+  /** Refuses a state directory whose restore has not ended. */
+  public static void checkComplete(Store store, String stateUri) {
+    if (store.findObject(Uris.resolveUri(stateUri, INCOMPLETE_NAME)) != null) {
+      throw Backup.createError(
+          "The restore of %s has not ended. If it was interrupted, delete what it has written, and repeat it",
+          stateUri);
+    }
+  }
+
+  /** Returns the original location of each directory and of a REST catalog, by its name. */
   public Map<String, String> getRoots() {
-    return index.roots();
+    Map<String, String> roots = new LinkedHashMap<>(index.roots());
+    if (index.catalog() != null) {
+      roots.put(Backup.WAREHOUSE, index.catalog().url());
+    }
+    return roots;
   }
 
   /** Checks the SHA-256 of every file below {@code roots}, and writes nothing. */
   public Backup.Summary verifyFiles(Map<String, String> roots) {
-    long fileCount = 0;
-    long byteCount = 0;
-    for (BackupIndex.Part part : listParts(roots)) {
-      List<BackupIndex.Entry> files =
-          readEntries(part).stream().filter(entry -> entry.sha256() != null).toList();
-      var _ = ObjectCopier.mapConcurrently(files, file -> copyFile(part, file, null));
-      fileCount += files.size();
-      byteCount += files.stream().mapToLong(BackupIndex.Entry::size).sum();
-    }
-    return new Backup.Summary(fileCount, byteCount);
+    return verifyTargets(listTargets(roots));
   }
 
-  /** Writes each directory of {@code roots} to its URI there, unless the backup is damaged. */
+  /** Writes each directory of {@code roots} to its location there, unless the backup is damaged. */
   public Backup.Summary restoreFiles(Map<String, String> roots) {
-    for (String uri : roots.values()) {
-      if (!Backup.isEmpty(store, uri)) {
-        throw Backup.createError("%s is not empty; stop its processes, and move it away", uri);
-      }
+    roots.forEach(
+        (name, uri) -> {
+          if (index.roots().containsKey(name) && !Backup.isEmpty(store, uri)) {
+            throw Backup.createError("%s is not empty; stop its processes, and move it away", uri);
+          }
+        });
+    List<Target> targets = omitUnfinishedVersions(listTargets(roots));
+    Backup.Summary summary = verifyTargets(targets);
+    CatalogImage catalog = roots.containsKey(Backup.WAREHOUSE) ? index.catalog() : null;
+    if (catalog != null) {
+      catalog.checkNamesAreFree(openCatalog(roots));
     }
-    Backup.Summary summary = verifyFiles(roots);
-    Map<String, Long> lastVersions = new HashMap<>();
-    for (BackupIndex.Part part : listParts(roots)) {
-      String rootUri = Objects.requireNonNull(roots.get(part.root()));
-      List<BackupIndex.Entry> files = new ArrayList<>();
-      for (BackupIndex.Entry entry : readEntries(part)) {
-        String uri = Uris.resolveUri(rootUri, entry.path());
-        if (entry.sha256() == null) {
-          setAttributes(uri, entry);
-        } else {
-          files.add(entry);
-        }
-        Matcher version = VERSION.matcher(uri);
-        if (part.isVisible() && version.matches()) {
-          lastVersions.merge(version.group(1), Long.valueOf(version.group(2)), Math::max);
-        }
-      }
-      var _ =
-          ObjectCopier.mapConcurrently(
-              files, file -> copyFile(part, file, Uris.resolveUri(rootUri, file.path())));
+    List<String> markerUris =
+        Stream.ofNullable(roots.get(Backup.STATE))
+            .map(uri -> Uris.resolveUri(uri, INCOMPLETE_NAME))
+            .toList();
+    markerUris.forEach(uri -> store.putObject(uri, List.of()));
+    writeTargets(targets);
+    if (catalog != null) {
+      catalog.restoreCatalog(openCatalog(roots));
     }
-    lastVersions.forEach(
-        (uri, version) ->
-            store.putObject(
-                Uris.resolveUri(uri, "version-hint.text"),
-                List.of(ByteBuffer.wrap(version.toString().getBytes(StandardCharsets.UTF_8)))));
+    store.deleteObjects(markerUris);
     return summary;
   }
 
-  /** An interrupted restore has no version without its files, and no log without the versions. */
-  private List<BackupIndex.Part> listParts(Map<String, String> roots) {
-    List<BackupIndex.Part> parts = new ArrayList<>();
-    index.parts().stream().filter(part -> !part.isVisible()).forEach(parts::add);
-    index.parts().reversed().stream().filter(BackupIndex.Part::isVisible).forEach(parts::add);
-    parts.removeIf(part -> !roots.containsKey(part.root()));
-    return parts;
+  private static RestCatalogClient openCatalog(Map<String, String> roots) {
+    return TableDefinition.parseDefinition(Objects.requireNonNull(roots.get(Backup.WAREHOUSE)))
+        .openCatalog();
+  }
+
+  /** An included directory inside one of {@code roots} is a part of that. */
+  private List<Target> listTargets(Map<String, String> roots) {
+    Map<String, String> originalUris = new HashMap<>(index.roots());
+    originalUris.keySet().retainAll(roots.keySet());
+    List<Target> targets = new ArrayList<>();
+    for (BackupIndex.Part part : index.parts()) {
+      String partUri = Objects.requireNonNull(index.roots().get(part.root()));
+      String outerRoot =
+          part.root().startsWith(Backup.INCLUDE_PREFIX)
+              ? new Sources(originalUris).findRoot(partUri)
+              : null;
+      String root = roots.containsKey(part.root()) ? part.root() : outerRoot;
+      if (root != null) {
+        String rootUri =
+            roots.get(root)
+                + partUri.substring(Objects.requireNonNull(originalUris.get(root)).length());
+        readEntries(part)
+            .forEach(
+                entry ->
+                    targets.add(
+                        new Target(part.root(), entry, Uris.resolveUri(rootUri, entry.path()))));
+      }
+    }
+    return targets;
+  }
+
+  /** No job completes a transaction in a copy of a table, so a copy gets the version before it. */
+  private List<Target> omitUnfinishedVersions(List<Target> targets) {
+    Set<Target> omitted = new HashSet<>();
+    for (Target target : targets) {
+      String originalUri =
+          Uris.resolveUri(
+              Objects.requireNonNull(index.roots().get(target.root())), target.entry().path());
+      for (BackupIndex.UnfinishedVersion version : index.unfinishedVersions()) {
+        if (version.uri().equals(originalUri) && !target.uri().equals(originalUri)) {
+          if (!version.isLastCommit()) {
+            throw Backup.createError(
+                "%s has a part of transaction %s and a later commit. Restore it to its original location, where the transaction can be resolved",
+                originalUri, version.transactionId());
+          }
+          omitted.add(target);
+        }
+      }
+    }
+    return targets.stream().filter(target -> !omitted.contains(target)).toList();
+  }
+
+  private Backup.Summary verifyTargets(List<Target> targets) {
+    List<Target> files =
+        targets.stream().filter(target -> !target.entry().describesDirectory()).toList();
+    var _ = ObjectCopier.mapConcurrently(files, file -> copyFile(file, null));
+    return new Backup.Summary(
+        files.size(), files.stream().mapToLong(file -> file.entry().size()).sum());
+  }
+
+  private void writeTargets(List<Target> targets) {
+    targets.stream()
+        .filter(target -> target.entry().describesDirectory())
+        .forEach(this::createDirectory);
+    Map<String, Long> lastVersions =
+        targets.stream()
+            .flatMap(target -> Stream.ofNullable(FileKinds.parseVersion(target.uri())))
+            .collect(
+                Collectors.toMap(
+                    FileKinds.TableVersion::tableUri, FileKinds.TableVersion::number, Math::max));
+    targets.stream()
+        .filter(target -> !target.entry().describesDirectory())
+        .collect(
+            Collectors.groupingBy(
+                file -> selectStep(file.uri(), lastVersions), TreeMap::new, Collectors.toList()))
+        .values()
+        .forEach(
+            files -> {
+              var _ = ObjectCopier.mapConcurrently(files, file -> copyFile(file, file.uri()));
+            });
+    lastVersions.keySet().forEach(uri -> new DirectoryCatalog(store, uri).updateVersionHint());
+  }
+
+  private static Step selectStep(String uri, Map<String, Long> lastVersions) {
+    FileKinds.TableVersion version = FileKinds.parseVersion(uri);
+    if (version != null) {
+      return Objects.equals(lastVersions.get(version.tableUri()), version.number())
+          ? Step.CURRENT_VERSIONS
+          : Step.REMAINDER;
+    }
+    return uri.endsWith(".v1.json") || uri.endsWith("/" + ExportDirectory.SUCCESS_NAME)
+        ? Step.REMAINDER
+        : Step.CONTENT;
   }
 
   private List<BackupIndex.Entry> readEntries(BackupIndex.Part part) {
@@ -126,34 +229,42 @@ public final class Restore {
     return entries;
   }
 
-  private ObjectCopier.Content copyFile(
-      BackupIndex.Part part, BackupIndex.Entry file, @Nullable String targetUri) {
-    String uri = BackupIndex.getCopyUri(backupUri, part.root(), file.path());
-    ObjectCopier.Content content = new ObjectCopier(store).copyObject(uri, file.size(), targetUri);
-    if (content == null || !content.sha256().equals(file.sha256())) {
+  private ObjectCopier.Content copyFile(Target file, @Nullable String targetUri) {
+    BackupIndex.Entry entry = file.entry();
+    String uri = BackupIndex.getCopyUri(backupUri, file.root(), entry.path());
+    ObjectCopier.Content content = new ObjectCopier(store).copyObject(uri, entry.size(), targetUri);
+    if (content == null || !content.sha256().equals(entry.sha256())) {
       throw createDamageError(uri);
     }
     if (targetUri != null) {
-      setAttributes(targetUri, file);
+      setAttributes(targetUri, entry);
     }
     return content;
   }
 
-  /** Also creates a directory, which may be an empty namespace. */
+  /** A directory may be an empty namespace. One without a mode was a marker in an object store. */
+  private void createDirectory(Target directory) {
+    if (directory.uri().startsWith(Uris.FILE_PREFIX)) {
+      setAttributes(directory.uri(), directory.entry());
+    } else if (directory.entry().mode() == null && !directory.entry().path().isEmpty()) {
+      store.putObject(Uris.resolveUri(directory.uri(), ""), List.of());
+    }
+  }
+
   private static void setAttributes(String uri, BackupIndex.Entry entry) {
     if (!uri.startsWith(Uris.FILE_PREFIX)) {
       return;
     }
     Path path = Uris.convertToPath(uri);
     try {
-      if (entry.sha256() == null) {
+      if (entry.describesDirectory()) {
         Files.createDirectories(path);
       } else {
         Files.setLastModifiedTime(path, FileTime.fromMillis(entry.modifiedTimeMillis()));
       }
       if (entry.mode() != null) {
         Files.setAttribute(
-            path, "unix:mode", entry.mode() | (entry.sha256() == null ? OWNER_PERMISSIONS : 0));
+            path, "unix:mode", entry.mode() | (entry.describesDirectory() ? OWNER_PERMISSIONS : 0));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

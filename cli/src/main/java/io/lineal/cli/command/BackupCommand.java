@@ -27,7 +27,11 @@ public final class BackupCommand implements Runnable {
       description = "An empty directory for the backup; local or s3://.")
   String output;
 
-  @Option(names = "--warehouse", paramLabel = "DIR", description = "The directory of the tables.")
+  @Option(
+      names = "--warehouse",
+      paramLabel = "DIR",
+      description =
+          "The directory of the tables, or a REST catalog whose directories are included.")
   @Nullable String warehouse;
 
   @Option(names = "--state", paramLabel = "DIR", description = "The coordinators' --state.")
@@ -47,17 +51,12 @@ public final class BackupCommand implements Runnable {
 
   @Override
   public void run() {
-    if (warehouse != null && TableDefinition.isCatalogUrl(warehouse)) {
-      throw new LinealException(
-          ErrorCode.INVALID_ARGUMENT,
-          "--warehouse is a REST catalog. Back that up first, and pass its tables' directory as --include");
-    }
     Map<String, String> roots = new LinkedHashMap<>();
     putRoot(roots, Backup.STATE, state);
     putRoot(roots, Backup.CHECKPOINTS, checkpointDirectory);
     putRoot(roots, Backup.WAREHOUSE, warehouse);
     for (int index = 0; index < includedDirectories.size(); index++) {
-      putRoot(roots, "include-" + (index + 1), includedDirectories.get(index));
+      putRoot(roots, Backup.INCLUDE_PREFIX + (index + 1), includedDirectories.get(index));
     }
     if (roots.isEmpty()) {
       throw new LinealException(
@@ -70,7 +69,11 @@ public final class BackupCommand implements Runnable {
 
   static void putRoot(Map<String, String> roots, String name, @Nullable String location) {
     if (location != null) {
-      roots.put(name, Uris.normalizeUri(location));
+      roots.put(
+          name,
+          name.equals(Backup.WAREHOUSE)
+              ? TableDefinition.normalizeWarehouse(location)
+              : Uris.normalizeUri(location));
     }
   }
 

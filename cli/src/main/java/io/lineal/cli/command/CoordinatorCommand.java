@@ -2,6 +2,7 @@ package io.lineal.cli.command;
 
 import io.lineal.cli.ExitCodes;
 import io.lineal.cli.Logging;
+import io.lineal.cli.backup.Restore;
 import io.lineal.cli.launch.ChildProcesses;
 import io.lineal.cli.launch.ClusterSupervisor;
 import io.lineal.cli.launch.LocalCredentials;
@@ -20,6 +21,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.protocol.Addresses;
 import io.lineal.protocol.Secret;
 import io.lineal.protocol.TransportSecurity;
+import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
 import io.lineal.table.TableDefinition;
@@ -157,8 +159,10 @@ public final class CoordinatorCommand implements Callable<Integer> {
     if (supervised) {
       ChildProcesses.exitWithParent(() -> {});
     }
+    Stores store = Stores.create();
+    Restore.checkComplete(store, config.stateUri());
     // A signal needs no handler: all state is in the store, and a standby takes over.
-    try (Coordinator coordinator = Coordinator.start(config);
+    try (Coordinator coordinator = Coordinator.start(config, store);
         ConnectServer _ = startConnectServer(coordinator, config)) {
       coordinator.awaitTermination();
     }

@@ -36,6 +36,9 @@ public final class ConfigurationFile implements CommandLine.IDefaultValueProvide
   private static final Set<String> ASSIGNMENT_KEYS =
       Set.of("table", "param", "set", "label", "define-pool");
 
+  /** Their names mean something else for all other commands: {@code state} is a directory. */
+  private static final Set<String> QUALIFIED_ONLY_KEYS = Set.of("job.list.state");
+
   /** A space ends a key, so {@code table expire.retain-last = 5} would be a value of "table". */
   private static final Pattern TWO_WORD_COMMAND =
       Pattern.compile("(?m)^(\\h*(?:table|job|cluster))\\h+(?=[a-z]+\\.)");
@@ -54,8 +57,10 @@ public final class ConfigurationFile implements CommandLine.IDefaultValueProvide
         || ASSIGNMENT_KEYS.contains(getKey(option))) {
       return null;
     }
-    List<String> configured =
-        getValues().getOrDefault(getQualifiedKey(option), getValues().get(getKey(option)));
+    List<String> configured = getValues().get(getQualifiedKey(option));
+    if (configured == null && !QUALIFIED_ONLY_KEYS.contains(getQualifiedKey(option))) {
+      configured = getValues().get(getKey(option));
+    }
     return configured == null ? null : configured.getFirst();
   }
 

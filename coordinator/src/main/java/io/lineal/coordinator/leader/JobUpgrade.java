@@ -9,8 +9,10 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.TableTarget;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.LogRecord;
+import io.lineal.table.JobSnapshots;
 import io.lineal.table.LoadedVersions;
 import io.lineal.table.PinnedVersions;
 import io.lineal.table.commit.ConsistencyRecord;
@@ -18,15 +20,15 @@ import io.lineal.transaction.Marker;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -66,26 +68,29 @@ final class JobUpgrade {
     jobsById.clear();
   }
 
-  /** Returns the records that restart jobs under their own ids and submission keys. */
+  /**
+   * Returns the records that restart jobs under their own ids and submission keys. A job that is
+   * not restarted fails, which frees its key, so one that may have a commit gets OUTCOME_UNKNOWN.
+   */
   List<LogRecord> planJobs() {
-    if (planner == null || jobsById.isEmpty()) {
+    if (jobsById.isEmpty()) {
       return List.of();
     }
-    JobPlanner jobPlanner = planner;
+    Map<String, LogRecord> recordsByJobId = new ConcurrentHashMap<>();
+    jobsById.keySet().forEach(jobId -> recordsByJobId.put(jobId, describeUnknownOutcome(jobId)));
     List<OutdatedJob> jobs = List.copyOf(jobsById.values());
-    List<LogRecord> records = new ArrayList<>();
     ExecutorService executor = Threads.createBoundedExecutor("upgrade", 4);
     try {
-      List<Future<LogRecord>> results =
+      List<Future<Object>> results =
           executor.invokeAll(
               jobs.stream()
-                  .<Callable<LogRecord>>map(job -> () -> planJob(jobPlanner, job))
+                  .map(job -> Executors.callable(() -> upgradeJob(job, recordsByJobId)))
                   .toList(),
               PLANNING_TIMEOUT.toMillis(),
               TimeUnit.MILLISECONDS);
       for (int index = 0; index < jobs.size(); index++) {
         try {
-          records.add(results.get(index).get());
+          results.get(index).get();
         } catch (ExecutionException | CancellationException e) {
           JobLogger.logFailure(
               jobs.get(index).getOutline().jobId(),
@@ -96,7 +101,9 @@ final class JobUpgrade {
                   e));
         }
       }
-      return records;
+      return jobsById.keySet().stream()
+          .flatMap(jobId -> Stream.ofNullable(recordsByJobId.get(jobId)))
+          .toList();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new LinealException(ErrorCode.CANCELLED, "The takeover was interrupted", e);
@@ -105,11 +112,38 @@ final class JobUpgrade {
     }
   }
 
-  private LogRecord planJob(JobPlanner jobPlanner, OutdatedJob job) {
+  private static LogRecord describeUnknownOutcome(String jobId) {
+    return new LogRecord.PlanDiscarded(
+        jobId,
+        ErrorCode.OUTCOME_UNKNOWN,
+        "An earlier release has run the job, and its tables may have a commit that its restored log lacks. Its files are kept. Check `lineal table history` before you run it again with a new key.");
+  }
+
+  /** A restored log can lack a commit. Each release wrote the record before it sent one. */
+  private void upgradeJob(OutdatedJob job, Map<String, LogRecord> recordsByJobId) {
     JobSubmission outline =
         ((LogRecord.JobSubmitted)
                 MovedState.relocateRecord(job.records().getFirst(), context.layout().rootUri()))
             .submission();
+    String jobId = outline.jobId();
+    List<TableTarget> preparedTargets =
+        OutdatedJob.listTargets(outline.plan()).stream()
+            .filter(target -> hasConsistencyRecord(target, jobId))
+            .toList();
+    if (preparedTargets.stream()
+        .noneMatch(target -> JobSnapshots.mayHaveCommit(context.store(), jobId, target))) {
+      recordsByJobId.remove(jobId);
+    }
+    if (!preparedTargets.isEmpty()) {
+      throw new IllegalStateException(
+          "The job has prepared a commit to " + preparedTargets.getFirst().name());
+    }
+    if (planner != null) {
+      recordsByJobId.put(jobId, planJob(planner, job, outline));
+    }
+  }
+
+  private LogRecord planJob(JobPlanner jobPlanner, OutdatedJob job, JobSubmission outline) {
     String jobId = outline.jobId();
     JobRequest request =
         job.findRequest()
@@ -117,7 +151,8 @@ final class JobUpgrade {
                 () ->
                     new IllegalStateException(
                         "The log lacks the job's parameters, table options or unused tables"));
-    checkNoCommit(outline);
+    new OriginalState(context.store(), context.layout().rootUri())
+        .checkInactive(outline.attachment(), outline.rootUri());
     if (SubmissionKeys.isSessionKey(outline.submissionKey())) {
       throw new IllegalStateException("The log lacks the temporary views of the job's session");
     }
@@ -161,16 +196,10 @@ final class JobUpgrade {
             outline.metadata()));
   }
 
-  /** A restored log can lack a commit. Each release wrote the record before it sent one. */
-  private void checkNoCommit(JobSubmission job) {
-    new OriginalState(context.store(), context.layout().rootUri())
-        .checkInactive(job.attachment(), job.rootUri());
-    for (String directoryUri : listDirectories(job.plan(), job.jobId())) {
-      if (context.store().listObjects(directoryUri).stream()
-          .anyMatch(object -> ConsistencyRecord.isRecordUri(object.uri()))) {
-        throw new IllegalStateException("The job has prepared a commit in " + directoryUri);
-      }
-    }
+  private boolean hasConsistencyRecord(TableTarget target, String jobId) {
+    return streamDirectories(target, jobId)
+        .flatMap(uri -> context.store().listObjects(uri).stream())
+        .anyMatch(object -> ConsistencyRecord.isRecordUri(object.uri()));
   }
 
   private static void checkNoTransaction(List<Marker> markers) {
@@ -181,11 +210,12 @@ final class JobUpgrade {
 
   private static List<String> listDirectories(JobPlan plan, String jobId) {
     return OutdatedJob.listTargets(plan).stream()
-        .flatMap(
-            target ->
-                Stream.of(
-                    JobLayout.getDataDirectory(target, jobId),
-                    JobLayout.getMetadataDirectory(target, jobId)))
+        .flatMap(target -> streamDirectories(target, jobId))
         .toList();
+  }
+
+  private static Stream<String> streamDirectories(TableTarget target, String jobId) {
+    return Stream.of(
+        JobLayout.getDataDirectory(target, jobId), JobLayout.getMetadataDirectory(target, jobId));
   }
 }

@@ -1,5 +1,6 @@
 package io.lineal.coordinator.leader;
 
+import com.google.common.collect.Maps;
 import io.lineal.client.JobRequest;
 import io.lineal.coordinator.history.JobAttachment;
 import io.lineal.core.plan.JobPlan;
@@ -8,13 +9,14 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.LogRecord;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,15 @@ record OutdatedJob(
     Map<String, String> settings,
     List<String> jarUris,
     long submitTimeMicros) {
+  /** How a request can have written a location of which the plan has the normalized URI. */
+  private static final List<UnaryOperator<String>> SPELLINGS =
+      List.of(
+          uri -> uri,
+          uri -> uri + "/",
+          uri -> uri.replaceFirst("^file://", "").replaceFirst("^s3:", "s3a:"),
+          uri -> uri.replaceFirst("^file://", "").replaceFirst("^s3:", "s3a:") + "/",
+          uri -> uri.replaceFirst("^file://", ""));
+
   JobSubmission getOutline() {
     return ((LogRecord.JobSubmitted) records.getFirst()).submission();
   }
@@ -48,29 +59,34 @@ record OutdatedJob(
       warehouses.add(target.warehouse());
     }
     locations.forEach((name, location) -> warehouses.add(findWarehouse(name, location)));
-    List<JobRequest> candidates = new ArrayList<>();
+    Set<Map<String, String>> tableChoices = new HashSet<>(List.of(Map.of(), scanLocations));
     for (String warehouse : warehouses) {
-      Map<String, String> outside = new HashMap<>(locations);
-      outside
-          .entrySet()
-          .removeIf(
+      tableChoices.add(
+          Maps.filterEntries(
+              locations,
               table ->
-                  warehouse != null
-                      && warehouse.equals(findWarehouse(table.getKey(), table.getValue())));
-      for (Map<String, String> tables : List.of(outside, scanLocations, Map.<String, String>of())) {
-        // A script's SET statements also end up in its plan's settings.
-        for (Map<String, String> given : List.of(settings, Map.<String, String>of())) {
-          for (String named : Arrays.asList(warehouse, null)) {
-            candidates.add(
-                new JobRequest(
-                    job.plan().sql(),
-                    tables,
-                    named,
-                    given,
-                    Map.of(),
-                    jarUris,
-                    job.submissionKey()));
-          }
+                  warehouse == null
+                      || !warehouse.equals(findWarehouse(table.getKey(), table.getValue()))));
+    }
+    List<@Nullable String> warehouseSpellings = new ArrayList<>();
+    for (String warehouse : warehouses) {
+      SPELLINGS.forEach(
+          spelling -> warehouseSpellings.add(warehouse == null ? null : spelling.apply(warehouse)));
+    }
+    List<JobRequest> candidates = new ArrayList<>();
+    for (Map<String, String> tables : listSpellings(tableChoices)) {
+      // A script's SET statements also end up in its plan's settings.
+      for (Map<String, String> given : List.of(settings, Map.<String, String>of())) {
+        for (String warehouse : new HashSet<>(warehouseSpellings)) {
+          candidates.add(
+              new JobRequest(
+                  job.plan().sql(),
+                  tables,
+                  warehouse,
+                  given,
+                  Map.of(),
+                  jarUris,
+                  job.submissionKey()));
         }
       }
     }
@@ -78,6 +94,20 @@ record OutdatedJob(
     return candidates.stream()
         .filter(request -> JobAttachment.digestRequest(request).equals(digest))
         .findFirst();
+  }
+
+  /** The plan has a table's name as the SQL spells it, which need not be as it was defined. */
+  private static Set<Map<String, String>> listSpellings(Set<Map<String, String>> tableChoices) {
+    Set<Map<String, String>> spellings = new HashSet<>();
+    for (Map<String, String> tables : tableChoices) {
+      for (UnaryOperator<String> spelling : SPELLINGS) {
+        Map<String, String> spelled = Maps.transformValues(tables, spelling::apply);
+        Map<String, String> lowerCase = new HashMap<>();
+        spelled.forEach((name, location) -> lowerCase.put(name.toLowerCase(Locale.ROOT), location));
+        spellings.addAll(List.of(spelled, lowerCase));
+      }
+    }
+    return spellings;
   }
 
   static List<TableTarget> listTargets(JobPlan plan) {

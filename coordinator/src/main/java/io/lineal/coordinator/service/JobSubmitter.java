@@ -90,6 +90,13 @@ final class JobSubmitter {
           "Submission key '%s' belongs to job %s, which has other SQL, tables, warehouse, settings, parameters or jars; use a new key"
               .formatted(key, job.status().jobId()));
     }
+    // A resend of the call that has started the job only awaits its reply.
+    if (job.status().attached()
+        && SubmissionKeys.findUserKey(key) != null
+        && (submitId == null
+            || !submitId.equals(JobAttachment.decodeText(job.attachment()).submitId()))) {
+      new LostCommits(MountedStore.guardVolumes(context.store(), List.of())).checkJob(job);
+    }
     return job.status();
   }
 
@@ -137,7 +144,8 @@ final class JobSubmitter {
   }
 
   private static JobRecord markAttached(JobRecord job) {
-    return new JobRecord(job.status().markAttached(), job.attachment(), job.resultFiles());
+    return new JobRecord(
+        job.status().markAttached(), job.attachment(), job.resultFiles(), job.transactionUris());
   }
 
   /** The leader is needed only after planning, during which a standalone term is still starting. */

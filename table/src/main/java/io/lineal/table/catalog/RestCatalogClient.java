@@ -220,6 +220,13 @@ public final class RestCatalogClient implements CatalogClient {
             "source", describeIdentifier(source), "destination", describeIdentifier(destination)));
   }
 
+  void registerTable(TableIdentifier identifier, String metadataLocation) {
+    checkApplied(
+        postJson(
+            formatUrl(identifier.namespace()) + "/register",
+            Map.of("name", identifier.name(), "metadata-location", metadataLocation)));
+  }
+
   void createEmptyTable(TableIdentifier identifier, Map<String, String> properties) {
     Map<String, Object> field = Map.of("id", 1, "name", "unused", "type", "int", "required", false);
     checkApplied(

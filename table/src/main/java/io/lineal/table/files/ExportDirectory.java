@@ -5,6 +5,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.DirectoryExchange;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -25,6 +26,19 @@ public record ExportDirectory(Store store, String uri) {
     return uri.substring(0, uri.lastIndexOf('/') + 1)
         + STAGING_PREFIX
         + Uris.getFileName(uri).replace("%", "%25").replace("=", "%3D");
+  }
+
+  /** Returns the staging table that has {@code objectUri} and its destination, or nothing. */
+  public static List<String> listStagingAndDestination(String objectUri) {
+    int nameStart = objectUri.lastIndexOf("/" + STAGING_PREFIX) + 1;
+    int nameEnd = objectUri.indexOf('/', nameStart);
+    if (nameStart == 0 || nameEnd < 0) {
+      return List.of();
+    }
+    String name = objectUri.substring(nameStart + STAGING_PREFIX.length(), nameEnd);
+    return List.of(
+        objectUri.substring(0, nameEnd),
+        objectUri.substring(0, nameStart) + name.replace("%3D", "=").replace("%25", "%"));
   }
 
   /** Has an object that is named after the sequence number of the last published snapshot. */

@@ -93,6 +93,20 @@ class OptionValuesTest {
   }
 
   @Test
+  void configuredStateDirectoryIsNoFilterOfJobs() throws IOException {
+    Path file = Files.writeString(directory.resolve("state.properties"), "state = /var/lineal\n");
+
+    for (String command : List.of("job list", "coordinator")) {
+      String[] arguments = (command + " --config=" + file).split(" ");
+      CommandLine leaf =
+          Main.createCommandLine().parseArgs(arguments).asCommandLineList().getLast();
+
+      assertThat(leaf.getCommandSpec().findOption("--state").<String>getValue())
+          .isEqualTo(command.equals("coordinator") ? "/var/lineal" : null);
+    }
+  }
+
+  @Test
   void parentOfALinkIsThatOfItsTarget() throws IOException {
     Files.createSymbolicLink(
         directory.resolve("current"), Files.createDirectories(directory.resolve("releases/v1")));

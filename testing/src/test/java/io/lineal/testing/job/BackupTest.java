@@ -18,8 +18,6 @@ import io.lineal.testing.faults.workload.FunctionJars;
 import io.lineal.testing.process.LinealCommand;
 import io.lineal.testing.process.ProcessCluster;
 import java.io.IOException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -170,6 +168,7 @@ class BackupTest {
                 backUpWithListener(
                     uri -> {
                       if (uri.endsWith("/state/log")) {
+                        Files.deleteIfExists(state.resolve("log/snapshots/" + generation.get()));
                         writeFile(
                             state.resolve("log/snapshots/" + generation.incrementAndGet()), "");
                       }
@@ -196,7 +195,7 @@ class BackupTest {
 
     replaceWithBackup();
     assertThat(state.resolve("log/entries").toFile().list())
-        .containsExactlyInAnyOrder("1", "2", "3", "4");
+        .containsExactlyInAnyOrder("1", "2", "3");
   }
 
   @Test
@@ -211,10 +210,10 @@ class BackupTest {
     Path version = createVersionFile();
     AtomicInteger listingCount = new AtomicInteger();
 
-    // Version 2 appears after the backup has begun, and before the listing reaches its table.
+    // Version 2 appears after the cut, and before the listing reaches its table.
     backUpWithListener(
         uri -> {
-          if (uri.endsWith("/warehouse/t/metadata") && listingCount.incrementAndGet() == 2) {
+          if (uri.endsWith("/warehouse/t/metadata") && listingCount.incrementAndGet() == 3) {
             writeFile(version.resolveSibling("v2.metadata.json"), "{}");
             writeFile(version.resolveSibling(".v2.metadata.json.crc"), "crc");
           }
@@ -282,17 +281,14 @@ class BackupTest {
   /** {@code listener} gets the URI of each directory before the backup lists it. */
   private void backUpWithListener(ThrowingConsumer<String> listener) {
     try (Stores delegate = Stores.create()) {
-      InvocationHandler handler =
-          (_, method, arguments) -> {
-            if (method.getName().startsWith("list")) {
-              listener.accept(arguments[0].toString());
-            }
-            return method.invoke(delegate, arguments);
-          };
       Backup.createBackup(
-          (Store)
-              Proxy.newProxyInstance(
-                  Store.class.getClassLoader(), new Class<?>[] {Store.class}, handler),
+          BackupFixture.listenToStore(
+              delegate,
+              (methodName, uri) -> {
+                if (methodName.startsWith("list")) {
+                  assertDoesNotThrow(() -> listener.accept(uri));
+                }
+              }),
           Map.of(
               Backup.STATE,
               Uris.convertToUri(state),
@@ -332,10 +328,11 @@ class BackupTest {
       AtomicInteger listingCount = new AtomicInteger();
       backUpWithListener(
           uri -> {
-            // The warehouse is listed to check it, twice for its versions, and then for its files.
-            if (uri.endsWith("/warehouse/_lineal")) {
+            // The warehouse is listed to check it, to copy it, and then before and after the cut.
+            int listingNumber = uri.endsWith("/warehouse") ? listingCount.incrementAndGet() : 0;
+            if (listingNumber == 3) {
               finishAppend(service, "adopted", adoptedJobId);
-            } else if (uri.endsWith("/warehouse") && listingCount.incrementAndGet() == 4) {
+            } else if (listingNumber == 4) {
               finishAppend(service, "resumed", resumedJobId);
             }
           });

@@ -1,0 +1,167 @@
+package io.lineal.cli.backup;
+
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.storage.Volumes;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The objects that all directories had at one instant, which is what a crash at that instant would
+ * have left. That instant is the last write that the listing {@code before} has seen, and the
+ * listing {@code after} adds the earlier writes that it has missed. See journal/backup.md.
+ */
+final class Cut {
+  /** The kernel dates a file by a clock that advances at least every 10 ms. */
+  private static final Duration FINE_RESOLUTION = Duration.ofMillis(20);
+
+  /** Amazon S3 truncates modification times to seconds. */
+  private static final Duration COARSE_RESOLUTION = Duration.ofSeconds(1);
+
+  private final Sources sources;
+  private final Listing before;
+  private final Listing after;
+  private final NavigableMap<String, Store.ObjectInfo> objects = new TreeMap<>();
+  private final NavigableMap<String, Store.ObjectInfo> laterObjects = new TreeMap<>();
+
+  /** Throws {@link ConcurrentChangeException} if a later deletion may hide a part of the cut. */
+  Cut(Sources sources, Listing before, Listing after, long timeMillis) {
+    this.sources = sources;
+    this.before = before;
+    this.after = after;
+    before.objects().forEach(this::addListedObject);
+    for (Store.ObjectInfo object : after.objects().values()) {
+      if (!before.objects().containsKey(object.uri())) {
+        (object.modifiedTimeMillis() <= timeMillis ? objects : laterObjects)
+            .put(object.uri(), object);
+      }
+    }
+    checkTablesRemain();
+    checkExportsRemain();
+  }
+
+  /**
+   * Returns the instant of the cut once no write can get that time any more. Only the writes since
+   * {@code earlier} count, because an older file can have any time.
+   */
+  static long awaitCutTime(Sources sources, Listing earlier, Listing before) {
+    long timeMillis =
+        before.objects().values().stream()
+            .filter(
+                object -> {
+                  Store.ObjectInfo known = earlier.objects().get(object.uri());
+                  return known == null || known.modifiedTimeMillis() != object.modifiedTimeMillis();
+                })
+            .mapToLong(Store.ObjectInfo::modifiedTimeMillis)
+            .max()
+            .orElse(0);
+    long secondMillis = COARSE_RESOLUTION.toMillis();
+    boolean isCoarse =
+        sources.roots().values().stream()
+            .map(uri -> before.selectTree(uri).values())
+            .anyMatch(
+                tree ->
+                    !tree.isEmpty()
+                        && tree.stream()
+                            .allMatch(object -> object.modifiedTimeMillis() % secondMillis == 0));
+    Uninterruptibles.sleepUninterruptibly(isCoarse ? COARSE_RESOLUTION : FINE_RESOLUTION);
+    return isCoarse ? timeMillis - timeMillis % secondMillis + secondMillis - 1 : timeMillis;
+  }
+
+  static Set<String> listExportDirectories(Collection<String> objectUris) {
+    return objectUris.stream()
+        .flatMap(uri -> FileKinds.listExportDirectories(uri).stream())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  NavigableMap<String, Store.ObjectInfo> getObjects() {
+    return objects;
+  }
+
+  /** Returns the URIs of the objects that were written after the cut. */
+  Set<String> getLaterUris() {
+    return laterObjects.keySet();
+  }
+
+  /** Returns the objects without an exact copy of which the backup would have another state. */
+  List<Store.ObjectInfo> listEssentialObjects() {
+    return Stream.concat(
+            objects.values().stream()
+                .filter(
+                    object -> sources.isInLog(object.uri()) || FileKinds.isVersion(object.uri())),
+            listExportDirectories(objects.keySet()).stream()
+                .flatMap(uri -> selectExportFiles(objects, uri).values().stream()))
+        .toList();
+  }
+
+  /** A directory that only later objects fill would look like an empty namespace. */
+  List<String> listDirectories() {
+    return Stream.concat(before.directoryUris().stream(), after.directoryUris().stream())
+        .distinct()
+        .filter(
+            uri ->
+                !Listing.selectTree(objects, uri).isEmpty()
+                    || (before.directoryUris().contains(uri)
+                        && after.directoryUris().contains(uri)
+                        && Listing.selectTree(laterObjects, uri).isEmpty()))
+        .toList();
+  }
+
+  private void addListedObject(String uri, Store.ObjectInfo object) {
+    Store.ObjectInfo current = after.objects().get(uri);
+    if (sources.isInLog(uri) && !object.equals(current)) {
+      throw new ConcurrentChangeException(uri, "was deleted, because its job log was truncated");
+    }
+    if (current == null && FileKinds.isVersion(uri)) {
+      throw new ConcurrentChangeException(uri, "was deleted");
+    }
+    // A plain file that is gone may have been renamed, and would then be copied twice.
+    if (current != null || FileKinds.isInJobDirectory(uri) || sources.isInState(uri)) {
+      objects.put(uri, object);
+    }
+  }
+
+  /**
+   * An emptied version or the marker of a drop may stand for a version that no listing has seen.
+   */
+  private void checkTablesRemain() {
+    for (Store.ObjectInfo object : laterObjects.values()) {
+      String directoryUri = Volumes.getParentUri(object.uri());
+      if (object.size() == 0 && Uris.getFileName(directoryUri).equals("metadata")) {
+        throw new ConcurrentChangeException(
+            Volumes.getParentUri(directoryUri), "was dropped or expired");
+      }
+    }
+  }
+
+  /** A renamed file keeps its time, so only two equal listings show an export's files. */
+  private void checkExportsRemain() {
+    NavigableMap<String, Store.ObjectInfo> remaining =
+        Maps.filterKeys(after.objects(), uri -> !laterObjects.containsKey(uri));
+    Set<String> directoryUris = listExportDirectories(before.objects().keySet());
+    directoryUris.addAll(listExportDirectories(remaining.keySet()));
+    for (String uri : directoryUris) {
+      if (!selectExportFiles(before.objects(), uri).equals(selectExportFiles(remaining, uri))) {
+        throw new ConcurrentChangeException(uri, "was changed by an export");
+      }
+    }
+  }
+
+  /** Omits the unpublished files of a running job, of Lineal or of Spark. */
+  private static Map<String, Store.ObjectInfo> selectExportFiles(
+      NavigableMap<String, Store.ObjectInfo> objects, String directoryUri) {
+    return Maps.filterKeys(
+        Listing.selectTree(objects, directoryUri),
+        uri -> !FileKinds.isInJobDirectory(uri) && !uri.contains("/_temporary/"));
+  }
+}

@@ -1,0 +1,95 @@
+package io.lineal.coordinator.service;
+
+import io.lineal.client.JobState;
+import io.lineal.client.JobStatus;
+import io.lineal.coordinator.common.Threads;
+import io.lineal.coordinator.history.JobRecord;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableUpdate;
+import io.lineal.storage.Store;
+import io.lineal.table.commit.IcebergCatalog;
+import io.lineal.table.iceberg.DirectoryCatalog;
+import io.lineal.transaction.LoadedTable;
+import io.lineal.transaction.Outcome;
+import io.lineal.transaction.TransactionDirectory;
+import java.util.Objects;
+import java.util.Optional;
+import org.apache.iceberg.TableMetadata;
+
+/**
+ * Finds the commits of a successful job that a restore of its tables has undone. The job's key must
+ * not report their rows. It does not run again either, because other tables may have theirs.
+ */
+final class LostCommits {
+  private final Store store;
+
+  LostCommits(Store store) {
+    this.store = store;
+  }
+
+  void checkJob(JobRecord job) {
+    JobStatus status = job.status();
+    if (status.state() != JobState.SUCCEEDED) {
+      return;
+    }
+    Optional<String> tableName;
+    try {
+      tableName =
+          job.transactionUris().stream()
+              .flatMap(uri -> findTable(status, new TransactionDirectory(store, uri)).stream())
+              .findFirst();
+    } catch (LinealException e) {
+      // An outage must not hide an outcome.
+      Threads.logFailure(e);
+      return;
+    }
+    if (tableName.isPresent()) {
+      throw new LinealException(
+          ErrorCode.COMMIT_CONFLICT,
+          "Submission key '%s' belongs to job %s, which has succeeded, but table %s was restored or deleted since, and lacks its commit. Check `lineal table history`, and repeat the job with a new key"
+              .formatted(status.submissionKey(), status.jobId(), tableName.get()));
+    }
+  }
+
+  /** A transaction outlasts the expiry of its snapshots and DROP TABLE, but not a restore. */
+  private Optional<String> findTable(JobStatus status, TransactionDirectory directory) {
+    Outcome outcome = directory.findOutcome();
+    if (outcome == null) {
+      return status.outputs().stream()
+          .filter(output -> !hasSnapshot(output))
+          .map(JobStatus.Output::table)
+          .findFirst();
+    }
+    // A REST catalog is restored apart from the transaction's directory.
+    return directory.getRecord().updates().stream()
+        .filter(
+            update ->
+                outcome.commits().stream()
+                    .anyMatch(commit -> commit.isTo(update.target()) && isLost(update, commit)))
+        .map(update -> update.target().name())
+        .findFirst();
+  }
+
+  private boolean hasSnapshot(JobStatus.Output output) {
+    try {
+      TableMetadata table = new DirectoryCatalog(store, output.location()).loadMetadata();
+      return table != null && table.snapshot(output.snapshotId()) != null;
+    } catch (LinealException e) {
+      if (e.getCode() != ErrorCode.TABLE_UNSUPPORTED) {
+        throw e;
+      }
+      // The directory has the metadata files of a REST catalog.
+      return false;
+    }
+  }
+
+  /** A table that was dropped or renamed since has had the commit. */
+  private boolean isLost(TableUpdate update, TableCommit commit) {
+    LoadedTable table = new IcebergCatalog(store).loadTable(update.target());
+    return table.exists()
+        && Objects.equals(table.findUuid(), commit.tableUuid())
+        && table.hasLostCommit(commit);
+  }
+}
