@@ -10,11 +10,11 @@ Fifteen reproductions against 0.4.0 had one cause. The DataFrame reader, ``forma
 | **One option, `conventions=spark`, and one translator** | Built: `SparkReadOptions`, `SparkListing`, `SparkLayout`, `SparkTypes`, `SparkValues`. The tokenizer and the scanner are shared |
 
 Where Spark misreads without notice (`2,5` is 25 in a `DECIMAL`; a stray quote), `FAILFAST` still fails. The tolerant modes give Spark's row, because they would otherwise drop a row that Spark keeps.
-Where the manual of 0.4.0 promised more than Spark gives (doubled quotes, JSON keys in any letter case, hidden directories), the promise stays.
+Where the manual of 0.4.0 promised more than Spark gives (doubled quotes, JSON keys in any letter case), the promise stays.
 
 ## Keys outside the sample
 
-`drop("ip")` and `select([c for c in df.columns if ...])` look like any projection, so a plan cannot show whether a missing column matters. A DataFrame of inferred JSON therefore fails on such a key in every job.
+`select([c for c in df.columns if ...])` looks like any projection, so a plan cannot always show whether a missing column matters. `* EXCEPT`, `drop` and `withColumn` over all columns of any sampled table now count as reading them all. A DataFrame of inferred JSON therefore fails on such a key in every job.
 That also fails `select("id")`, which was right. Tables of up to 256 files and 4 MiB are now sampled completely, so it concerns only larger ones, for which `check_columns=false` restores the old rule.
 Inference by a job over all files, as in Spark, was not built: the server keeps no schema between actions, so each action would read the input twice.
 

@@ -1,6 +1,6 @@
 # CSV headers, quotes, NULLs and inferred types differed from Spark's
 
-Found by a model tester (`connect-8`, `connect-18`, `reports-6`, `user-5`, `user-7`). A header below a blank line became a row, files matched by name, two stray quotes merged three rows, `""` was not NULL, and `01234` stayed a string.
+Found by a model tester (`connect-8`, `connect-18`, `reports-6`, `user-5`, `user-7`, `spark-7`, `spark-8`). A header below a blank line became a row, files matched by name, two stray quotes merged three rows, `""` was not NULL, and `01234` stayed a string.
 
 Cause: `header` became `skip_rows=1` or Lineal's matching by name, `multiLine=false` was discarded, and inference used Lineal's rules.
 

@@ -24,7 +24,7 @@ TEXTS = {
     "double": (["1.5", "-2E3", "12.500", "NaN", "Inf", "-Inf", "Infinity", ".5", "5.", " 2.5", "30d", "1e999"], ["12,500", "2,5", "n/a"]),
     "decimal(9,2)": (["1.5", "1.005", "1,234.50", "1E2", "-0.001"], ["12345678.9", "x"]),
     "decimal(9,0)": (["15", "1.5", "1E2", "12,500"], ["1234567890"]),
-    "boolean": (["true", "FALSE", "True"], ["maybe", "2"]),
+    "boolean": (["true", "FALSE", "True"], ["maybe", "2", "yes", "0"]),
     "date": (["2026-01-31", "2026-1-2", "2026-01-31 10:00:00", "2026-01-31T10:00:00Z", "2026-03", "2026"], ["2026-02-30", "x"]),
     "timestamp": (
         ["2026-01-31 10:00:00", "2026-01-31T10:00:00.5Z", "2026-03-29 02:30:00", "2026-01-31", "2026-01-31 10:00", "2026-03",
@@ -63,8 +63,12 @@ JSON_VALUES = {
     "struct<p:int,q:string>": (['{"p": 1}', "{'q': 'x', 'other': 2}"], ["1", '{"p": "x", "q": "y"}']),
     "map<string,int>": (['{"k": 1}', "{}"], ["[1]"]),
 }
+INFERRED_JSON_VALUES = [
+    ["1", "2.5"], ["9007199254740993", "1.5"], ["12345678901234567890123"], ["1", "9223372036854775808"], ["null"], ["true", '"x"'], ["'a'"],
+    ["{}"], ["[{}]", "[]"], ['{"q": {}, "p": 1}'], ['{"q": 1}', '{"p": [2]}', "{}"], ["[]"], ['[1, "x"]'], ['"2026-01-31"'], ["+INF", "1"],
+]
 PARTITIONED_PATHS = ["day=1/hour=a/1", "day=1/hour=b/2", "day=02/hour=a/3", "day=__HIVE_DEFAULT_PARTITION__/hour=a%3Ab/4"]
-NESTED_PATHS = ["1", "2", "archive/3", "archive/old/4", "archive/_hidden/5", "other/6"]
+NESTED_PATHS = ["1", "2", "archive/3", "archive/old/4", "_hidden/5", "other/6"]
 WRITTEN_VALUES = [
     "'a,b;c'", "' padded '", "''", "string(NULL)", "'say \"hi\"'", "'x\\\\y'", "'two\\nlines'", "'#1'", "1.5E10", "1.50", "true", "int(NULL)",
     "DATE '2011-12-30'", "TIMESTAMP '2026-10-25 02:30:00.123456'", "TIMESTAMP '1850-01-01 00:00:00'", "TIMESTAMP_NTZ '2026-03-29 02:30:00'",
@@ -79,7 +83,7 @@ class Case:
         self.files = {}
         self.may_be_refused = False
         self.mode = self.random.choice(MODES)
-        kinds = [self.read_csv] * 4 + [self.read_json] * 3 + [self.infer_csv, self.list_files, self.list_files, self.export_text, self.write_table]
+        kinds = [self.read_csv] * 4 + [self.read_json] * 3 + [self.infer_csv, self.infer_json, self.list_files, self.list_files, self.export_text, self.write_table]
         self.source = self.random.choice(kinds)()
 
     def is_chosen(self, probability=0.3):
@@ -120,7 +124,7 @@ class Case:
             name, option, options[option], *texts[name] = self.random.choice(PATTERNS)
             types[0] = name
         if "multiLine" in options:
-            texts["string"] = (TEXTS["string"][0] + ["two\nlines"], [])
+            texts["string"] = (TEXTS["string"][0] + ["two\nlines", "two\r\nlines"], [])
         delimiter = options.get("sep", ",")
         for file_index in range(self.random.randint(1, 2)):
             names = ["full\nname" if "multiLine" in options else f"h{file_index}", *(f"h {index}" for index in range(len(types)))]
@@ -158,6 +162,13 @@ class Case:
             lines.append(line)
         self.add_file("0.json", lines, self.random.choice(["\n", "\r\n"]))
         return self.format_reader("json", types, self.choose_options(timeZone=["Asia/Tokyo"]))
+
+    def infer_json(self):
+        columns = dict(zip(self.random.sample(["z", "B", "a", "_x"], 3), self.random.choices(INFERRED_JSON_VALUES, k=3)))
+        lines = ["{" + "".join(f'"{name}": {values[row % len(values)]}, ' for name, values in columns.items()) + f'"id": {row}}}' for row in range(3)]
+        self.add_file("0.json", lines + (['{"id":'] if self.mode != "FAILFAST" and self.is_chosen() else []), "\n")
+        self.files["archive/1.json"] = '{"archived": true}'
+        return f"result = spark.read.json(root, mode={self.mode!r})"
 
     def list_files(self):
         is_partitioned, extension = self.is_chosen(0.6), self.random.choice(["csv", "json"])

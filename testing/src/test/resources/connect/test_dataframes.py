@@ -205,7 +205,15 @@ class ReaderTest(SessionTest):
         sampled = self.spark.read.option("sample_files", 16)
         self.assertRaisesRegex(errors.PySparkException, "rare", sampled.json(root).collect)
         self.assertRaisesRegex(errors.PySparkException, "rare", sampled.json(root).drop("z").collect)
+        self.assertRaisesRegex(errors.PySparkException, "rare", self.spark.sql(f"TABLE json.`{root}?sample_files=16`").drop("z").collect)
         self.assertEqual(len(sampled.option("check_columns", False).json(root).collect()), 40)
+
+    def test_an_object_that_is_empty_in_the_sample_is_not_dropped(self):
+        for index in range(40):
+            self.write_file(f"t/{index:02}.json", '{"a": 1, "tags": {%s}}\n' % ('"k": 2' if index == 1 else ""))
+        frame = self.spark.read.option("sample_files", 16).json(str(self.directory / "t"))
+        self.assertEqual(frame.columns, ["a"])
+        self.assertRaisesRegex(errors.PySparkException, "only empty objects", frame.collect)
 
     def test_a_malformed_json_line_outside_the_sample_is_no_row_of_nulls(self):
         for index in range(40):

@@ -71,17 +71,13 @@ public final class SharedInputs {
 
   TableListing listFiles(TableDefinition definition, Supplier<TableListing> lister) {
     String readerKey = definition.options().get(READER_OPTION);
-    // A reader also samples its files without their partitions, which can select other files.
-    String variant = "/" + definition.options().getOrDefault("partitions", "");
     return readerKey == null || listingStore == null
         ? listings.loadOnce(definition.toString(), lister)
         : listings.loadOnce(
-            readerKey + variant + definition.path(),
+            readerKey + definition.path(),
             () ->
                 TableListing.decodeFiles(
                     listingStore.loadListing(
-                        readerKey + variant,
-                        definition.getUris(),
-                        () -> lister.get().encodeFiles())));
+                        readerKey, definition.getUris(), () -> lister.get().encodeFiles())));
   }
 }

@@ -7,7 +7,6 @@ import io.lineal.planner.parser.PathTables;
 import io.lineal.planner.parser.SparkReadOptions;
 import io.lineal.planner.parser.SqlText;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -126,7 +125,7 @@ final class ReadTranslator {
     } else if (format.equals("json")) {
       // A program can act on df.columns, so any of its results may depend on a missing key.
       tableOptions.putIfAbsent("check_columns", "true");
-      return sortJsonFields(createStep(tableOptions));
+      tableOptions.put("infer_types", "spark");
     } else if (format.equals("csv") && Boolean.parseBoolean(tableOptions.get("infer_types"))) {
       // Spark also infers the types from the rows that it then drops.
       Refusals.refuseIf(
@@ -161,49 +160,8 @@ final class ReadTranslator {
         fields.set(indexes.get(i), new Field(fields.get(indexes.get(i)).name(), DataType.INT));
       }
     }
-    return convertColumns(filesId, fields);
-  }
-
-  private static Step convertColumns(String inputId, List<Field> fields) {
-    return new Step("to_schema", inputId)
+    return new Step("to_schema", filesId)
         .addAll(Lists.map(fields, field -> Types.formatDeclaration(field.name(), field.type())));
-  }
-
-  /** A declared schema would hide the keys that the sample lacks, for which a read must fail. */
-  private Step sortJsonFields(Step files) {
-    List<Field> stored = describeFiles(createSamplingOptions());
-    List<Field> partitions =
-        Lists.filter(
-            describeFiles(tableOptions),
-            field ->
-                stored.stream().noneMatch(other -> other.name().equalsIgnoreCase(field.name())));
-    return convertColumns(
-        relations.addStep(files),
-        Lists.concat(sortFields(DataType.createStruct(stored)).children(), partitions));
-  }
-
-  private static DataType sortFields(DataType type) {
-    return switch (type.kind()) {
-      case ARRAY -> DataType.createArray(sortFields(type.getElementType()));
-      case STRUCT ->
-          DataType.createStruct(
-              type.children().stream()
-                  .map(field -> new Field(field.name(), sortFields(field.type())))
-                  .sorted(Comparator.comparing(Field::name))
-                  .toList());
-      default -> type;
-    };
-  }
-
-  /** Omits the partition columns, which keep their inferred types beside a declared schema. */
-  private Map<String, String> createSamplingOptions() {
-    Map<String, String> sampling = new LinkedHashMap<>(tableOptions);
-    sampling.put("partitions", "ignore");
-    return sampling;
-  }
-
-  private List<Field> describeFiles(Map<String, String> definitionOptions) {
-    return describeStep(relations.addStep(createStep(definitionOptions)));
   }
 
   private List<Field> describeStep(String stepId) {

@@ -238,6 +238,11 @@ final class PlanningRun {
     }
 
     @Override
+    public void requireAllColumns() {
+      table.requireAllColumns();
+    }
+
+    @Override
     public SchemaGuesses getGuesses() {
       return table.getGuesses();
     }

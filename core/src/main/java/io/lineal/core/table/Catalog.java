@@ -40,6 +40,11 @@ public interface Catalog {
     /** Notes that the script refers to a column by name, which shows that a header names it. */
     default void confirmColumnName(int column) {}
 
+    /**
+     * Notes that the script selects all columns but some, so one outside a sample would be lost.
+     */
+    default void requireAllColumns() {}
+
     default SchemaGuesses getGuesses() {
       return SchemaGuesses.NONE;
     }

@@ -43,7 +43,7 @@ final class CsvRecords implements RecordSource {
     followsSpark = options.followsSpark();
     this.input = input;
     this.layout = layout;
-    tokenizer = new CsvTokenizer(layout.dialect(), options.followsSpark());
+    tokenizer = new CsvTokenizer(layout.dialect(), input);
     columnCount = layout.names().size();
     Boolean option = options.findFlag("skip_empty_rows");
     skipsBlankLines = followsSpark && option == null;
@@ -184,7 +184,7 @@ final class CsvRecords implements RecordSource {
       }
       boolean isValidText = !isTolerant || input.isValidLine(position, next);
       hasInvalidText |= !isValidText;
-      if (skipsBlankLines && isBlankLine(bytes, position, next)) {
+      if (skipsBlankLines && isBlankLine(bytes, position, next) && !isValueOfSpaces(first)) {
         tokenizer.truncateFields(first);
       } else if (skipsEmptyRows == null && mayBeNullRow(bytes, first)) {
         throw input.createError(
@@ -215,6 +215,13 @@ final class CsvRecords implements RecordSource {
     return rowCount;
   }
 
+  /** With multiLine, Spark skips only empty lines. */
+  private boolean isValueOfSpaces(int firstField) {
+    return !isSingleLine
+        && columnCount == 1
+        && tokenizer.getStart(firstField) < tokenizer.getEnd(firstField);
+  }
+
   /** In Spark, only the number of fields makes a line malformed. */
   private boolean isMalformed(byte[] bytes, int firstField, boolean isValidText) {
     return !hasColumnCount(bytes, firstField)
@@ -222,7 +229,8 @@ final class CsvRecords implements RecordSource {
   }
 
   private boolean isSkipped(byte[] bytes, int firstField) {
-    return !(skipsBlankLines && tokenizer.getFieldCount() - firstField > 1)
+    return !(skipsBlankLines
+            && (tokenizer.getFieldCount() - firstField > 1 || isValueOfSpaces(firstField)))
         && tokenizer.areBlank(bytes, firstField)
         && !(Boolean.FALSE.equals(skipsEmptyRows) && mayBeNullRow(bytes, firstField));
   }

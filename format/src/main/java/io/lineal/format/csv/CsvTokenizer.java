@@ -26,6 +26,7 @@ final class CsvTokenizer {
 
   private final CsvDialect dialect;
   private final boolean trimsTabs;
+  private final boolean normalizesCrLf;
   private final ByteSearch fieldEnds;
   private final ByteSearch quoteEnds;
 
@@ -40,11 +41,16 @@ final class CsvTokenizer {
   private int quoteError;
 
   CsvTokenizer(CsvDialect dialect) {
-    this(dialect, false);
+    this(dialect, false, false);
   }
 
-  /** Spark also trims tabs. */
-  CsvTokenizer(CsvDialect dialect, boolean followsSpark) {
+  /** Spark also trims tabs, and reads CRLF within quotes as LF if the first line ends with it. */
+  CsvTokenizer(CsvDialect dialect, TextInput input) {
+    this(dialect, input.followsSpark(), input.followsSpark() && input.startsWithCrLfLine());
+  }
+
+  private CsvTokenizer(CsvDialect dialect, boolean followsSpark, boolean normalizesCrLf) {
+    this.normalizesCrLf = normalizesCrLf;
     trimsTabs = followsSpark && dialect.trims() && dialect.delimiter() != '\t';
     this.dialect = dialect;
     fieldEnds = ByteSearch.createWithLineFeed(dialect.delimiter(), '\r');
@@ -178,7 +184,10 @@ final class CsvTokenizer {
     byte[] value = new byte[end - getStart(field)];
     int length = 0;
     for (int position = getStart(field); position < end; position++) {
-      position += kinds[field] == ESCAPED && isEscape(bytes, position) ? 1 : 0;
+      position +=
+          kinds[field] == ESCAPED && (isEscape(bytes, position) || isNormalized(bytes, position))
+              ? 1
+              : 0;
       value[length++] = bytes[position];
     }
     return Arrays.copyOf(value, length);
@@ -208,7 +217,7 @@ final class CsvTokenizer {
         errorPosition = position;
         return UNKNOWN_ESCAPE;
       }
-      kind = isEscape ? ESCAPED : kind;
+      kind = isEscape || isNormalized(bytes, position - 1) ? ESCAPED : kind;
       position = quoteEnds.findNext(bytes, position + (isEscape ? 2 : 1));
     }
     if (position >= limit) {
@@ -237,6 +246,10 @@ final class CsvTokenizer {
       position++;
     }
     return position;
+  }
+
+  private boolean isNormalized(byte[] bytes, int position) {
+    return normalizesCrLf && bytes[position] == '\r' && bytes[position + 1] == '\n';
   }
 
   private boolean isSpace(byte character) {

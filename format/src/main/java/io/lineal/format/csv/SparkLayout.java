@@ -149,7 +149,7 @@ final class SparkLayout {
 
   /** Returns the next record that is not blank, and consumes nothing. */
   private Row peekRow() {
-    CsvTokenizer tokenizer = new CsvTokenizer(layout.dialect(), options.followsSpark());
+    CsvTokenizer tokenizer = new CsvTokenizer(layout.dialect(), input);
     boolean isSingleLine = options.hasSingleLineRows();
     int distance = 0;
     while (true) {

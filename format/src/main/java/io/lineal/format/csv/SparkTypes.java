@@ -20,6 +20,7 @@ final class SparkTypes {
 
   /** Returns null if all sampled values are NULL. */
   static @Nullable DataType inferType(String name, List<BytesColumn> parts, ReadOptions options) {
+    boolean hasHeader = options.getFlag("header", false);
     List<String> values =
         parts.stream()
             .flatMap(
@@ -27,7 +28,8 @@ final class SparkTypes {
                     IntStream.range(0, part.rowCount())
                         .filter(row -> !part.isNull(row))
                         .mapToObj(part::getString))
-            .filter(text -> !text.isEmpty())
+            // Spark takes no type from a repeated header, and then finds that row malformed.
+            .filter(text -> !text.isEmpty() && !(hasHeader && text.equals(name)))
             .toList();
     if (values.isEmpty()) {
       return null;

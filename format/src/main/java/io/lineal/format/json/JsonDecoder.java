@@ -51,8 +51,13 @@ final class JsonDecoder {
     acceptsJsonText = kind == TypeKind.STRING && !options.hasUnknownType(path);
     readsEmptyStringAsNull =
         type.getLayout() != Layout.BYTES || options.readsEmptyStringAsNull(path);
+    // In an inferred DOUBLE, Spark rounds large integers and accepts +INF.
     parser =
-        type.children().isEmpty() ? ValueFormats.createColumnParser(path, type, options) : null;
+        options.infersSparkTypes() && kind == TypeKind.DOUBLE
+            ? ValueParser.create(type, options.getTimeZone())
+            : type.children().isEmpty()
+                ? ValueFormats.createColumnParser(path, type, options)
+                : null;
     elements =
         kind == TypeKind.ARRAY
             ? new JsonDecoder(path + ".element", type.getElementType(), options)

@@ -16,7 +16,9 @@ import io.lineal.format.text.TextInput;
 import io.lineal.format.text.TextSampling;
 import io.lineal.storage.Store;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -59,10 +61,10 @@ public final class JsonSampler {
             store, files, file -> observeFile(file, options, byteCounts.applyAsLong(file)));
     ObservedType merged = new ObservedType("");
     samples.forEach(sample -> merged.mergeType(sample.types()));
+    Map<String, String> detected = new TreeMap<>();
     List<Field> schema =
         Objects.requireNonNullElseGet(
-            options.findSchema(), () -> inferSchema(merged, samples, options));
-    Map<String, String> detected = new TreeMap<>();
+            options.findSchema(), () -> inferSchema(merged, samples, options, detected));
     Map<String, MixedText> mixedTexts = new TreeMap<>();
     if (!options.hasDeclaredSchema()) {
       merged.visitStrings(
@@ -75,7 +77,9 @@ public final class JsonSampler {
             } else if (observed.hasOnlyNumbersOrOnlyObjects()) {
               detected.put(ReadOptions.EMPTY_AS_NULL_PREFIX + path, "true");
             }
-            mixedTexts.compute(path, (_, _) -> observed.findMixedText(describeRemedy(path)));
+            if (!(options.infersSparkTypes() && observed.hasOnlyNumbersOrOnlyObjects())) {
+              mixedTexts.compute(path, (_, _) -> observed.findMixedText(describeRemedy(path)));
+            }
           });
     }
     return new TableSample(
@@ -88,12 +92,27 @@ public final class JsonSampler {
 
   /** As in Spark, the corrupt record is a column only if a line is malformed. */
   private static List<Field> inferSchema(
-      ObservedType merged, List<FileTypes> samples, ReadOptions options) {
-    List<Field> fields = new ArrayList<>(merged.inferFields());
+      ObservedType merged,
+      List<FileTypes> samples,
+      ReadOptions options,
+      Map<String, String> detected) {
+    List<Field> fields =
+        new ArrayList<>(
+            options.infersSparkTypes()
+                ? merged.inferSparkFields(
+                    "",
+                    path ->
+                        detected.put(
+                            ReadOptions.EMPTY_OBJECT_PREFIX + path.toLowerCase(Locale.ROOT),
+                            "true"))
+                : merged.inferFields());
     if (options.getMode() == ParseMode.PERMISSIVE
         && samples.stream().anyMatch(sample -> sample.observer().hasMalformedLine)
         && fields.stream().noneMatch(options::isCorruptRecordField)) {
       fields.addFirst(options.getCorruptRecordField());
+    }
+    if (options.infersSparkTypes()) {
+      fields.sort(Comparator.comparing(Field::name));
     }
     return fields;
   }

@@ -27,6 +27,9 @@ final class ObjectDecoder {
     /** Whether a key with the declared letter case takes precedence over this one. */
     boolean isFallback;
 
+    /** The path of a key that the schema omits, because the sample has no value in it. */
+    @Nullable String emptyObjectPath;
+
     @Nullable Key successor;
 
     Key(byte[] source, int fieldIndex) {
@@ -42,6 +45,7 @@ final class ObjectDecoder {
   private final List<Field> fields;
   private final List<Field> knownFields;
   private final JsonDecoder[] decoders;
+  private final ReadOptions options;
   private final boolean rejectsUnknownKeys;
   private final boolean hasDeclaredSchema;
   private final Map<ByteBuffer, Key> keys = new HashMap<>();
@@ -65,6 +69,7 @@ final class ObjectDecoder {
     this.pathPrefix = pathPrefix;
     this.fields = fields;
     this.knownFields = knownFields;
+    this.options = options;
     this.rejectsUnknownKeys = rejectsUnknownKeys;
     hasDeclaredSchema = options.hasDeclaredSchema();
     keepsLastValue = options.followsSpark();
@@ -89,7 +94,11 @@ final class ObjectDecoder {
               ? predicted
               : readKey(scanner, key);
       if (key.fieldIndex < 0) {
-        scanner.skipValue();
+        if (key.emptyObjectPath == null) {
+          scanner.skipValue();
+        } else {
+          skipEmptyValue(scanner, key.emptyObjectPath);
+        }
       } else if (keepsLastValue && !key.isFallback && scanner.nullsMalformedFields()) {
         lastPositions.put(key.fieldIndex, scanner.getPosition());
         scanner.skipValue();
@@ -149,6 +158,31 @@ final class ObjectDecoder {
     decoders[fieldIndex].readValue(scanner, fieldBuilder);
   }
 
+  /** Skips null, or objects and arrays that hold no other scalar. */
+  private static void skipEmptyValue(JsonScanner scanner, String path) {
+    byte first = scanner.peekToken();
+    if (first == '{' || first == '[') {
+      char closing = first == '{' ? '}' : ']';
+      for (boolean hasItem = scanner.startItems(closing);
+          hasItem;
+          hasItem = scanner.continueItems(closing)) {
+        if (first == '{') {
+          scanner.readKey();
+        }
+        skipEmptyValue(scanner, path);
+      }
+      return;
+    }
+    int start = scanner.getPosition();
+    scanner.skipValue();
+    if (first != 'n' && !(first == '"' && scanner.getTextStart() == scanner.getTextEnd())) {
+      throw scanner.createError(
+          start,
+          "the key '%s' has a value, but only empty objects in the sample from which the schema was inferred. Declare the option schema, or raise sample_bytes or sample_files"
+              .formatted(path));
+    }
+  }
+
   private int readLastValues(JsonScanner scanner, StructColumnBuilder builder) {
     int objectEnd = scanner.getPosition();
     int valueCount = 0;
@@ -180,7 +214,8 @@ final class ObjectDecoder {
     Key key = keys.get(ByteBuffer.wrap(scanner.getBytes(), start, scanner.getPosition() - start));
     if (key == null) {
       String name = scanner.decodeText();
-      if (rejectsUnknownKeys && FieldNames.findField(knownFields, name) < 0) {
+      boolean isEmptyObject = rejectsUnknownKeys && options.isEmptyObject(pathPrefix + name);
+      if (rejectsUnknownKeys && !isEmptyObject && FieldNames.findField(knownFields, name) < 0) {
         throw scanner.createError(
             start,
             "the key '%s' is not in the schema, which was inferred from a sample. Declare the option schema, or raise sample_bytes or sample_files%s"
@@ -192,6 +227,7 @@ final class ObjectDecoder {
           new Key(
               Arrays.copyOfRange(scanner.getBytes(), start, scanner.getPosition()),
               FieldNames.findField(fields, name));
+      key.emptyObjectPath = isEmptyObject ? pathPrefix + name : null;
       key.isFallback =
           hasDeclaredSchema
               && key.fieldIndex >= 0

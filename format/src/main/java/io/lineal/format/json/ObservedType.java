@@ -13,6 +13,7 @@ import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,7 @@ final class ObservedType {
   private static final int MAX_COLUMN_COUNT = 100_000;
 
   private static final int MAX_SAFE_LONG_DIGITS = 18;
+  private static final int BIGINT_PRECISION = 20;
 
   /** Numbers are listed from the narrowest to the widest. */
   private enum Kind {
@@ -59,6 +62,7 @@ final class ObservedType {
 
   private @Nullable ObservedType element;
   private long byteCount;
+  private int maxDigitCount;
   private @Nullable String firstRoundedInteger;
   private final TextProfile profile = new TextProfile();
 
@@ -96,6 +100,7 @@ final class ObservedType {
 
   void mergeType(ObservedType other) {
     kinds.addAll(other.kinds);
+    maxDigitCount = Math.max(maxDigitCount, other.maxDigitCount);
     profile.mergeProfile(other.profile);
     firstNonNumber = firstNonNumber == null ? other.firstNonNumber : firstNonNumber;
     firstRoundedInteger =
@@ -111,13 +116,52 @@ final class ObservedType {
   }
 
   List<Field> inferFields() {
+    checkColumnCount();
+    return sortChildren().stream().map(child -> new Field(child.name, child.inferType())).toList();
+  }
+
+  private void checkColumnCount() {
     if (children.size() > MAX_COLUMN_COUNT) {
       throw new LinealException(
           ErrorCode.TABLE_UNSUPPORTED,
           "The sampled JSON objects have %d distinct keys; the limit is %d. Declare the columns with the option schema"
               .formatted(children.size(), MAX_COLUMN_COUNT));
     }
-    return sortChildren().stream().map(child -> new Field(child.name, child.inferType())).toList();
+  }
+
+  /**
+   * Returns the fields that Spark infers, sorted by name. It omits those that hold only empty
+   * objects, whose paths after {@code prefix} go to {@code omissionListener}.
+   */
+  List<Field> inferSparkFields(String prefix, Consumer<String> omissionListener) {
+    checkColumnCount();
+    List<Field> fields = new ArrayList<>();
+    for (ObservedType child : children.values()) {
+      DataType type = child.inferSparkType(prefix + child.name, omissionListener);
+      if (type == null) {
+        omissionListener.accept(prefix + child.name);
+      } else {
+        fields.add(new Field(child.name, type));
+      }
+    }
+    fields.sort(Comparator.comparing(Field::name));
+    return fields;
+  }
+
+  private @Nullable DataType inferSparkType(String path, Consumer<String> omissionListener) {
+    if (kinds.equals(Set.of(Kind.OBJECT)) && children.size() <= MAX_FIELD_COUNT) {
+      List<Field> fields = inferSparkFields(path + ".", omissionListener);
+      return fields.isEmpty() ? null : DataType.createStruct(fields);
+    } else if (kinds.equals(Set.of(Kind.ARRAY))) {
+      DataType elementType = getElement().inferSparkType(path + ".element", omissionListener);
+      return elementType == null ? null : DataType.createArray(elementType);
+    } else if (NUMBERS.containsAll(kinds) && kinds.contains(Kind.DOUBLE)) {
+      return DataType.DOUBLE;
+    } else if (NUMBERS.containsAll(kinds) && kinds.contains(Kind.WIDE_INTEGER)) {
+      return DataType.createDecimal(
+          Math.max(maxDigitCount, kinds.contains(Kind.LONG) ? BIGINT_PRECISION : 0), 0);
+    }
+    return inferType();
   }
 
   /**
@@ -242,6 +286,7 @@ final class ObservedType {
       }
       case INTEGER -> {
         kinds.add(classifyInteger(bytes, start, end - start));
+        maxDigitCount = Math.max(maxDigitCount, end - start - (bytes[start] == '-' ? 1 : 0));
         profile.addTypedValue(text);
         if (firstRoundedInteger == null && NumberText.isRoundedInteger(bytes, start, end)) {
           firstRoundedInteger = text;

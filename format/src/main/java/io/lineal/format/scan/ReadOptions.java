@@ -38,6 +38,9 @@ public record ReadOptions(Map<String, String> values) {
   /** Set by the sampler for a STRING that holds only JSON numbers, or only JSON objects. */
   public static final String EMPTY_AS_NULL_PREFIX = "sample.empty_as_null.";
 
+  /** Set by the sampler for a JSON key that Spark omits, because it has only empty objects. */
+  public static final String EMPTY_OBJECT_PREFIX = "sample.empty_object.";
+
   /** Set by the sampler for a column whose values come from the names of directories. */
   public static final String PARTITION_PREFIX = "sample.partition.";
 
@@ -54,7 +57,7 @@ public record ReadOptions(Map<String, String> values) {
   private static final List<String> TEXT_NAMES =
       List.of("sample_bytes", "encoding", "split", "mode", "max_malformed_rows");
   private static final List<String> TYPED_TEXT_NAMES =
-      List.of("date_format", "timestamp_format", "corrupt_record_column");
+      List.of("date_format", "timestamp_format", "corrupt_record_column", "infer_types");
   private static final List<String> CSV_NAMES =
       List.of(
           "delimiter",
@@ -68,7 +71,6 @@ public record ReadOptions(Map<String, String> values) {
           "decimal_separator",
           "skip_empty_rows",
           "check_rows",
-          "infer_types",
           "multi_line");
   private static final long MAX_SAMPLE_BYTES = 256 << 20;
 
@@ -87,6 +89,12 @@ public record ReadOptions(Map<String, String> values) {
             "Unknown option '%s'; the options of %s files are %s"
                 .formatted(name, format, String.join(", ", names)));
       }
+    }
+    if (format == FileFormat.JSON_LINES
+        && values.containsKey("infer_types")
+        && !infersSparkTypes()) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT, "For JSON files, the option infer_types can only be 'spark'");
     }
     if (getFlag("multi_line", false) && toleratesMalformedRows()) {
       throw new LinealException(
@@ -256,7 +264,9 @@ public record ReadOptions(Map<String, String> values) {
 
   public ZoneId getTimeZone() {
     return Objects.requireNonNullElse(
-        parseOption("time_zone", "a zone such as Europe/Paris", ZoneId::of), ZoneOffset.UTC);
+        parseOption(
+            "time_zone", "a zone such as Europe/Paris", text -> ZoneId.of(text, ZoneId.SHORT_IDS)),
+        ZoneOffset.UTC);
   }
 
   public @Nullable Integer findSkippedRowCount() {
@@ -291,6 +301,10 @@ public record ReadOptions(Map<String, String> values) {
         "decimal_separator",
         "'.' or ','",
         Map.of(",", ValueFormats.DECIMAL_COMMA, ".", ValueFormats.GROUPED_DECIMAL_POINT)::get);
+  }
+
+  public boolean isEmptyObject(String path) {
+    return values.containsKey(EMPTY_OBJECT_PREFIX + path.toLowerCase(Locale.ROOT));
   }
 
   public boolean hasUnknownType(String path) {

@@ -55,6 +55,11 @@ public final class SparkValues {
                 cast,
                 text -> isTolerant || GROUPED_NUMBER.test(text) ? text.replace(",", "") : text));
       }
+      case BOOLEAN ->
+          !options.toleratesMalformedRows()
+              ? cast
+              : (bytes, start, end, builder) ->
+                  end - start >= "true".length() && cast.appendValue(bytes, start, end, builder);
       default -> cast;
     };
   }

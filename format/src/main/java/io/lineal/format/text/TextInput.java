@@ -35,6 +35,7 @@ public final class TextInput implements AutoCloseable {
   private final NavigableMap<Integer, String> malformedRecords = new TreeMap<>();
 
   private final boolean followsSpark;
+  private final boolean startsWithCrLfLine;
   private byte[] bytes;
   private long[] recordOffsets = new long[16];
   private long windowOffset;
@@ -54,6 +55,8 @@ public final class TextInput implements AutoCloseable {
                 + PADDING];
     readMore();
     position = skipByteOrderMark(bytes, 0);
+    int lineEnd = LINE_ENDS.findNext(bytes, position);
+    startsWithCrLfLine = skipLineBreak(bytes, lineEnd) == lineEnd + 2;
     // A file in another encoding should be reported as such, and not by its apparent syntax.
     if (!toleratesMalformedRows || (bytes[0] & 0xFE) == 0xFE) {
       checkEncoding(position, Math.min(limit, position + 4096));
@@ -111,6 +114,10 @@ public final class TextInput implements AutoCloseable {
     if (recordIndex == 0) {
       malformedRecords.clear();
     }
+  }
+
+  public boolean startsWithCrLfLine() {
+    return startsWithCrLfLine;
   }
 
   public boolean followsSpark() {

@@ -328,10 +328,12 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
   List<NamedValue> expandStar(SqlIdentifier star, List<SqlNode> excluded) {
     List<String> prefix = star.names.subList(0, star.names.size() - 1);
     String qualifier = prefix.isEmpty() ? null : String.join(".", prefix);
+    List<NamedColumn> columns = scope.expandStar(qualifier, star);
+    if (!excluded.isEmpty()) {
+      context.addOpenSelection(columns);
+    }
     List<NamedValue> values =
-        Lists.map(
-            scope.expandStar(qualifier, star),
-            column -> new NamedValue(column.name(), column.column()));
+        Lists.map(columns, column -> new NamedValue(column.name(), column.column()));
     if (values.isEmpty() && qualifier != null) {
       values.addAll(listFields(resolveNames(prefix, star)));
     }

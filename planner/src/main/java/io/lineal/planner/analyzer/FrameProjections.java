@@ -54,6 +54,9 @@ final class FrameProjections {
         throw SqlErrors.createInvalid(item, "Column '" + step.getAlias(item) + "' is set twice");
       }
     }
+    if (input.getColumns().stream().anyMatch(column -> itemsByName.containsKey(column.name()))) {
+      step.context().addOpenSelection(input.getColumns());
+    }
     List<Item> items = new ArrayList<>();
     Set<SqlNode> appended = new LinkedHashSet<>(step.getItems(1));
     for (NamedColumn column : input.getColumns()) {
@@ -70,6 +73,7 @@ final class FrameProjections {
   static FrameRows dropColumns(FrameStep step) {
     FrameRows input = step.readInput();
     Scope scope = step.context().createScope(input.relation());
+    step.context().addOpenSelection(input.getColumns());
     Set<NamedColumn> removed = new HashSet<>();
     step.getStrings(1)
         .forEach(

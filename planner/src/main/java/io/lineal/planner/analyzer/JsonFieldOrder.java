@@ -238,7 +238,9 @@ record JsonFieldOrder(Namespace namespace, SqlNode operation) {
 
   static boolean isInferredFromJson(Catalog.Table table) {
     TableScan scan = table.planScan(List.of(), Expressions.FALSE);
-    return scan.format() == FileFormat.JSON_LINES && !scan.options().containsKey("schema");
+    return scan.format() == FileFormat.JSON_LINES
+        && !scan.options().containsKey("schema")
+        && !"spark".equals(scan.options().get("infer_types"));
   }
 
   /**

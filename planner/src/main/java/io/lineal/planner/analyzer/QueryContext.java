@@ -7,10 +7,12 @@ import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
+import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.SourceText;
 import io.lineal.planner.parser.SqlErrors;
 import java.time.ZoneId;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -49,6 +51,11 @@ record QueryContext(
     Map<String, SharedRelation> tables = new HashMap<>(commonTables);
     tables.put(name.toLowerCase(Locale.ROOT), relation);
     return new QueryContext(source, registry, factory, namespace, tables, outer, frame);
+  }
+
+  /** Notes that the script takes all of {@code columns} but some. */
+  void addOpenSelection(List<NamedColumn> columns) {
+    namespace.getColumnNames().addOpenSelection(Lists.map(columns, NamedColumn::column), registry);
   }
 
   /** Searches {@code scope} for a name that the script has written. */

@@ -41,6 +41,10 @@ public final class FileLister {
   private static final List<String> TABLE_LOG_DIRECTORIES =
       List.of("/_delta_log/", "/.hoodie/", "/_spark_metadata/");
 
+  /** These hold files that are not published, so no glob matches them. */
+  private static final Pattern STAGING_DIRECTORY =
+      Pattern.compile("(?s)[._]lineal.*|_temporary|\\.(?:spark|hive)-staging.*|.*\\._COPYING_");
+
   private final Store store;
   private final RecursiveLister recursiveLister;
   private final Map<String, Optional<Store.ObjectInfo>> filesByLiteralUri = new HashMap<>();
@@ -124,6 +128,11 @@ public final class FileLister {
 
   /** Returns the files in URI order, without hidden ones. */
   public List<ListedFile> listFiles(String pattern) {
+    return listFiles(pattern, false);
+  }
+
+  /** With {@code matchesHidden}, a glob also matches hidden directories, as in Spark. */
+  List<ListedFile> listFiles(String pattern, boolean matchesHidden) {
     String literalUri = Globs.unescapeText(pattern);
     Store.ObjectInfo file = findFile(literalUri);
     if (file != null) {
@@ -134,7 +143,7 @@ public final class FileLister {
         (int) segments.stream().takeWhile(segment -> !Globs.hasWildcard(segment)).count();
     String rootUri = Globs.unescapeText(String.join("/", segments.subList(0, literalCount))) + "/";
     List<String> globSegments = segments.subList(literalCount, segments.size());
-    List<ListedFile> files = listDataFiles(rootUri, globSegments);
+    List<ListedFile> files = listDataFiles(rootUri, globSegments, matchesHidden);
     if (!rootUri.startsWith(Uris.FILE_PREFIX)) {
       return files;
     }
@@ -144,7 +153,7 @@ public final class FileLister {
     }
     // A directory looks empty while its mount is missing. An outage that began during the first
     // listing either has ended before a second one, or leaves that empty.
-    List<ListedFile> laterFiles = listDataFiles(rootUri, globSegments);
+    List<ListedFile> laterFiles = listDataFiles(rootUri, globSegments, matchesHidden);
     if (laterFiles.isEmpty()) {
       throw ObjectChangedException.createForMissingObject(files.getFirst().object().uri());
     }
@@ -180,19 +189,30 @@ public final class FileLister {
     }
   }
 
-  private List<ListedFile> listDataFiles(String rootUri, List<String> segments) {
-    return selectDataFiles(rootUri, expandSegments(rootUri, segments).stream().distinct().toList());
+  private List<ListedFile> listDataFiles(
+      String rootUri, List<String> segments, boolean matchesHidden) {
+    return selectDataFiles(
+        rootUri,
+        expandSegments(rootUri, segments, matchesHidden).stream().distinct().toList(),
+        matchesHidden ? segments.size() : 0);
   }
 
   static List<ListedFile> selectDataFiles(String rootUri, List<Store.ObjectInfo> objects) {
+    return selectDataFiles(rootUri, objects, 0);
+  }
+
+  /** The first {@code matchedCount} directories of a path may be hidden. */
+  private static List<ListedFile> selectDataFiles(
+      String rootUri, List<Store.ObjectInfo> objects, int matchedCount) {
     return objects.stream()
         .sorted(Comparator.comparing(Store.ObjectInfo::uri))
         .map(object -> new ListedFile(object, object.uri().substring(rootUri.length())))
-        .filter(FileLister::isDataFile)
+        .filter(file -> isDataFile(file, matchedCount))
         .toList();
   }
 
-  private List<Store.ObjectInfo> expandSegments(String directoryUri, List<String> segments) {
+  private List<Store.ObjectInfo> expandSegments(
+      String directoryUri, List<String> segments, boolean matchesHidden) {
     if (segments.isEmpty()) {
       return recursiveLister.listObjects(directoryUri);
     }
@@ -205,7 +225,7 @@ public final class FileLister {
     Predicate<String> matcher = Globs.compileSegment(segments.getFirst());
     List<Store.ObjectInfo> objects = new ArrayList<>();
     if (isRecursive) {
-      objects.addAll(expandSegments(directoryUri, remainder));
+      objects.addAll(expandSegments(directoryUri, remainder, matchesHidden));
     }
     for (Store.ObjectInfo object : listing.objects()) {
       String name = Uris.getFileName(object.uri());
@@ -221,20 +241,29 @@ public final class FileLister {
     // As in a path, an empty segment of an S3 key stays in this directory.
     listing.directoryUris().stream()
         .filter(uri -> uri.endsWith("/"))
-        .forEach(uri -> objects.addAll(expandSegments(uri + "/", segments)));
+        .forEach(uri -> objects.addAll(expandSegments(uri + "/", segments, matchesHidden)));
     List<String> childUris =
         listing.directoryUris().stream()
             .filter(uri -> !uri.endsWith("/"))
             .filter(
-                uri -> matcher.test(Uris.getFileName(uri)) && !isHiddenName(Uris.getFileName(uri)))
+                uri ->
+                    matcher.test(Uris.getFileName(uri))
+                        && !isSkippedMatch(Uris.getFileName(uri), matchesHidden))
             .toList();
     objects.addAll(
         RecursiveLister.mapConcurrently(
-            childUris, uri -> expandSegments(uri, isRecursive ? segments : remainder)));
+            childUris,
+            uri -> expandSegments(uri, isRecursive ? segments : remainder, matchesHidden)));
     return objects;
   }
 
-  private static boolean isDataFile(ListedFile file) {
+  private static boolean isSkippedMatch(String directoryName, boolean matchesHidden) {
+    return isHiddenName(directoryName)
+        && (!matchesHidden || STAGING_DIRECTORY.matcher(directoryName).matches());
+  }
+
+  private static boolean isDataFile(ListedFile file, int matchedCount) {
+    String[] names = file.relativePath().split("/", -1);
     String path = "/" + file.relativePath();
     if (TABLE_LOG_DIRECTORIES.stream().anyMatch(path::contains)) {
       throw new LinealException(
@@ -243,7 +272,9 @@ public final class FileLister {
               .formatted(file.object().uri()));
     }
     if (Uris.isDirectoryMarker(path)
-        || Arrays.stream(file.relativePath().split("/", -1)).anyMatch(FileLister::isHiddenName)) {
+        || Arrays.stream(names)
+            .skip(Math.min(matchedCount, names.length - 1))
+            .anyMatch(FileLister::isHiddenName)) {
       return false;
     }
     // The files of a job are visible only through a commit (P3).

@@ -56,6 +56,7 @@ public final class FileTable implements Catalog.Table {
 
   private final Map<Integer, Catalog.ColumnStatistics> statisticsByColumn = new HashMap<>();
   private SchemaGuesses guesses;
+  private Map<String, String> scanOptions;
 
   /** Infers the schema of {@code listing}, which must not be empty. */
   public FileTable(
@@ -66,13 +67,16 @@ public final class FileTable implements Catalog.Table {
     this.listing = listing;
     HivePartitions.Mode mode = parsePartitionMode(options.remove("partitions"));
     this.detector = new FormatDetector(options.remove("format"));
-    if (new ReadOptions(options).followsSpark()) {
+    ReadOptions parsed = new ReadOptions(options);
+    if (parsed.followsSpark()) {
       options.remove(SparkListing.BASE_PATH_OPTION);
     }
-    int sampleCount = new ReadOptions(options).getSampleFileCount(0);
+    ZoneId partitionZone =
+        parsed.followsSpark() && options.containsKey("time_zone") ? parsed.getTimeZone() : timeZone;
+    int sampleCount = parsed.getSampleFileCount(0);
     TableListing.Sample sampled = listing.loadSample(Math.max(sampleCount, MIN_SAMPLED_LEAF_COUNT));
     HivePartitions sampledPartitions =
-        new HivePartitions(TableListing.describeGroups(sampled.groups()), mode, timeZone);
+        new HivePartitions(TableListing.describeGroups(sampled.groups()), mode, partitionZone);
     List<InputFile> candidates =
         selectCandidates(sampled.groups(), Math.max(sampleCount, MAX_CANDIDATE_COUNT));
     FileFormat detected = detector.detectFormat(store, candidates.getFirst());
@@ -87,9 +91,9 @@ public final class FileTable implements Catalog.Table {
     long sampledBytes =
         sampled.groups().stream().mapToLong(group -> group.files().byteCount()).sum();
     this.format = detected;
+    this.scanOptions = readable.sample().options();
     this.sample = readable.sample();
     this.scale = sampled.scale() * sampledBytes / Math.max(readable.byteCount(), 1);
-    ReadOptions parsed = new ReadOptions(options);
     List<Field> declaredSchema =
         Objects.requireNonNullElse(
             parsed.findDeclaredSchema(), parsed.selectDeclaredFields(sample.schema()));
@@ -98,7 +102,7 @@ public final class FileTable implements Catalog.Table {
             ? sampledPartitions
             : inferPartitions(
                 sampledPartitions,
-                () -> new HivePartitions(listing.describeDirectories(), mode, timeZone),
+                () -> new HivePartitions(listing.describeDirectories(), mode, partitionZone),
                 declaredSchema);
     this.schema = partitions.extendSchema(sample.schema(), declaredSchema);
     SchemaGuesses storedGuesses =
@@ -214,6 +218,15 @@ public final class FileTable implements Catalog.Table {
     }
   }
 
+  /** Spark also takes the columns of other formats from a sample, and ignores the rest. */
+  @Override
+  public void requireAllColumns() {
+    if (format == FileFormat.JSON_LINES || !new ReadOptions(scanOptions).followsSpark()) {
+      scanOptions = new TreeMap<>(scanOptions);
+      scanOptions.putIfAbsent("check_columns", "true");
+    }
+  }
+
   @Override
   public SchemaGuesses getGuesses() {
     return guesses;
@@ -230,7 +243,7 @@ public final class FileTable implements Catalog.Table {
         String.join(",", patterns),
         null,
         format,
-        sample.options(),
+        scanOptions,
         schema,
         Map.of(),
         files,

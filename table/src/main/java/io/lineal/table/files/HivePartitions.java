@@ -88,7 +88,7 @@ final class HivePartitions {
       Field stored = findField(storedSchema, names.get(i));
       if (stored == null) {
         Field declared = findField(declaredFields, names.get(i));
-        schema.add(new Field(names.get(i), declared == null ? type : declared.type()));
+        schema.add(declared == null ? new Field(names.get(i), type) : declared);
       } else if (stored.type().equals(DataType.STRING)
           && !declaredFields.contains(stored)
           && texts.stream().noneMatch(text -> PartitionTypes.changesText(text, type))) {

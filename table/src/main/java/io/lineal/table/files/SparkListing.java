@@ -36,13 +36,12 @@ final class SparkListing {
 
   /** Returns the files of {@code pattern}, with their paths below the match that they are in. */
   static List<ListedFile> listMatches(FileLister lister, String pattern) {
-    List<ListedFile> files = lister.listFiles(pattern);
+    List<ListedFile> files = lister.listFiles(pattern.replace("/**", "/*"), true);
     List<String> globSegments =
         Arrays.stream(pattern.split("/", -1))
             .dropWhile(segment -> !Globs.hasWildcard(segment))
             .toList();
-    if (globSegments.contains("**")
-        && lister.listFiles(pattern.replace("/**", "/*")).size() != files.size()) {
+    if (globSegments.contains("**") && !Set.copyOf(files).containsAll(lister.listFiles(pattern))) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT,
           "In Spark, the ** of %s matches one level, but there are files at other levels. Write *, or name the directory and set the option partitions=ignore, which is Spark's recursiveFileLookup"

@@ -27,6 +27,11 @@ class PathTableTest {
     Files.writeString(inputDirectory.resolve("bad.json"), "{\"n\":1.5}\n{\"n\":\n");
     writeFile("inbox/today.csv", "1\n\n");
     writeFile("inbox/processed/yesterday.csv", "2\n");
+    writeFile("inbox/_late/a.csv", "4\n");
+    writeFile("inbox/_temporary/a.csv", "5\n");
+    writeFile("keys/a.json", "{\"id\":1,\"ip\":2}\n");
+    writeFile("keys/b.json", "{\"id\":1,\"ip\":2,\"rare\":3}\n");
+    writeFile("keys/c.json", "{\"id\":1,\"ip\":2}\n");
     writeFile("nested/hour/a.csv", "3\n");
     writeFile("days/day=1/a.csv", "1,x\n");
     writeFile("days/day=2/a.csv", "2,y\n");
@@ -69,6 +74,9 @@ class PathTableTest {
       CREATE OR REPLACE TEMP VIEW v (a INT, b STRING) USING csv OPTIONS (path '$D/bad.csv', header true, sep ';', mode 'DROPMALFORMED'); SELECT b FROM v ==> [x]
       TABLE csv.`$D/inbox` ==> [1]
       TABLE csv.`$D/inbox?partitions=ignore` ==> [1, 2]
+      TABLE csv.`$D/inbox/*` ==> [1, 2, 4]
+      SELECT sum(id) FROM json.`$D/keys?sample_files=2` ==> [3]
+      SELECT * EXCEPT (id) FROM (SELECT id, count(*) FROM json.`$D/keys?sample_files=2` GROUP BY id) ==> [3]
       TABLE csv.`$D/days/day=*` ==> [1|x, 2|y]
       TABLE csv.`$D/days/day=*?base_path=$D/days` ==> [1|x|1, 2|y|2]
       TABLE csv.`$D/versions` ==> [1|1.1, 2|1.10]
@@ -93,6 +101,7 @@ class PathTableTest {
       TABLE json.`$D/missing` ==> no data file
       TABLE json.`input/bad.json` ==> is relative
       TABLE orc.`$D/export` ==> unsupported format
+      SELECT * EXCEPT (ip) FROM (TABLE json.`$D/keys?sample_files=2`) ==> 'rare' is not in the schema
       TABLE csv.`$D/nested` ==> subdirectories that are no partitions
       TABLE csv.`$D/inbox/**/*.csv` ==> matches one level
       TABLE csv.`$D/swapped?header=true` ==> at another index
