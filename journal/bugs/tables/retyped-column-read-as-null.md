@@ -2,7 +2,7 @@
 
 Scripts: `lake-20`, `known-R27`. Found by a model tester.
 
-- **Cause:** `CREATE OR REPLACE` gives a retyped column a new id, and checked only the branches that existed.
+- **Cause:** `CREATE OR REPLACE` gives a column with another type or letter case a new id, and checked only the branches that existed.
 - **Fix:** an operation cannot give a branch a snapshot whose column has since got another id or `NOT NULL`. The replacement also records the old id in `lineal.retyped-field.ID`, and a read refuses files that have it.
 - **Rejected:** a requirement in the request. Each requirement of the REST protocol tests the UUID, a named reference, or an id of the schema, spec or order. A branch with an unknown name changes none of them, and takes no sequence number.
 - **Cost:** None.

@@ -6,6 +6,7 @@ import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.Metastore;
 import io.lineal.core.table.TableAlteration;
+import io.lineal.core.table.TableBase;
 import io.lineal.core.table.TableDescription;
 import io.lineal.core.table.TableTarget;
 import io.lineal.table.catalog.CatalogClient;
@@ -151,21 +152,31 @@ final class PlannedTables implements Metastore.Tables {
         CatalogNames.listParts(
             new CatalogNames(resolver.getWarehouse().getClient())
                 .findTable(names.qualifyName(name)));
-    TableMetadata pinned = getPinnedTable(name).metadata;
+    TableBase base = getPinnedTable(name).describeBase();
     changes.add(
         new CatalogChange.RenameTable(
-            name, pinned == null ? null : pinned.uuid(), source, destination));
+            name,
+            base == null ? null : base.uuid(),
+            source,
+            destination,
+            base == null ? null : base.removeReads()));
     changedNames.add(name);
     names.addRename(name, destination);
   }
 
-  /** A table that Lineal cannot write has no commit, and one that the job creates no reads. */
+  /** The rename repeats the check. It is the only one for a table that Lineal cannot write. */
   @Override
   public void validateReads(String name) {
     TableMetadata pinned = getPinnedTable(name).metadata;
     if (pinned != null && pinned.formatVersion() == TableChanges.FORMAT_VERSION) {
       addTarget(name).validateReads();
     }
+    TableBase base = getPinnedTable(name).describeBase();
+    changes.replaceAll(
+        change ->
+            change instanceof CatalogChange.RenameTable rename && isRename(rename, name)
+                ? rename.withBase(base)
+                : change);
   }
 
   @Override

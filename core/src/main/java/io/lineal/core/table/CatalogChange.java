@@ -48,10 +48,22 @@ public sealed interface CatalogChange {
     }
   }
 
-  /** {@code uuid} is null if the job creates the table, as {@code name}. */
+  /**
+   * @param uuid null if the job creates the table, as {@code name}
+   * @param base has the references that must be as the job has left them; null if the job creates
+   *     the table, and up to release 0.4.0
+   */
   record RenameTable(
-      String name, @Nullable String uuid, List<String> source, List<String> destination)
+      String name,
+      @Nullable String uuid,
+      List<String> source,
+      List<String> destination,
+      @Nullable TableBase base)
       implements CatalogChange {
+    public RenameTable withBase(@Nullable TableBase newBase) {
+      return new RenameTable(name, uuid, source, destination, newBase);
+    }
+
     @Override
     public String describeChange() {
       return "ALTER TABLE %s RENAME TO %s"

@@ -5,6 +5,8 @@ import io.lineal.core.table.PropertyChange;
 import io.lineal.table.iceberg.MetadataCatalog;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.view.ViewMetadata;
@@ -49,10 +51,10 @@ public interface CatalogClient {
   /** Removes the table at {@code address} if it is {@linkplain DroppedTables marked as dropped}. */
   void removeTable(String address, boolean purges, ChangeContext context);
 
-  /** Returns false if {@code source} is not the table with this {@code uuid}. */
+  /** Returns false unless {@code source} is a table that {@code isExpected} accepts. */
   boolean renameTable(
       TableIdentifier source,
-      @Nullable String uuid,
+      Predicate<TableMetadata> isExpected,
       TableIdentifier destination,
       ChangeContext context);
 

@@ -3,10 +3,15 @@ package io.lineal.table.catalog;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
+import io.lineal.core.table.TableBase;
 import io.lineal.core.table.TableCommit;
 import io.lineal.storage.Store;
+import io.lineal.table.commit.DefinitionChanges;
+import io.lineal.table.commit.TableChanges;
 import io.lineal.transaction.CommitBlockedException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -139,13 +144,35 @@ public final class CatalogUpdater {
                 .map(TableCommit::tableUuid)
                 .orElse(null);
     if (!client.renameTable(
-            CatalogNames.createIdentifier(rename.source()), uuid,
-            CatalogNames.createIdentifier(rename.destination()), context)
+            CatalogNames.createIdentifier(rename.source()),
+            table -> table.uuid().equals(uuid) && isUnchanged(table, rename),
+            CatalogNames.createIdentifier(rename.destination()),
+            context)
         && (isFirstAttempt
             || (!hasTable(rename.destination(), uuid)
                 && laterChanges.stream().noneMatch(later -> movesTable(later, rename.name()))))) {
-      throw createConflict("another writer has dropped or renamed the table");
+      throw createConflict(
+          "another writer has dropped or renamed the table, or changed what the job read");
     }
+  }
+
+  /** Another job can commit between this job's last commit and the rename. */
+  private boolean isUnchanged(TableMetadata table, CatalogChange.RenameTable rename) {
+    TableBase base = rename.base();
+    if (base == null) {
+      return true;
+    }
+    long sequenceNumber = base.lastSequenceNumber();
+    Map<String, Long> snapshotIds = new HashMap<>(base.readRefs());
+    for (TableCommit commit : commits) {
+      if (commit.tableName().equalsIgnoreCase(rename.name())) {
+        sequenceNumber = Math.max(sequenceNumber, commit.sequenceNumber());
+        commit.getChangedRefs().forEach(snapshotIds::replace);
+      }
+    }
+    return !DefinitionChanges.isRecreatedAfter(table, sequenceNumber)
+        && snapshotIds.entrySet().stream()
+            .allMatch(ref -> TableChanges.getSnapshotId(table, ref.getKey()) == ref.getValue());
   }
 
   private static boolean movesTable(CatalogChange change, String name) {

@@ -17,9 +17,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.view.ViewMetadata;
@@ -127,7 +129,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
   @Override
   public boolean renameTable(
       TableIdentifier source,
-      @Nullable String uuid,
+      Predicate<TableMetadata> isExpected,
       TableIdentifier destination,
       ChangeContext context) {
     throw new UnsupportedOperationException("A directory lacks " + Capability.RENAME_TABLES);

@@ -191,10 +191,10 @@ public final class RestCatalogClient implements CatalogClient {
   @Override
   public boolean renameTable(
       TableIdentifier source,
-      @Nullable String uuid,
+      Predicate<TableMetadata> isExpected,
       TableIdentifier destination,
       ChangeContext context) {
-    Predicate<TableMetadata> isExpected = table -> table.uuid().equals(uuid);
+
     checkNameIsUnreserved(source, isExpected, context);
     return new TransitName(this, context, source)
         .moveTable(isExpected, name -> renameObject("tables", name, destination));

@@ -81,7 +81,7 @@ public final class DefinitionChanges {
   }
 
   /** A number beyond the table's own was copied with the properties of another table. */
-  static boolean isRecreatedAfter(TableMetadata table, long sequenceNumber) {
+  public static boolean isRecreatedAfter(TableMetadata table, long sequenceNumber) {
     long recreationNumber = table.propertyAsLong(RECREATION_PROPERTY, 0);
     return recreationNumber > sequenceNumber && recreationNumber <= table.lastSequenceNumber();
   }

@@ -35,6 +35,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
 import org.jspecify.annotations.Nullable;
 
 /** One version of an Iceberg table, on which a transaction bases its next commit. */
@@ -199,8 +200,11 @@ final class IcebergVersion implements LoadedTable {
                 });
     if (base == null) {
       announceCreation(record);
-    } else if (target.change() != null && target.change().discardsHistory()) {
+    } else if (target.change() != null
+        && target.change().discardsHistory()
+        && base.propertyAsBoolean(TableProperties.GC_ENABLED, TableProperties.GC_ENABLED_DEFAULT)) {
       // Running jobs may still read the dropped table's files, so the next expiry deletes them.
+      // With gc.enabled=false, which the new table lacks, other tables may share them.
       ExpiryIntents.writeIntent(store, base, base.snapshots());
     }
     Marker marker =

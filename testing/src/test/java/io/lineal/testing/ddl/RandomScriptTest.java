@@ -1,7 +1,7 @@
 package io.lineal.testing.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -108,11 +108,15 @@ class RandomScriptTest extends CatalogFixture {
     List<String> script = runStatements(new ScriptGenerator(seed), separate, combined);
     String description = "seed %d:%n%s%n".formatted(seed, String.join(";\n", script));
 
-    assertThatCode(() -> warehouse.runJob(combined.bindScript(script)))
-        .as("%s", description)
-        .doesNotThrowAnyException();
+    Map<String, Object> state =
+        assertDoesNotThrow(
+            () -> {
+              warehouse.runJob(combined.bindScript(script));
+              return combined.describeState();
+            },
+            description);
 
-    assertThat(combined.describeState()).as("%s", description).isEqualTo(separate.describeState());
+    assertThat(state).as("%s", description).isEqualTo(separate.describeState());
     // A script combines writes into one snapshot, so its expiry may retain older ones.
     assertThat(combined.listRetainedSnapshots())
         .as("%s", description)

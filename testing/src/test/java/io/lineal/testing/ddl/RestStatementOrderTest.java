@@ -3,6 +3,9 @@ package io.lineal.testing.ddl;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.error.ErrorCode;
+import io.lineal.testing.tables.LinealWarehouse;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +30,37 @@ class RestStatementOrderTest extends StatementOrderTest {
     runJob("DROP TABLE IF EXISTS u");
     runJob(script);
     assertThat(readRows("SELECT id FROM t")).containsExactlyInAnyOrder("1", "2", "3", "4", "9");
+  }
+
+  @Test
+  void renameConflictsWithAnAppendAfterTheCommit() throws IOException {
+    AtomicBoolean isAppended = new AtomicBoolean();
+    try (LinealWarehouse other = new LinealWarehouse(directory, warehouse.getUri())) {
+      server.setGate(
+          request -> {
+            // The creation of u also uses a rename.
+            if (request.path().endsWith("/tables/rename")
+                && loadMetadata("u") != null
+                && isAppended.compareAndSet(false, true)) {
+              other.runJob(expandScript("INSERT INTO t VALUES (9, 1)"));
+            }
+            return 0;
+          });
+
+      assertFailure(
+          "CREATE TABLE u AS TABLE t; ALTER TABLE t RENAME TO old; ALTER TABLE u RENAME TO t",
+          ErrorCode.COMMIT_CONFLICT,
+          "changed what the job read");
+    }
+    assertThat(readRows("SELECT id FROM t")).containsExactlyInAnyOrder("1", "2", "3", "4", "9");
+  }
+
+  @Test
+  void renameConflictsWithTheRecreationOfItsTable() {
+    assertConflict(
+        "ALTER TABLE t RENAME TO u", "DROP TABLE t; CREATE TABLE t AS SELECT 'new' name");
+
+    assertThat(readRows("TABLE t")).containsExactly("new");
   }
 
   @Test

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.storage.Uris;
 import java.nio.file.Path;
+import java.util.List;
+import org.apache.iceberg.DataFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -169,6 +172,19 @@ class StatementOrderTest extends CatalogFixture {
         .hasMessageContaining("country");
     assertThatThrownBy(() -> runJob("INSERT INTO %s VALUES (300, 1, 'DE')".formatted(name)))
         .hasMessageContaining("id");
+  }
+
+  @Test
+  void expiryAfterARecreationKeepsFilesThatOtherTablesMayShare() {
+    runJob("ALTER TABLE t SET TBLPROPERTIES ('gc.enabled' = false)");
+    List<DataFile> files = warehouse.listFiles(namespace + ".t");
+
+    runJob("DROP TABLE t; CREATE TABLE t AS SELECT 1 a");
+    runJob("CALL system.expire_snapshots('t')");
+
+    assertThat(files)
+        .hasSize(2)
+        .allSatisfy(file -> assertThat(Uris.convertToPath(file.location())).exists());
   }
 
   void assertConflict(String script, String otherScript) {
