@@ -1,6 +1,6 @@
 # A renamed view lost its other dialects
 
-Script: `specs-15`, and three leads. Found by a model tester.
+Scripts: `specs-15`, `history-47`, and three leads. Found by a model tester.
 
 - **Symptom.** `ALTER VIEW RENAME TO` deleted Trino's SQL. `SET TBLPROPERTIES` and a replacement failed with `INTERNAL`, and a view without Spark's dialect could not be dropped.
 - **Cause.** `ViewDefinition` had one text. The old view was also dropped before its copy existed.

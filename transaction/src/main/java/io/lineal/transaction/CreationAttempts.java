@@ -1,5 +1,6 @@
 package io.lineal.transaction;
 
+import io.lineal.core.error.ErrorCode;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.nio.ByteBuffer;
@@ -81,8 +82,9 @@ public final class CreationAttempts {
       endAttempt(transitName);
       throw e;
     } catch (CommitBlockedException e) {
-      // Only the rename publishes the table, even if a gateway forwards the creation.
-      throw e.copyAsUnapplied();
+      // Only the rename publishes the table, even if a gateway forwards the creation. After a
+      // denial, the token may be unable to drop the transit table, whose files must then stay.
+      throw e.getCode() == ErrorCode.ACCESS_DENIED ? e : e.copyAsUnapplied();
     }
     if (isCreated && isNeeded.getAsBoolean() && !isRevoked(transitName)) {
       markSent(transitName);
