@@ -178,6 +178,15 @@ final class Browser implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns whether the page is wider than a phone's screen. Headless Chromium has no such window.
+   */
+  boolean overflowsPhone() throws IOException, InterruptedException {
+    return executeScript(
+            "const { body } = document; body.style.width = '360px'; const width = body.scrollWidth; body.style.width = ''; return width > 360")
+        .asBoolean();
+  }
+
   private void resizeWindow(int height) throws IOException, InterruptedException {
     sendCommand("/window/rect", Map.of("width", WIDTH, "height", height));
   }

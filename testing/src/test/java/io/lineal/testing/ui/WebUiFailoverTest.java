@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.lineal.cli.launch.LocalCluster.CoordinatorEntry;
 import io.lineal.cli.launch.LocalCredentials;
 import io.lineal.client.JobRequest;
+import io.lineal.client.JobService;
 import io.lineal.coordinator.Coordinator;
 import io.lineal.testing.process.LinealCommand;
 import io.lineal.testing.process.ProcessCluster;
@@ -14,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -76,6 +78,60 @@ class WebUiFailoverTest {
       } finally {
         leaderProcess.destroyForcibly();
       }
+    }
+  }
+
+  /** The first coordinator's process is paused, so that its origin can serve the UI again. */
+  @Test
+  void cancellationAndSignOutSurviveAFailover(@TempDir Path directory) throws Exception {
+    try (Browser browser = new Browser();
+        ProcessCluster cluster =
+            new ProcessCluster(
+                LinealCommand.DEFAULT,
+                directory,
+                "--workers=1",
+                "--worker-cores=1",
+                "--coordinators=2",
+                "--restart-delay=1h")) {
+      List<Long> workerIds = cluster.waitForWorkers();
+      List<CoordinatorEntry> coordinators = cluster.getStatus().coordinators();
+      CoordinatorEntry leader = findCoordinator(coordinators, "leader");
+      CoordinatorEntry standby = findCoordinator(coordinators, "standby");
+      String signIn = "?token=" + LocalCredentials.findCredentials(cluster.getUrl()).token();
+      JobService client = cluster.createClient();
+      JobRequest request = new JobRequest("SELECT COUNT(*) FROM range(1000)", Map.of(), null);
+      String endedId =
+          client.waitForJob(client.submitJob(request).jobId(), Duration.ofMinutes(2)).jobId();
+      String absentTab = browser.openTab(leader.url() + "/#/workers" + signIn);
+      browser.waitForText(".badge", "STANDBY");
+      browser.openUrl("about:blank");
+      String endedTab = browser.openTab(leader.url() + "/#/jobs/" + endedId + signIn);
+      browser.waitForText("h1 .badge", "SUCCEEDED");
+      LinealCommand.sendSignal("STOP", workerIds);
+      try {
+        browser.openTab(leader.url() + "/#/jobs/" + client.submitJob(request).jobId() + signIn);
+        browser.waitForText("h1 .badge", "RUNNING");
+        LinealCommand.sendSignal("STOP", List.of(leader.pid()));
+        browser.executeScript(
+            "window.confirm = () => true; document.querySelector('h1 button').click()");
+
+        browser.waitForText("h1 .badge", "CANCELLED");
+      } finally {
+        LinealCommand.sendSignal("CONT", workerIds);
+        LinealCommand.sendSignal("CONT", List.of(leader.pid()));
+      }
+      browser.selectTab(endedTab);
+      browser.waitUntil("location.origin === arguments[0]", standby.url());
+      browser.waitForText("h1 .badge", "SUCCEEDED");
+      browser.clickElement("summary");
+      browser.waitForText("details pre", "Tasks:");
+      browser.clickElement("#sign-out");
+
+      browser.selectTab(absentTab);
+      // A standby redirects its page, but serves the scripts that read the token.
+      browser.openUrl(leader.url() + "/ui/index.html");
+      browser.waitForText("dialog[open]", "Client token");
+      assertThat(browser.executeScript("return sessionStorage.length").asInt()).isZero();
     }
   }
 

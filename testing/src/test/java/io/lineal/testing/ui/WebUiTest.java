@@ -253,6 +253,21 @@ class WebUiTest {
   }
 
   @Test
+  void longJobNameFitsAPhone() throws Exception {
+    JobRequest request =
+        new JobRequest("SELECT 1", Map.of(), null)
+            .withSettings(Map.of("job.name", "n".repeat(100)));
+    String jobId = cluster.createClient().submitJob(request).jobId();
+
+    browser.openUrl(cluster.getUrl() + "/#/jobs/" + jobId);
+    browser.waitForText("h1 .badge", "SUCCEEDED");
+    assertThat(browser.overflowsPhone()).isFalse();
+    browser.openUrl(cluster.getUrl() + "/#/jobs");
+    browser.waitForText("tbody a", jobId);
+    assertThat(browser.overflowsPhone()).isFalse();
+  }
+
+  @Test
   void signInReportsAWrongTokenAndIsSharedByTabsUntilSignOut() throws Exception {
     browser.openUrl(cluster.getUrl() + "/#/workers");
     browser.waitForText(".badge", "ACTIVE");

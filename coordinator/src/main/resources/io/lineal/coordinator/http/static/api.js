@@ -10,8 +10,7 @@ let timeoutCount = 0;
 export class ApiError extends Error {}
 
 async function sendRequest(path, method, token) {
-  const timeoutMillis =
-    method === "GET" ? TIMEOUT_MILLIS * 2 ** Math.max(0, timeoutCount - CONNECTION_COUNT) : MAX_TIMEOUT_MILLIS;
+  const timeoutMillis = TIMEOUT_MILLIS * 2 ** Math.max(0, timeoutCount - CONNECTION_COUNT);
   try {
     const response = await fetch(`/api/v1/${path}`, {
       method,

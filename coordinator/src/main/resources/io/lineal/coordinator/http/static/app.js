@@ -1,19 +1,24 @@
 import { ApiError } from "./api.js";
+import { cancellationNotices, createPageUrl, takeCancellationsFromUrl } from "./cancellation.js";
 import { createElement, createRegion } from "./dom.js";
 import { createJobPage } from "./job.js";
 import { createJobsPage } from "./jobs.js";
-import { findPageOnLeader, isBehindProxy, listOtherCoordinators, updateCoordinators } from "./leader.js";
-import { SignedOutError, listenForSignOut, takeTokenFromUrl } from "./session.js";
+import { findLeader, isBehindProxy, listOtherCoordinators, updateCoordinators } from "./leader.js";
+import { SignedOutError, createSignInUrl, endSession, listenForMove, listenForSignOut, takeTokenFromUrl } from "./session.js";
 import { createWorkersPage } from "./workers.js";
 
 const REFRESH_INTERVAL_MILLIS = 500;
+// A page that cannot change must still notice a failover, because its links and requests need a leader.
+const FINAL_REFRESH_INTERVAL_MILLIS = 3000;
 const main = document.querySelector("main");
 const warning = createRegion(renderWarning);
+const moveAllTabs = listenForMove(moveTab);
 let currentPage;
+let isMoving = false;
 
 // A page is { element, refreshPage }, where refreshPage resolves to true once nothing can change.
 function createPage() {
-  const [, section, argument] = location.hash.split("/");
+  const [, section, argument, option] = location.hash.split("/");
   const selectedHash = section === "workers" ? "#/workers" : "#/jobs";
   for (const link of document.querySelectorAll("nav a")) {
     link.classList.toggle("selected", link.hash === selectedHash);
@@ -22,7 +27,7 @@ function createPage() {
     return createWorkersPage();
   }
   return section === "jobs" && argument
-    ? createJobPage(argument)
+    ? createJobPage(argument, option === "plan")
     : createJobsPage(new URLSearchParams(section === "search" ? argument : ""));
 }
 
@@ -30,7 +35,7 @@ function renderWarning(outage) {
   if (!outage) {
     return null;
   }
-  const createLink = (url) => createElement("a", { href: `${url}/${location.hash}` }, url);
+  const createLink = (url) => createElement("a", { href: createPageUrl(url), onclick: endSession }, url);
   return createElement(
     "p",
     { class: "error" },
@@ -59,27 +64,32 @@ function showSignedOut() {
 async function handleOutage(error, refreshTimeMillis) {
   const ageSeconds = Math.round((performance.now() - refreshTimeMillis) / 1000);
   showOutage({ cause: error.message, ageSeconds, urls: isBehindProxy() ? [] : listOtherCoordinators() });
-  const pageUrl = isBehindProxy() ? null : await findPageOnLeader();
-  if (pageUrl) {
+  const leader = isBehindProxy() ? null : await findLeader();
+  if (leader && !isMoving) {
+    moveAllTabs(leader);
+  }
+}
+
+function moveTab({ url, token }) {
+  if (!isMoving) {
+    isMoving = true;
     currentPage = undefined;
-    location.replace(pageUrl);
+    location.replace(createSignInUrl(createPageUrl(url), token));
   }
 }
 
 async function showPage() {
-  takeTokenFromUrl();
+  takeCancellationsFromUrl(takeTokenFromUrl());
   const page = (currentPage = createPage());
   main.replaceChildren(page.element);
   await updateCoordinators();
   let refreshTimeMillis = performance.now();
   while (page === currentPage) {
+    let isFinal = false;
     try {
-      const isFinal = await page.refreshPage();
+      isFinal = await page.refreshPage();
       refreshTimeMillis = performance.now();
       showOutage(null);
-      if (isFinal) {
-        return;
-      }
       await updateCoordinators();
     } catch (error) {
       if (page !== currentPage) {
@@ -92,11 +102,11 @@ async function showPage() {
         await handleOutage(error, refreshTimeMillis);
       }
     }
-    await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MILLIS));
+    await new Promise((resolve) => setTimeout(resolve, isFinal ? FINAL_REFRESH_INTERVAL_MILLIS : REFRESH_INTERVAL_MILLIS));
   }
 }
 
-document.getElementById("connection").append(warning.element);
+document.getElementById("connection").append(warning.element, cancellationNotices.element);
 listenForSignOut(showSignedOut);
 addEventListener("hashchange", showPage);
 showPage();

@@ -1,15 +1,13 @@
 import { fetchApi } from "./api.js";
+import { TERMINAL_STATES, cancelJob } from "./cancellation.js";
 import { createBadge, createCard, createElement } from "./dom.js";
 import { createRegion, createTable, createTiles } from "./dom.js";
 import { formatBytes, formatCompact, formatCount, formatOrigin } from "./format.js";
 import { formatAssignments, formatQuantity, formatSeconds, formatTime } from "./format.js";
 import { renderGraph } from "./graph.js";
 import { renderProgress } from "./progress.js";
-import { SignedOutError } from "./session.js";
 import { renderSql } from "./sql.js";
 import { renderChart, renderEvents } from "./timeline.js";
-
-const TERMINAL_STATES = ["SUCCEEDED", "FAILED", "CANCELLED"];
 
 const formatQuantiles = (quantiles, formatValue) =>
   quantiles ? [quantiles.p50, quantiles.p99, quantiles.max].map(formatValue).join(" · ") : "";
@@ -45,13 +43,22 @@ function renderStageBytes(stage) {
   ];
 }
 
-function createPlanDisclosure(jobId) {
+// The route says whether it is open, so that it stays open on the next leader.
+function createPlanDisclosure(jobId, isOpen) {
   const region = createRegion((text) => createElement("pre", {}, text));
   const summary = createElement("summary", {}, "Operators and measurements (EXPLAIN ANALYZE)");
-  const element = createElement("details", { ontoggle: refreshPlan }, summary, region.element);
+  const element = createElement("details", { ontoggle: togglePlan }, summary, region.element);
+  element.open = isOpen;
+  function togglePlan() {
+    if (element.isConnected) {
+      history.replaceState(null, "", `#/jobs/${jobId}${element.open ? "/plan" : ""}`);
+      // The page's next refresh repeats the request, and reports its failure.
+      refreshPlan().catch(() => region.updateRegion("Waiting for the leader."));
+    }
+  }
   async function refreshPlan() {
     if (element.open) {
-      region.updateRegion(await fetchApi(`jobs/${encodeURIComponent(jobId)}/plan`).catch(String));
+      region.updateRegion(await fetchApi(`jobs/${encodeURIComponent(jobId)}/plan`));
     }
   }
   return { element, refreshPlan };
@@ -67,13 +74,9 @@ function renderStageDescription(stage) {
   ];
 }
 
-async function cancelJob(jobId) {
+function confirmCancellation(jobId) {
   if (confirm(`Cancel job ${jobId}?`)) {
-    await fetchApi(`jobs/${jobId}/cancel`, "POST").catch((error) => {
-      if (!(error instanceof SignedOutError)) {
-        alert(`The job may not be cancelled: ${error.message}`);
-      }
-    });
+    cancelJob(jobId);
   }
 }
 
@@ -93,7 +96,7 @@ function renderHeading({ job_id: jobId, state, metadata, ...job }) {
       createBadge(state),
       TERMINAL_STATES.includes(state)
         ? null
-        : createElement("button", { onclick: () => cancelJob(jobId) }, "Cancel job"),
+        : createElement("button", { onclick: () => confirmCancellation(jobId) }, "Cancel job"),
     ),
     state === "FAILED"
       ? createElement(
@@ -138,7 +141,7 @@ function renderMetadata(metadata) {
   );
 }
 
-export function createJobPage(jobId) {
+export function createJobPage(jobId, showsPlan) {
   const heading = createRegion(renderHeading);
   const metadata = createRegion(renderMetadata);
   const summary = createRegion(renderSummary);
@@ -147,7 +150,7 @@ export function createJobPage(jobId) {
   const chart = createRegion(renderChart);
   const events = createRegion(renderEvents, "scrolling events");
   const stages = createRegion((rows) => createTable(STAGE_COLUMNS, rows, "No stages."));
-  const plan = createPlanDisclosure(jobId);
+  const plan = createPlanDisclosure(jobId, showsPlan);
   const sql = createRegion(renderSql);
   const element = createElement(
     "div",

@@ -27,8 +27,10 @@ const COLUMNS = [
 const createNote = (text) => (text ? createElement("div", { class: "muted" }, text) : null);
 
 function renderDescription({ description, metadata, state, error_code: errorCode }) {
+  // A job that has ended early may have published none of its tables, or only some.
+  const verb = state === "FAILED" || state === "CANCELLED" ? "was to write" : "writes";
   const notes = [
-    metadata.output_tables.length > 0 ? `writes ${metadata.output_tables.join(", ")}` : "",
+    metadata.output_tables.length > 0 ? `${verb} ${metadata.output_tables.join(", ")}` : "",
     formatAssignments(metadata.parameters),
     formatAssignments(metadata.labels),
   ];

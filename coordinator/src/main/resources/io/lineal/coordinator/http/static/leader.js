@@ -1,5 +1,5 @@
 // Finds the leader when this page's coordinator has died, hangs or has become a standby.
-import { createSignInUrl, getToken } from "./session.js";
+import { getToken } from "./session.js";
 
 const READINESS_INTERVAL_MILLIS = 5000;
 const PROBE_TIMEOUT_MILLIS = 1000;
@@ -50,8 +50,8 @@ async function probeCoordinator(url) {
   if (!role.leader || role.cluster_id !== clusterId || !isProven) {
     throw new Error(`${url} does not lead this cluster`);
   }
-  return token ? createSignInUrl(url) : `${url}/${location.hash}`;
+  return { url, token };
 }
 
-// Resolves to the URL of this page on another coordinator that leads this cluster, or to null.
-export const findPageOnLeader = () => Promise.any(listOtherCoordinators().map(probeCoordinator)).catch(() => null);
+// Resolves to another coordinator that leads this cluster, with the token that it may get, or to null.
+export const findLeader = () => Promise.any(listOtherCoordinators().map(probeCoordinator)).catch(() => null);

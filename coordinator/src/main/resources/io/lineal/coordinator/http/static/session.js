@@ -1,5 +1,7 @@
 // The token lives in the session storage of each tab, so it is gone when the last tab closes.
 const TOKEN_KEY = "lineal-token";
+// A tab that shows another site misses a broadcast, so a token is valid only in the epoch in which it was stored.
+const EPOCH_KEY = "lineal-session-epoch";
 const TOKEN_PARAMETER = "?token=";
 const TAB_REPLY_TIMEOUT_MILLIS = 300;
 
@@ -10,29 +12,53 @@ let pendingSignIn;
 
 export class SignedOutError extends Error {}
 
-export const getToken = () => sessionStorage.getItem(TOKEN_KEY);
+const getEpoch = () => localStorage.getItem(EPOCH_KEY) ?? "0";
+
+export const getToken = () => (sessionStorage.getItem(EPOCH_KEY) === getEpoch() ? sessionStorage.getItem(TOKEN_KEY) : null);
 
 function setToken(token) {
   if (token) {
     sessionStorage.setItem(TOKEN_KEY, token);
+    sessionStorage.setItem(EPOCH_KEY, getEpoch());
   } else {
-    sessionStorage.removeItem(TOKEN_KEY);
+    sessionStorage.clear();
   }
   signOutButton.hidden = !token;
 }
 
-// A sign-in link ends in "?token=" inside its fragment, which a browser sends to no server.
+// Ends the session in every tab of this origin.
+export function endSession() {
+  localStorage.setItem(EPOCH_KEY, Number(getEpoch()) + 1);
+  setToken(null);
+}
+
+// A sign-in link ends in "?token=" inside its fragment, which a browser sends to no server. Returns whether it does.
 export function takeTokenFromUrl() {
   const [route, token] = location.hash.split(TOKEN_PARAMETER);
   setToken(token ?? getToken());
   if (token !== undefined) {
     history.replaceState(null, "", route);
   }
+  return token !== undefined;
 }
 
 // Another coordinator has another origin and storage, so the token travels in the fragment.
-export function createSignInUrl(coordinatorUrl) {
-  return `${coordinatorUrl}/${location.hash || "#"}${TOKEN_PARAMETER}${getToken()}`;
+export const createSignInUrl = (pageUrl, token) => (token ? `${pageUrl}${TOKEN_PARAMETER}${token}` : pageUrl);
+
+// All tabs move together and leave no token behind, because a sign-out reaches only its own origin.
+// A leader is { url, token }, with a null token unless it has given the proof.
+export function listenForMove(listener) {
+  tabs.addEventListener("message", ({ data }) => {
+    if (data.leader) {
+      setToken(null);
+      listener(data.leader);
+    }
+  });
+  return (leader) => {
+    tabs.postMessage({ leader });
+    endSession();
+    listener(leader);
+  };
 }
 
 function requestTokenFromTabs() {
@@ -78,6 +104,7 @@ export function listenForSignOut(listener) {
     listener();
   };
   signOutButton.onclick = () => {
+    endSession();
     tabs.postMessage({ signsOut: true });
     signOut();
   };
