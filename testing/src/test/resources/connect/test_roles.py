@@ -5,7 +5,7 @@ import sys
 import uuid
 
 from pyspark.errors import PySparkException
-from pyspark.sql import SparkSession
+from pyspark.sql import SparkSession, functions as F
 
 URL = os.environ.pop("SPARK_REMOTE").split(";token=")[0]
 SESSION_ID = uuid.uuid4()
@@ -59,3 +59,18 @@ assert (view.first().name, table.count()) == ("a", 10)
 nightly.sql("DELETE FROM t WHERE id = 3")
 nightly.sql("CREATE OR REPLACE VIEW v AS SELECT 'b' AS name, 2 AS n")
 assert (nightly.table("v").first().name, table.count()) == ("b", 9)
+
+# Redaction replaces the names that are made from literals, and no others.
+contacts = nightly.createDataFrame([("email", "a@b", {"city": "x"})], "channel string, email string, home struct<city: string>")
+for frame in (
+    contacts.toDF("kind", "address", "place"),
+    contacts.withColumnRenamed("email", "address"),
+    contacts.where(F.col("channel") == "email"),
+    contacts.select(contacts.home["city"], F.struct("email"), F.length("email") + 1),
+    contacts.describe("email"),
+):
+    assert frame.toArrow().schema.names == frame.columns, frame.columns
+assert contacts.first().home.city == "x"
+counts = contacts.agg(F.count_if(F.length("email") == 4915112345678), F.count_if(F.col("email") == "o'brien@b"))
+assert list(counts.toPandas().columns) == ["_c0", "_c1"]
+assert list(contacts.groupBy("channel").pivot("email", ["a@b"]).count().toPandas().columns) == ["channel", "_c1"]

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.lineal.client.ExplainFormat;
+import io.lineal.client.JobFilter;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
@@ -58,10 +59,21 @@ class NamedTokenTest {
         List.of(
             WRITE_SQL,
             "CREATE NAMESPACE db",
+            "CREATE TABLE external_data TBLPROPERTIES ('write.data.path' = '%s/external') AS SELECT 1 a"
+                .formatted(root),
+            "CREATE TABLE permitted_data TBLPROPERTIES ('write.data.path' = '%s/logs/data') AS SELECT 1 a"
+                .formatted(root),
             "CREATE VIEW v AS SELECT * FROM t",
             "CREATE VIEW private_files AS SELECT * FROM csv.`%s/private`".formatted(root))) {
       assertThat(runJob(connectAs("oncall"), sql).errorMessage()).isNull();
     }
+    Files.createSymbolicLink(root.resolve("logs/link"), root.resolve("private"));
+    Files.createSymbolicLink(root.resolve("warehouse/linked"), root.resolve("private"));
+    Files.createSymbolicLink(root.resolve("warehouse/logs"), root.resolve("logs/plain"));
+    for (String name : List.of("logs/plain", "logs/linked_file", "warehouse/_lineal/history-v1")) {
+      Files.writeString(Files.createDirectories(root.resolve(name)).resolve("a.csv"), "n\n7\n");
+    }
+    Files.createSymbolicLink(root.resolve("logs/linked_file/b.csv"), root.resolve("private/a.csv"));
   }
 
   @AfterAll
@@ -76,6 +88,8 @@ class NamedTokenTest {
     assertTableComplete(analyst);
     assertThat(queryRows(analyst, "SELECT count(*) FROM v")).containsExactly(List.of(50L));
     assertThat(queryRows(analyst, "SELECT count(*) FROM t.snapshots")).containsExactly(List.of(1L));
+    assertThat(queryRows(analyst, "SELECT * FROM permitted_data")).hasSize(1);
+    assertThat(queryRows(analyst, "SELECT * FROM logs")).hasSize(1);
     assertThat(queryRows(analyst, "SHOW TABLES")).isNotEmpty();
     assertThat(queryRows(analyst, "SELECT * FROM csv.`%s/logs/*.{csv,tsv}`".formatted(root)))
         .isNotEmpty();
@@ -155,7 +169,23 @@ class NamedTokenTest {
         "CREATE TEMPORARY VIEW x USING csv OPTIONS (path 'ROOT/private'); SELECT * FROM x",
         "SELECT * FROM private_files",
         "INSERT OVERWRITE DIRECTORY 'ROOT/private' USING csv SELECT 1 a",
-        "CREATE TABLE u TBLPROPERTIES ('write.data.path' = 'ROOT/private') AS SELECT 1 a"
+        "CREATE TABLE u TBLPROPERTIES ('write.data.path' = 'ROOT/private') AS SELECT 1 a",
+        "CREATE TABLE u (a INT) TBLPROPERTIES ('write.metadata.path' = 'ROOT/private')",
+        "ALTER TABLE t SET TBLPROPERTIES ('write.data.path' = 'ROOT/private')",
+        "ALTER TABLE t SET TBLPROPERTIES ('write.data.path' = 'ROOT/logs/link/data')",
+        "ALTER TABLE t SET TBLPROPERTIES ('write.data.path' = 'ROOT/warehouse/_lineal/runs')",
+        "ALTER TABLE t SET TBLPROPERTIES ('write.folder-storage.path' = 'ROOT/private')",
+        "SELECT * FROM csv.`ROOT/logs/link`",
+        "DESCRIBE csv.`ROOT/logs/linked_file`",
+        "DESCRIBE csv.`ROOT/logs/lin*/*.csv`",
+        "DESCRIBE linked",
+        "SELECT * FROM csv.`ROOT/warehouse/_lineal/history-v1/a.csv`",
+        "SELECT * FROM _lineal.`history-v1`",
+        "SELECT * FROM external_data",
+        "INSERT OVERWRITE DIRECTORY 'ROOT/logs/link/export' USING csv SELECT 1 a",
+        "INSERT OVERWRITE DIRECTORY 'ROOT/warehouse/_lineal' USING csv SELECT 1 a",
+        "CREATE TABLE linked.u AS SELECT 1 a",
+        "CREATE VIEW linked.w AS SELECT 1 a"
       })
   void scriptUsesNoOtherPath(String sql) {
     JobRequest request = createRequest(sql.replace("ROOT", root.toString()));
@@ -240,6 +270,42 @@ class NamedTokenTest {
 
     assertThat(connectAs("analyst").submitJob(request).jobId()).isEqualTo(jobId);
     assertThat(connectAs("nightly").submitJob(request.withSettings(Map.of())).attached()).isFalse();
+  }
+
+  @Test
+  void writerDoesNotOccupyAReadersSubmissionKey() {
+    JobRequest request = createRequest("SELECT 1");
+    connectAs("nightly").submitJob(request.withSubmissionKey("token:analyst/report"));
+
+    assertThat(connectAs("analyst").submitJob(request.withSubmissionKey("report")).attached())
+        .isFalse();
+  }
+
+  @Test
+  void onlyItsSubmitterAndAdminsSeeTheValuesOfAJob() {
+    JobRequest request =
+        new JobRequest(
+            "SELECT CAST(concat('hidden-literal', :name, id) AS INT) FROM range(3)",
+            Map.of(),
+            null,
+            Map.of(),
+            Map.of("name", "hidden-parameter"),
+            List.of(),
+            null);
+    JobService nightly = connectAs("nightly");
+    String jobId = nightly.waitForJob(nightly.submitJob(request).jobId(), TIMEOUT).jobId();
+    JobFilter search = new JobFilter(null, null, "hidden-", null, null, null);
+
+    for (JobService owner : List.of(nightly, connectAs("oncall"))) {
+      assertThat(owner.getJobStatus(jobId).errorMessage()).contains("hidden-parameter");
+      assertThat(owner.listJobs(search, 100, null)).singleElement().asString().contains("hidden-");
+    }
+    JobService analyst = connectAs("analyst");
+    assertThat(analyst.getJobStatus(jobId).errorCode()).isEqualTo(ErrorCode.INVALID_CAST);
+    assertThat(analyst.getJobStatus(jobId) + analyst.getAnalyzedPlan(jobId))
+        .doesNotContain("hidden-");
+    assertThat(analyst.listJobs(100, null).toString()).contains(jobId).doesNotContain("hidden-");
+    assertThat(analyst.listJobs(search, 100, null)).isEmpty();
   }
 
   @Test

@@ -29,6 +29,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 class RedactionTest {
@@ -84,6 +86,40 @@ class RedactionTest {
     List<List<Object>> rows = new ArrayList<>();
     client.readResult(jobs.getLast().jobId(), 0, rows::add);
     assertThat(rows).containsExactly(List.of(false, 1L, "a@bsecret@b"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      SELECT * FROM t WHERE p <> 'email'                                       | email p
+      SELECT count_if(p = 'paid') AS paid, 4915112345678L, 52.52D FROM t       | paid _c1 _c2
+      SELECT upper(/* secret */ p), p = 'secret\\'s', length(p) FROM t          | _c0 _c1 length(p)
+      SELECT * FROM (SELECT p = 'secret' FROM t)                               | _c0
+      SELECT * FROM t PIVOT (count(1) FOR email IN ('secret', 'b' b, :email))  | p _c1 b _c3
+      SELECT s.* FROM (SELECT named_struct('secret', 1, 'p', p) s FROM t)      | _c0 p
+      SELECT array(named_struct('secret', 1)) a, map(1, named_struct(:email, 1)) m | a m
+      """)
+  void onlyNamesThatComeFromLiteralsAreReplaced(String sql, String expectedNames)
+      throws InterruptedException {
+    for (boolean isRedacted : List.of(true, false)) {
+      JobRequest request = createRequest(sql, isRedacted).withSubmissionKey("key-" + isRedacted);
+      JobStatus job = client.waitForJob(client.submitJob(request).jobId(), TIMEOUT);
+      for (JobStatus status :
+          List.of(
+              isRedacted ? job : client.redactJob(job.jobId()), client.redactJob(job.jobId()))) {
+        assertThat(status.resultSchema())
+            .extracting(Field::name)
+            .containsExactly(expectedNames.split(" ", -1));
+        assertRedacted(status);
+      }
+      List<List<Object>> rows = new ArrayList<>();
+      client.readResult(job.jobId(), 0, rows::add);
+      assertThat(rows).hasSize(1);
+    }
+    waitUntil("the log is truncated", () -> listFilesWithSecret().isEmpty());
   }
 
   @Test

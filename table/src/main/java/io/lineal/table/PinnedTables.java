@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
@@ -77,6 +78,13 @@ final class PinnedTables {
 
   private final SharedLoads<@Nullable TableMetadata> metadataLoads = new SharedLoads<>();
 
+  private final @Nullable Consumer<String> directoryCheck;
+
+  /** {@code directoryCheck} can refuse a table's directory before it is read. */
+  PinnedTables(@Nullable Consumer<String> directoryCheck) {
+    this.directoryCheck = directoryCheck;
+  }
+
   /** Returns the version that {@link #pinTable} will pin. Any thread may call this. */
   @Nullable TableMetadata loadMetadata(String address, Supplier<@Nullable TableMetadata> load) {
     return metadataLoads.loadOnce(address, load);
@@ -94,8 +102,26 @@ final class PinnedTables {
   }
 
   PinnedTable pinTable(MetadataCatalog catalog) {
+    if (directoryCheck != null && !TableDefinition.isCatalogUrl(catalog.getAddress())) {
+      directoryCheck.accept(catalog.getAddress());
+      directoryCheck.accept(catalog.getAddress() + "/metadata");
+    }
+    return pinUncheckedTable(catalog);
+  }
+
+  /** For the staging table of an export, which is beside the directory that was checked. */
+  PinnedTable pinUncheckedTable(MetadataCatalog catalog) {
     return tablesByAddress.computeIfAbsent(
         TableLocations.resolveLinks(catalog.getAddress()), _ -> loadTable(catalog));
+  }
+
+  List<String> listCatalogLocations() {
+    return firstUses.stream()
+        .filter(use -> TableDefinition.isCatalogUrl(use.catalog().getAddress()))
+        .map(use -> use.metadata().location())
+        .filter(TableLocations::isSupported)
+        .map(Uris::normalizeUri)
+        .toList();
   }
 
   private PinnedTable loadTable(MetadataCatalog catalog) {

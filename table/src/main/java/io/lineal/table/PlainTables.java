@@ -21,6 +21,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,11 +30,17 @@ final class PlainTables {
   private final Store store;
   private final TableResolver resolver;
   private final Settings settings;
+  private final @Nullable Consumer<String> fileCheck;
   private final SharedLoads<Catalog.@Nullable Table> tables = new SharedLoads<>();
 
   private SharedInputs inputs = new SharedInputs(null);
 
-  PlainTables(Store store, TableResolver resolver, Settings settings) {
+  PlainTables(
+      Store store,
+      TableResolver resolver,
+      Settings settings,
+      @Nullable Consumer<String> fileCheck) {
+    this.fileCheck = fileCheck;
     this.store = store;
     this.resolver = resolver;
     this.settings = settings;
@@ -69,6 +76,9 @@ final class PlainTables {
         resolver.isDeclared(name)
             ? inputs.listFiles(definition, () -> listFiles(name, plain))
             : listFiles(name, plain);
+    if (fileCheck != null) {
+      files.restrictFiles(fileCheck);
+    }
     List<ListedFile> metadataFiles = files.findFiles(".metadata.json");
     if (files.isEmpty()
         || (isDirectory && metadataFiles.stream().anyMatch(PlainTables::isOwnMetadata))) {

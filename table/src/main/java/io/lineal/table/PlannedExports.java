@@ -129,7 +129,7 @@ final class PlannedExports implements Metastore.Exports {
     exportUris.add(uri);
     String location = destination.getStagingUri();
     DirectoryCatalog catalog = new DirectoryCatalog(store, location);
-    PinnedTables.PinnedTable table = pinnedTables.pinTable(catalog);
+    PinnedTables.PinnedTable table = pinnedTables.pinUncheckedTable(catalog);
     TableMetadata metadata = table.metadata;
     if (metadata != null && Relocation.create(metadata).isCopy()) {
       throw IcebergErrors.createUnsupportedException(

@@ -64,7 +64,7 @@ public final class WarehouseCatalog implements Catalog {
   private final Instant creationTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
 
   private final Map<TableKey, Table> tables = new HashMap<>();
-  private final PinnedTables pinnedTables = new PinnedTables();
+  private final PinnedTables pinnedTables;
 
   /** By the name in lower case. */
   private final Map<String, PinnedTable> writtenTables = new LinkedHashMap<>();
@@ -86,12 +86,13 @@ public final class WarehouseCatalog implements Catalog {
       Settings settings,
       LocationChecks checks) {
     this.checks = checks;
+    this.pinnedTables = new PinnedTables(checks.entryCheck());
     TableDefinition.checkAbsolute(definitions.values(), warehouse);
     this.store = store;
     this.resolver = new TableResolver(store, definitions, warehouse);
     this.locator = new TargetLocator(store, resolver);
     this.settings = settings;
-    this.plainTables = new PlainTables(store, resolver, settings);
+    this.plainTables = new PlainTables(store, resolver, settings, checks.entryCheck());
     this.exports =
         new PlannedExports(store, pinnedTables, this::checkWritable, checks.exportCheck());
     this.metastore =
@@ -240,6 +241,11 @@ public final class WarehouseCatalog implements Catalog {
     if (refName != null) {
       table.readRefNames.addAll(snapshots.listDependencies(refName));
     }
+  }
+
+  /** Returns the directories of the pinned tables of REST catalogs. */
+  public List<String> listCatalogLocations() {
+    return pinnedTables.listCatalogLocations();
   }
 
   public PinnedVersions describePinnedVersions() {

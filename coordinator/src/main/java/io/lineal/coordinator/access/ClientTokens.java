@@ -5,6 +5,8 @@ import io.lineal.client.TokenProof;
 import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.core.error.LinealException;
 import io.lineal.protocol.Secret;
+import io.lineal.storage.Uris;
+import io.lineal.table.iceberg.TableLocations;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -113,11 +115,14 @@ public final class ClientTokens {
   /** The state has the results of all jobs, and whoever writes it can start any job. */
   private void checkStateExcluded(Path tokenFile, Caller caller) {
     List<String> stateUris =
-        Stream.of(config.stateUri(), config.checkpointUri()).filter(Objects::nonNull).toList();
+        Stream.of(config.stateUri(), config.checkpointUri())
+            .filter(Objects::nonNull)
+            .map(TableLocations::resolveLinks)
+            .toList();
     for (String location :
         Stream.concat(Stream.ofNullable(config.defaultWarehouse()), caller.locations().stream())
             .toList()) {
-      String prefix = location.endsWith("/") ? location : location + "/";
+      String prefix = Uris.resolveUri(TableLocations.resolveLinks(location), "");
       if (caller.role() != Role.ADMIN
           && stateUris.stream().anyMatch(uri -> (uri + "/").startsWith(prefix))) {
         throw TokenFile.createError(

@@ -5,6 +5,7 @@ import io.lineal.client.JobRequest;
 import io.lineal.core.Digests;
 import io.lineal.core.Serialization;
 import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.StageOutput;
 import io.lineal.core.settings.JobSettings;
 import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.Volume;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param stateUri the state directory to which the job was submitted; null before release 0.3.0
  * @param volumes those of the plan, which cleanup outlives
  * @param submitId identifies the client's call, whose resends attach even after a failure
+ * @param literalNames see {@link StageOutput.Result}; null up to release 0.4.0
  */
 @JsonIgnoreProperties("mounts") // Stored by release 0.3.0.
 public record JobAttachment(
@@ -33,7 +36,8 @@ public record JobAttachment(
     List<String> stagePlans,
     @Nullable String stateUri,
     List<Volume> volumes,
-    @Nullable Long submitId) {
+    @Nullable Long submitId,
+    @Nullable List<String> literalNames) {
   /** Long IN lists and VALUES make long plans, and the scheduler retains many ended jobs. */
   private static final int MAX_TOTAL_PLAN_LENGTH = 256 << 10;
 
@@ -50,15 +54,22 @@ public record JobAttachment(
             .toList(),
         stateUri,
         plan.volumes(),
-        null);
+        null,
+        plan.stages().stream()
+            .flatMap(
+                stage ->
+                    stage.output() instanceof StageOutput.Result result
+                        ? result.literalNames().stream()
+                        : Stream.empty())
+            .toList());
   }
 
   public JobAttachment withSubmitId(@Nullable Long id) {
-    return new JobAttachment(requestDigest, stagePlans, stateUri, volumes, id);
+    return new JobAttachment(requestDigest, stagePlans, stateUri, volumes, id, literalNames);
   }
 
   static JobAttachment describeRequest(String requestDigest) {
-    return new JobAttachment(requestDigest, List.of(), null, List.of(), null);
+    return new JobAttachment(requestDigest, List.of(), null, List.of(), null, null);
   }
 
   public static String digestRequest(JobRequest request) {

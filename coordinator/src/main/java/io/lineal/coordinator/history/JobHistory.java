@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
 import com.google.common.util.concurrent.Striped;
 import io.lineal.client.JobFilter;
+import io.lineal.client.JobMetadata;
 import io.lineal.client.JobPage;
 import io.lineal.client.JobStatus;
 import io.lineal.client.JobSummary;
@@ -29,6 +30,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +51,10 @@ public final class JobHistory {
   private final StateLayout layout;
   private final Map<String, JobRecord> unwrittenRecords = new ConcurrentHashMap<>();
   private final Map<String, IndexedJob> summaries = new ConcurrentHashMap<>();
+
+  /** As the tokens see the jobs that have not submitted them. */
+  private final Map<String, IndexedJob> maskedSummaries = new ConcurrentHashMap<>();
+
   private final NavigableSet<String> jobIds = new ConcurrentSkipListSet<>();
 
   /** A blocked file read would keep the carrier of a virtual thread. Idle threads end. */
@@ -64,7 +71,7 @@ public final class JobHistory {
   /** Makes a job visible at once; {@link #persistJob} makes it durable. Does not block. */
   public void addJob(JobRecord record) {
     unwrittenRecords.put(record.status().jobId(), record);
-    summaries.remove(record.status().jobId());
+    forgetSummaries(record.status().jobId());
     jobIds.add(record.status().jobId());
   }
 
@@ -87,6 +94,7 @@ public final class JobHistory {
           JobRecord stored = Objects.requireNonNullElse(findPersistedJob(jobId), record);
           JobRecord redacted = Redaction.redactRecord(stored);
           writeObject(getJobUri(jobId), redacted);
+          maskedSummaries.remove(jobId);
           summaries.put(jobId, IndexedJob.indexStatus(redacted.status()));
         });
   }
@@ -113,7 +121,7 @@ public final class JobHistory {
         writeObject(getKeyUri(key), jobId);
       }
       writeObject(getJobUri(jobId), stored == null ? record : stored);
-      summaries.remove(jobId);
+      forgetSummaries(jobId);
     }
     jobIds.add(jobId);
     unwrittenRecords.remove(jobId);
@@ -190,8 +198,15 @@ public final class JobHistory {
     return job;
   }
 
-  /** Returns up to {@code limit} jobs, newest first, whose ids precede {@code beforeJobId}. */
-  public JobPage searchJobs(JobFilter filter, int limit, @Nullable String beforeJobId) {
+  /**
+   * Returns up to {@code limit} jobs, newest first, whose ids precede {@code beforeJobId}. The
+   * values of a job that {@code showsValues} rejects are neither returned nor searched.
+   */
+  public JobPage searchJobs(
+      JobFilter filter,
+      int limit,
+      @Nullable String beforeJobId,
+      Predicate<JobMetadata> showsValues) {
     if (!listed) {
       store.listObjects(layout.getHistoryDirectory()).stream()
           .filter(object -> StoredJson.isJsonObject(object.uri()))
@@ -207,7 +222,7 @@ public final class JobHistory {
       List<String> ids =
           ImmutableList.copyOf(Iterators.limit(remainingIds, Math.max(limit + 1, examinedCount)));
       ids.stream()
-          .map(jobId -> readExecutor.submit(() -> findMatch(jobId, filter)))
+          .map(jobId -> readExecutor.submit(() -> findMatch(jobId, filter, showsValues)))
           .toList()
           .forEach(read -> Futures.awaitResult(read).ifPresent(jobs::add));
       examinedCount += ids.size();
@@ -256,21 +271,19 @@ public final class JobHistory {
     return job == null ? null : job.status();
   }
 
-  private Optional<JobSummary> findMatch(String jobId, JobFilter filter) {
+  private Optional<JobSummary> findMatch(
+      String jobId, JobFilter filter, Predicate<JobMetadata> showsValues) {
     if (summaries.size() > MAX_CACHED_SUMMARY_COUNT) {
       summaries.clear();
+      maskedSummaries.clear();
     }
     try {
-      return Optional.ofNullable(summaries.get(jobId))
-          .or(
-              () ->
-                  Optional.ofNullable(findStatus(jobId))
-                      .map(
-                          status ->
-                              summaries.computeIfAbsent(
-                                  jobId, _ -> IndexedJob.indexStatus(status))))
-          .filter(job -> job.matchesFilter(filter, () -> findStatus(jobId)))
-          .map(IndexedJob::summary);
+      Optional<IndexedJob> job = findIndexedJob(summaries, jobId, () -> findStatus(jobId));
+      if (job.isEmpty() || showsValues.test(job.get().summary().metadata())) {
+        return matchJob(job, filter, () -> findStatus(jobId));
+      }
+      Supplier<@Nullable JobStatus> reader = () -> findMaskedStatus(jobId);
+      return matchJob(findIndexedJob(maskedSummaries, jobId, reader), filter, reader);
     } catch (LinealException e) {
       if (e.getCode() != ErrorCode.CORRUPT_INPUT) {
         throw e;
@@ -279,6 +292,32 @@ public final class JobHistory {
       Threads.logFailure(e);
       return Optional.empty();
     }
+  }
+
+  private @Nullable JobStatus findMaskedStatus(String jobId) {
+    JobStatus status = findStatus(jobId);
+    return status == null ? null : Redaction.hideValues(status);
+  }
+
+  private static Optional<IndexedJob> findIndexedJob(
+      Map<String, IndexedJob> cache, String jobId, Supplier<@Nullable JobStatus> reader) {
+    return Optional.ofNullable(cache.get(jobId))
+        .or(
+            () ->
+                Optional.ofNullable(reader.get())
+                    .map(
+                        status ->
+                            cache.computeIfAbsent(jobId, _ -> IndexedJob.indexStatus(status))));
+  }
+
+  private static Optional<JobSummary> matchJob(
+      Optional<IndexedJob> job, JobFilter filter, Supplier<@Nullable JobStatus> reader) {
+    return job.filter(found -> found.matchesFilter(filter, reader)).map(IndexedJob::summary);
+  }
+
+  private void forgetSummaries(String jobId) {
+    summaries.remove(jobId);
+    maskedSummaries.remove(jobId);
   }
 
   private static String parseJobId(String uri) {

@@ -36,7 +36,8 @@ final class MovedState {
                     attachment.stagePlans(),
                     stateUri,
                     attachment.volumes(),
-                    attachment.submitId())
+                    attachment.submitId(),
+                    attachment.literalNames())
                 .encodeText(),
             job.metadata()));
   }

@@ -231,7 +231,7 @@ public final class JobPlanner {
                   run.exemptCatalog(catalogs.getLast()),
                   functions,
                   context);
-          permissions.checkPlan(plan, session.caches());
+          permissions.checkPlan(plan, session.caches(), catalogs.getLast().listCatalogLocations());
           return plan;
         };
     try {
@@ -297,7 +297,8 @@ public final class JobPlanner {
             session.settings(),
             new LocationChecks(
                 definition -> permissions.checkDefinition(definition, session.caches()),
-                permissions::checkLocation));
+                permissions::checkLocation,
+                permissions.createEntryCheck(session.caches())));
     catalog.shareListings(getSharedInputs());
     return catalog;
   }

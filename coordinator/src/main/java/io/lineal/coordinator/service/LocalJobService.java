@@ -12,6 +12,7 @@ import io.lineal.coordinator.access.Permissions;
 import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.coordinator.history.IndexedJob;
 import io.lineal.coordinator.history.JobRecord;
+import io.lineal.coordinator.history.Redaction;
 import io.lineal.coordinator.leader.Leader;
 import io.lineal.coordinator.leader.LeaderContext;
 import io.lineal.coordinator.leader.Leadership;
@@ -110,7 +111,8 @@ public final class LocalJobService implements SessionJobService {
   /** A resend has the {@code submitId} of the first request, and a rerun another one or null. */
   public JobStatus submitRepeatableJob(JobRequest request, @Nullable Long submitId) {
     JobRequest admitted = permissions.scopeSubmissionKey(permissions.admitRequest(request));
-    return callSubmitter(admitted, () -> submitter.submitJob(admitted, submitId, planner));
+    return restrictStatus(
+        callSubmitter(admitted, () -> submitter.submitJob(admitted, submitId, planner)));
   }
 
   @Override
@@ -186,7 +188,7 @@ public final class LocalJobService implements SessionJobService {
           if (timeout.isPositive()) {
             leadership.getLeader().getJobs().awaitJobEnd(jobId, timeout);
           }
-          return getJob(jobId).status();
+          return restrictStatus(getJob(jobId).status());
         });
   }
 
@@ -219,7 +221,8 @@ public final class LocalJobService implements SessionJobService {
   public JobPage searchJobs(JobFilter filter, int limit, @Nullable String beforeJobId) {
     Leader leader = leadership.getLeader();
     NavigableMap<String, JobSummary> jobs = new TreeMap<>();
-    for (JobStatus status : leader.getJobs().listRunningJobs()) {
+    for (JobStatus running : leader.getJobs().listRunningJobs()) {
+      JobStatus status = restrictStatus(running);
       IndexedJob job = IndexedJob.indexStatus(status);
       if ((beforeJobId == null || status.jobId().compareTo(beforeJobId) < 0)
           && job.matchesFilter(filter, () -> status)) {
@@ -229,7 +232,7 @@ public final class LocalJobService implements SessionJobService {
     JobPage ended =
         filter.state() != null && !filter.state().isTerminal()
             ? new JobPage(List.of(), null)
-            : leader.getHistory().searchJobs(filter, limit, beforeJobId);
+            : leader.getHistory().searchJobs(filter, limit, beforeJobId, permissions::ownsJob);
     ended.jobs().forEach(job -> jobs.putIfAbsent(job.jobId(), job));
     String nextBefore = ended.nextBefore();
     return JobPage.limitJobs(
@@ -252,7 +255,9 @@ public final class LocalJobService implements SessionJobService {
 
   @Override
   public String getAnalyzedPlan(String jobId) {
-    return AnalyzedPlan.formatJob(getJob(jobId));
+    JobRecord job = getJob(jobId);
+    return AnalyzedPlan.formatJob(
+        permissions.ownsJob(job.status().metadata()) ? job : Redaction.hideValues(job));
   }
 
   @Override
@@ -263,6 +268,10 @@ public final class LocalJobService implements SessionJobService {
         leadership.listCoordinators(),
         leader.listWorkers(),
         leader.listLostWorkers());
+  }
+
+  private JobStatus restrictStatus(JobStatus status) {
+    return permissions.ownsJob(status.metadata()) ? status : Redaction.hideValues(status);
   }
 
   private JobRecord getOwnJob(String jobId, String action) {

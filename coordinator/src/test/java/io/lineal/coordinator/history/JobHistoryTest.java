@@ -42,13 +42,13 @@ class JobHistoryTest {
     }
     String newJobId = storeJob(2, "new");
     JobHistory history = new JobHistory(store, layout);
-    assertThat(history.searchJobs(JobFilter.ALL, 10, null).jobs())
+    assertThat(history.searchJobs(JobFilter.ALL, 10, null, _ -> true).jobs())
         .extracting(JobSummary::jobId)
         .containsExactly(newJobId, oldJobId);
 
     history.expireObjects(Duration.ofDays(1));
 
-    assertThat(history.searchJobs(JobFilter.ALL, 10, null).jobs())
+    assertThat(history.searchJobs(JobFilter.ALL, 10, null, _ -> true).jobs())
         .extracting(JobSummary::jobId)
         .containsExactly(newJobId);
     assertThat(history.findJobByKey("old")).isNull();
@@ -76,7 +76,7 @@ class JobHistoryTest {
     String jobId = storeJob(2, null);
     JobHistory history = new JobHistory(store, layout);
 
-    assertThat(history.searchJobs(JobFilter.ALL, 10, null).jobs())
+    assertThat(history.searchJobs(JobFilter.ALL, 10, null, _ -> true).jobs())
         .extracting(JobSummary::jobId)
         .containsExactly(jobId);
     assertThatThrownBy(() -> history.findJobByKey("damaged")).hasMessageContaining(damagedJobId);
@@ -115,12 +115,12 @@ class JobHistoryTest {
     String jobId = JobIds.generateJobId(Instant.EPOCH);
     JobHistory history = new JobHistory(store, layout);
     history.persistJob(createRecord(jobId, JobState.CANCELLED, "key"));
-    assertThat(history.searchJobs(JobFilter.ALL, 1, null).jobs().getFirst().state())
+    assertThat(history.searchJobs(JobFilter.ALL, 1, null, _ -> true).jobs().getFirst().state())
         .isEqualTo(JobState.CANCELLED);
 
     history.persistJob(createRecord(jobId, JobState.SUCCEEDED, "key"));
 
-    assertThat(history.searchJobs(JobFilter.ALL, 1, null).jobs().getFirst().state())
+    assertThat(history.searchJobs(JobFilter.ALL, 1, null, _ -> true).jobs().getFirst().state())
         .isEqualTo(JobState.SUCCEEDED);
     assertThat(new JobHistory(store, layout).findJobByKey("key").status().state())
         .isEqualTo(JobState.SUCCEEDED);

@@ -140,13 +140,17 @@ final class FrameAggregations {
   }
 
   private static String getValueName(SqlNode value, QueryContext context) {
-    return Expressions.isNull(ExpressionAnalyzer.analyzeConstant(context, value, "pivot"))
-        ? "null"
-        : (String)
+    if (Expressions.isNull(ExpressionAnalyzer.analyzeConstant(context, value, "pivot"))) {
+      return "null";
+    }
+    String name =
+        (String)
             context.evaluateConstant(
                 Syntax.wrap(new Syntax.Cast(value, DataType.STRING, false), value),
                 DataType.STRING,
                 "pivot");
+    context.namespace().literalNames.addName(name);
+    return name;
   }
 
   /**

@@ -206,6 +206,11 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
     JsonHashCheck hashCheck = analyzer.context().namespace().getJsonHashCheck();
     hashCheck.addStarValues(result, starValues);
     hashCheck.checkCall(result, analyzer.context().registry(), node);
+    // A DataFrame writes the structs of local data with this function, and their names as strings.
+    if (call.name().equals("named_struct") && analyzer.context().frame() == null) {
+      LiteralNames literalNames = analyzer.context().namespace().literalNames;
+      result.type().children().forEach(field -> literalNames.addName(field.name()));
+    }
     return result;
   }
 

@@ -52,6 +52,7 @@ final class Namespace {
   /** The columns of local data whose schema permits NULL, whatever values they have. */
   private final Set<ColumnReference> nullableValues = new HashSet<>();
 
+  final LiteralNames literalNames = new LiteralNames();
   final Variables variables = new Variables();
   private final GeneratedSeeds seeds = new GeneratedSeeds();
   private final JsonHashCheck jsonHashCheck = new JsonHashCheck();

@@ -37,6 +37,7 @@ final class PivotAnalyzer {
     Expression pivotColumn = builder.evaluateOnce(analyzer.analyzeExpression(node));
     Functions.Signature count =
         context.factory().getFunctions().resolveFunction("count", List.of());
+    LiteralNames literalNames = context.namespace().literalNames;
     List<String> names = new ArrayList<>();
     List<Expression> results = new ArrayList<>();
     List<Expression> nullableResults = new ArrayList<>();
@@ -64,10 +65,12 @@ final class PivotAnalyzer {
         }
         results.add(result);
         nullableResults.add(Expressions.createIf(present, result));
-        names.add(
-            pivot.aggregates().size() == 1
-                ? valueName
-                : valueName + "_" + getName(aggregateItem, result, context));
+        String suffix =
+            pivot.aggregates().size() == 1 ? null : getName(aggregateItem, result, context);
+        names.add(suffix == null ? valueName : valueName + "_" + suffix);
+        if (literalNames.hasName(valueName) || (suffix != null && literalNames.hasName(suffix))) {
+          literalNames.addName(names.getLast());
+        }
       }
     }
     List<ColumnReference> keys =
@@ -110,8 +113,14 @@ final class PivotAnalyzer {
     if (!getItem(item).aliases().isEmpty()) {
       return getItem(item).aliases().getFirst();
     }
-    return value instanceof Literal literal
-        ? String.valueOf(JavaValues.getValue(literal))
-        : context.source().getText(SqlErrors.getPosition(item));
+    LiteralNames literalNames = context.namespace().literalNames;
+    if (value instanceof Literal literal) {
+      String name = String.valueOf(JavaValues.getValue(literal));
+      literalNames.addName(name);
+      return name;
+    }
+    String text = context.source().getText(SqlErrors.getPosition(item));
+    literalNames.addExpressionText(text);
+    return text;
   }
 }

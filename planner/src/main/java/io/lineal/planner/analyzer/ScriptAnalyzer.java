@@ -331,7 +331,10 @@ public final class ScriptAnalyzer {
     Relation result = QueryAnalyzer.castColumns(relation, Lists.map(fields, Field::type), context);
     results.add(
         new QueryOutput(
-            result.plan(), result.getColumns(), new StageOutput.Result(fields), commitGroup));
+            result.plan(),
+            result.getColumns(),
+            new StageOutput.Result(fields, context.namespace().literalNames.selectNames(fields)),
+            commitGroup));
     resultNode = node;
     resultRows = relation;
     writes.addQuery(commitGroup);

@@ -98,6 +98,7 @@ final class SelectList {
     }
     String text = context.source().getText(SqlErrors.getPosition(item));
     context.namespace().getViews().getExpressionNames().add(text);
+    context.namespace().literalNames.addExpressionText(text);
     return text;
   }
 

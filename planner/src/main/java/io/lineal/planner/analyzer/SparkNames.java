@@ -10,6 +10,7 @@ import io.lineal.core.type.TypeKind;
 import io.lineal.functions.type.TypeCoercion;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.Frame;
+import io.lineal.planner.parser.LiteralMask;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.SqlText;
 import io.lineal.planner.parser.Syntax;
@@ -19,7 +20,6 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
@@ -40,18 +40,33 @@ record SparkNames(Scope scope, QueryContext context) {
     if (operand instanceof SqlIdentifier column) {
       return column.names.getLast();
     }
-    return Objects.requireNonNullElseGet(
-        TimeWindow.findName(node), () -> new Printer(this, Set.of()).format(node));
+    String windowName = TimeWindow.findName(node);
+    if (windowName != null) {
+      return windowName;
+    }
+    Printer printer = new Printer(this, Set.of(), new ArrayList<>());
+    String name = printer.format(node);
+    LiteralNames literalNames = context.namespace().literalNames;
+    // The name of a call omits some of its arguments.
+    if (printer.values().stream().anyMatch(name::contains)) {
+      literalNames.addName(name);
+    }
+    return name;
   }
 
-  /** {@code parameters} are those of the enclosing lambdas. */
-  record Printer(SparkNames names, Set<String> parameters) {
+  /**
+   * Formats one name.
+   *
+   * @param parameters those of the enclosing lambdas
+   * @param values receives each part of the name that a redaction must remove
+   */
+  record Printer(SparkNames names, Set<String> parameters, List<String> values) {
     String format(SqlNode node) {
       if (node.isA(SqlKind.QUERY)) {
         return "scalarsubquery()";
       }
       return switch (Syntax.unwrap(node)) {
-        case Syntax.Constant(Literal literal) -> formatLiteral(literal);
+        case Syntax.Constant(Literal literal) -> formatConstant(literal);
         case Syntax.Cast cast -> formatCast(cast, node);
         case Syntax.Case cases -> formatCase(cases);
         case Syntax.FunctionCall call -> formatCall(call);
@@ -60,7 +75,10 @@ record SparkNames(Scope scope, QueryContext context) {
         case Syntax.Lambda lambda ->
             "lambdafunction(%s%s)"
                 .formatted(
-                    new Printer(names, Set.copyOf(Lists.concat(parameters, lambda.parameters())))
+                    new Printer(
+                            names,
+                            Set.copyOf(Lists.concat(parameters, lambda.parameters())),
+                            values)
                         .format(lambda.body()),
                     ", namedlambdavariable()".repeat(lambda.parameters().size()));
         case null, default ->
@@ -68,13 +86,39 @@ record SparkNames(Scope scope, QueryContext context) {
               case SqlIdentifier name -> formatName(name);
               case SqlNodeList list -> formatList(list);
               case SqlCall call -> formatOperator(call);
-              default -> getText(node);
+              default -> formatText(node);
             };
       };
     }
 
     private String getText(SqlNode node) {
       return names.context.source().getText(SqlErrors.getPosition(node));
+    }
+
+    private String formatText(SqlNode node) {
+      String text = getText(node);
+      if (LiteralMask.hasValues(text)) {
+        values.add(text);
+      }
+      return text;
+    }
+
+    private String formatConstant(Literal literal) {
+      String text = formatLiteral(literal);
+      if (literal.value() != null
+          && !literal.type().equals(DataType.BOOLEAN)
+          && !text.isBlank()
+          && !LiteralMask.isShortNumber(text)) {
+        values.add(text);
+      }
+      return text;
+    }
+
+    private String formatColumn(String name) {
+      if (names.context.namespace().literalNames.hasName(name)) {
+        values.add(name);
+      }
+      return name;
     }
 
     String formatList(List<SqlNode> nodes) {
@@ -86,7 +130,7 @@ record SparkNames(Scope scope, QueryContext context) {
       if (name.isStar()) {
         String qualifier = parts.size() == 1 ? null : parts.getFirst();
         return names.scope.expandStar(qualifier, name).stream()
-            .map(NamedColumn::name)
+            .map(column -> formatColumn(column.name()))
             .collect(Collectors.joining(", "));
       }
       if (parameters.contains(parts.getFirst())) {
@@ -97,7 +141,7 @@ record SparkNames(Scope scope, QueryContext context) {
               || !names.scope.listMatches(parts.getFirst(), parts.get(1)).isEmpty())) {
         parts.removeFirst();
       }
-      return String.join(".", parts);
+      return String.join(".", Lists.map(parts, this::formatColumn));
     }
 
     private static String formatLiteral(Literal literal) {
@@ -151,6 +195,12 @@ record SparkNames(Scope scope, QueryContext context) {
       if (call.getKind() == SqlKind.EXISTS) {
         return "exists()";
       }
+      // The string of a field access is a name.
+      if (call.getKind() == SqlKind.ITEM
+          && isFieldAccess(call)
+          && Syntax.unwrap(call.operand(1)) instanceof Syntax.Constant(Literal field)) {
+        return format(call.operand(0)) + "." + formatLiteral(field);
+      }
       List<String> operands = Lists.map(nodes, this::format);
       String first = operands.getFirst();
       String last = operands.getLast();
@@ -165,7 +215,7 @@ record SparkNames(Scope scope, QueryContext context) {
         case LIKE -> "%s %s %s".formatted(first, operator, operands.get(1));
         case RLIKE -> "RLIKE(%s, %s)".formatted(first, last);
         case BETWEEN -> "between(%s)".formatted(String.join(", ", operands));
-        case ITEM -> (isFieldAccess(call) ? "%s.%s" : "%s[%s]").formatted(first, last);
+        case ITEM -> "%s[%s]".formatted(first, last);
         case DOT -> first + "." + last;
         case ROW -> "struct(%s)".formatted(String.join(", ", operands));
         default ->

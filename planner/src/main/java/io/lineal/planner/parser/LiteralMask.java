@@ -14,6 +14,20 @@ import java.util.regex.Pattern;
  */
 public record LiteralMask(String text, Set<String> values) {
   private static final Pattern NUMBER = Pattern.compile("\\.?\\d.*");
+  private static final Pattern SHORT_NUMBER = Pattern.compile("-?\\d{1,3}");
+
+  /** A number under 1,000 identifies nobody, and is in names such as {@code count(1)}. */
+  public static boolean isShortNumber(String text) {
+    return SHORT_NUMBER.matcher(text).matches();
+  }
+
+  /** Returns whether {@code sql} has a string, a comment, or a number that is not short. */
+  public static boolean hasValues(String sql) {
+    LiteralMask mask = maskSql(sql);
+    return sql.contains("--")
+        || sql.contains("/*")
+        || mask.values().stream().anyMatch(value -> !value.isBlank() && !isShortNumber(value));
+  }
 
   /** Only tokens that are known to be no literals are kept, so a lexical error masks the rest. */
   public static LiteralMask maskSql(String sql) {

@@ -7,6 +7,7 @@ import io.lineal.storage.Uris;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +29,10 @@ record DirectoryFiles(String relativePath, FileList files) {
       }
     }
     return groups;
+  }
+
+  void checkFiles(Consumer<String> fileCheck) {
+    files.streamFiles().forEach(file -> fileCheck.accept(file.uri()));
   }
 
   Stream<FileLister.ListedFile> streamListedFiles() {

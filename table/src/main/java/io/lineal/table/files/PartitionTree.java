@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -33,6 +34,7 @@ final class PartitionTree {
   private List<String> leafPaths = List.of("");
   private volatile boolean isIrregular;
   private volatile boolean hasLinks;
+  private volatile @Nullable Consumer<String> fileCheck;
 
   private PartitionTree(FileLister lister, String rootUri, List<FileLister.ListedFile> firstFiles) {
     this.lister = lister;
@@ -88,6 +90,10 @@ final class PartitionTree {
     return rootUri;
   }
 
+  void restrictFiles(Consumer<String> check) {
+    fileCheck = check;
+  }
+
   /** Returns the files of some leaves. Each is listed once, so all scans of a job agree. */
   synchronized List<DirectoryFiles> loadLeaves(List<String> paths) {
     Set<String> missingPaths = new LinkedHashSet<>(paths);
@@ -96,6 +102,10 @@ final class PartitionTree {
       List<DirectoryFiles> groups =
           RecursiveLister.mapConcurrently(planListings(missingPaths), this::listFiles);
       lister.checkMounts(rootUri, List.of());
+      Consumer<String> check = fileCheck;
+      if (check != null) {
+        groups.forEach(group -> group.checkFiles(check));
+      }
       missingPaths.forEach(path -> filesByLeaf.put(path, new ArrayList<>()));
       for (DirectoryFiles group : groups) {
         String path = truncatePath(group.relativePath(), levelPrefixes.size());

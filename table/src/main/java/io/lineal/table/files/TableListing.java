@@ -99,6 +99,14 @@ public final class TableListing {
     }
   }
 
+  /** Lets {@code fileCheck} refuse each file before it is read, also one that is listed later. */
+  public void restrictFiles(Consumer<String> fileCheck) {
+    if (tree != null) {
+      tree.restrictFiles(fileCheck);
+    }
+    groups.forEach(group -> group.checkFiles(fileCheck));
+  }
+
   public boolean isEmpty() {
     return groups.isEmpty();
   }

@@ -31,7 +31,7 @@ public final class TableLocations {
         : uri;
   }
 
-  static boolean isSupported(String location) {
+  public static boolean isSupported(String location) {
     return location.matches("(?i)(file:(//localhost|//)?|s3[an]?://[^/]+)?(/|/[^/].*)?")
         && !location.isEmpty();
   }

@@ -1,0 +1,45 @@
+package io.lineal.planner.analyzer;
+
+import io.lineal.core.type.Field;
+import io.lineal.planner.parser.LiteralMask;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The names of columns and fields that the analyzer has made from a script's literals, such as
+ * {@code count_if((phone = 4915112345678))}. A redaction replaces these, and no other name.
+ */
+final class LiteralNames {
+  private final Set<String> names = new HashSet<>();
+
+  /** {@code name} is a value, or contains one. */
+  void addName(String name) {
+    if (!LiteralMask.isShortNumber(name)) {
+      names.add(name);
+    }
+  }
+
+  /** {@code text} is the SQL of an expression without an alias. */
+  void addExpressionText(String text) {
+    if (LiteralMask.hasValues(text)) {
+      names.add(text);
+    }
+  }
+
+  boolean hasName(String name) {
+    return names.contains(name);
+  }
+
+  /** Returns those of {@code fields} and of their nested fields. */
+  List<String> selectNames(List<Field> fields) {
+    return streamNames(fields).filter(names::contains).distinct().toList();
+  }
+
+  private static Stream<String> streamNames(List<Field> fields) {
+    return fields.stream()
+        .flatMap(
+            field -> Stream.concat(Stream.of(field.name()), streamNames(field.type().children())));
+  }
+}
