@@ -63,7 +63,8 @@ public final class TableChanges {
       // The files of the ancestors do not fit the new definition, so a rollback must not reach
       // them.
       builder.removeRef(SnapshotRef.MAIN_BRANCH);
-      if (!base.snapshots().isEmpty()) {
+      // With a branch, only a DROP COLUMN of the same script can have led to a new id.
+      if (!base.snapshots().isEmpty() && WritePlanner.findOtherBranch(base) == null) {
         builder.setProperties(RetypedFields.createProperties(base.schema(), schema));
       }
     }

@@ -67,6 +67,14 @@ class ColumnIdentityTest extends CatalogFixture {
   }
 
   @Test
+  void branchHasNullInAColumnThatOneScriptDropsAndDefinesAgain() {
+    runJob("CREATE TABLE t AS SELECT 1 id, 2 c; ALTER TABLE t CREATE BRANCH b");
+    runJob("ALTER TABLE t DROP COLUMN c; CREATE OR REPLACE TABLE t AS SELECT id, 'text' c FROM t");
+
+    assertThat(readRows("TABLE t.branch_b")).containsExactly("1|null");
+  }
+
+  @Test
   void rollbackPassesTheAdditionOfADroppedColumn() {
     runJob("CREATE TABLE t AS SELECT 1 id, 2 c; COMMIT; INSERT INTO t VALUES (3, 4)");
     runJob("ALTER TABLE t DROP COLUMN c; ALTER TABLE t ADD COLUMN c STRING");
