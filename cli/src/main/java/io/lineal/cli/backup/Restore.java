@@ -107,6 +107,7 @@ public final class Restore {
     if (catalog != null) {
       catalog.checkNamesAreFree(openCatalog(roots));
     }
+    LaterJobs laterJobs = findLaterJobs(roots);
     List<String> markerUris =
         Stream.ofNullable(roots.get(Backup.STATE))
             .map(uri -> Uris.resolveUri(uri, INCOMPLETE_NAME))
@@ -116,8 +117,27 @@ public final class Restore {
     if (catalog != null) {
       catalog.restoreCatalog(openCatalog(roots));
     }
+    if (laterJobs != null) {
+      laterJobs.updateState(Objects.requireNonNull(roots.get(Backup.STATE)));
+    }
     store.deleteObjects(markerUris);
     return summary;
+  }
+
+  /** Returns null unless the state returns to its original location without some of its tables. */
+  private @Nullable LaterJobs findLaterJobs(Map<String, String> roots) {
+    String stateUri = roots.get(Backup.STATE);
+    Map<String, String> keptRoots = new HashMap<>(index.roots());
+    keptRoots.keySet().removeIf(name -> roots.containsKey(name) || name.equals(Backup.CHECKPOINTS));
+    if (stateUri == null
+        || !stateUri.equals(index.roots().get(Backup.STATE))
+        || keptRoots.isEmpty()) {
+      return null;
+    }
+    return new LaterJobs(
+        store,
+        keptRoots.values(),
+        listTargets(index.roots()).stream().map(Target::uri).collect(Collectors.toSet()));
   }
 
   private static RestCatalogClient openCatalog(Map<String, String> roots) {

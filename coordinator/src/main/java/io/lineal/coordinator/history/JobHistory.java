@@ -84,6 +84,13 @@ public final class JobHistory {
     runLocked(record, () -> persistUnlocked(record));
   }
 
+  /** Adds a job of which a transaction has recorded the outcome and the key's digest. */
+  public void persistRecoveredJob(String keyDigest, JobRecord record) {
+    String jobId = record.status().jobId();
+    writeObject(getDigestUri(keyDigest), jobId);
+    writeObject(getJobUri(jobId), record);
+  }
+
   /** Like {@link #persistJob}, and then replaces the stored object by its redacted form. */
   public void redactJob(JobRecord record) {
     String jobId = record.status().jobId();
@@ -176,7 +183,12 @@ public final class JobHistory {
   public @Nullable JobRecord findJobByKey(String submissionKey) {
     String jobId = findReservedJobId(submissionKey);
     JobRecord job = jobId == null ? null : findJob(jobId);
-    return job != null && submissionKey.equals(job.status().submissionKey()) ? job : null;
+    String storedKey = job == null ? null : job.status().submissionKey();
+    return submissionKey.equals(storedKey)
+            || RecoveredJobs.formatUnknownKey(Digests.computeDigest(submissionKey))
+                .equals(storedKey)
+        ? job
+        : null;
   }
 
   /**
@@ -329,8 +341,10 @@ public final class JobHistory {
   }
 
   private String getKeyUri(String submissionKey) {
-    return Uris.resolveUri(
-        layout.getSubmissionKeyDirectory(),
-        Digests.computeDigest(submissionKey) + StoredJson.SUFFIX);
+    return getDigestUri(Digests.computeDigest(submissionKey));
+  }
+
+  private String getDigestUri(String keyDigest) {
+    return Uris.resolveUri(layout.getSubmissionKeyDirectory(), keyDigest + StoredJson.SUFFIX);
   }
 }

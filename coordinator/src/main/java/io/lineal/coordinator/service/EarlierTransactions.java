@@ -252,7 +252,7 @@ final class EarlierTransactions {
     if (recovered != null) {
       TransactionRecord record =
           new TransactionDirectory(context.store(), recovered.uri()).getRecord();
-      String problem = RecoveredJobs.findCatalogProblem(context, record.job());
+      String problem = RecoveredJobs.findCatalogProblem(context.store(), record.job());
       throw new LinealException(
           ErrorCode.TRANSACTION_RECOVERED,
           "Job %s was interrupted while it published the tables %s, and all of them are published now. This request has run nothing, because it may be a rerun of that job. If it is not, submit it again%s"

@@ -8,25 +8,30 @@ import io.lineal.scheduler.state.JobTable;
 import io.lineal.storage.Store;
 import io.lineal.storage.log.FencedLog;
 import io.lineal.transaction.TransactionRecord;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** Reads a run's log without fencing it. */
+/** Reads the log of a run or a cluster without fencing it. */
 public final class OpenCommits {
   private OpenCommits() {}
 
   /** A table to which a job may commit, or has committed although its log lacks that. */
   public record OpenCommit(String transactionId, TableTarget target) {}
 
-  public static List<OpenCommit> listCommits(Store store, String runUri) {
+  public static Collection<DurableJob> readRunningJobs(Store store, String stateUri) {
     FencedLog.Update update =
-        new FencedLog(store, new StateLayout(runUri).getLogDirectory(), "reader").readUpdate();
+        new FencedLog(store, new StateLayout(stateUri).getLogDirectory(), "reader").readUpdate();
     JobTable jobs = new JobTable();
     Stream.concat(Stream.ofNullable(update.snapshot()), update.entries().stream())
         .flatMap(payload -> LogCodec.decodeRecords(payload).stream())
         .forEachOrdered(jobs::applyRecord);
-    return jobs.getRunningJobs().stream()
+    return jobs.getRunningJobs();
+  }
+
+  public static List<OpenCommit> listCommits(Store store, String runUri) {
+    return readRunningJobs(store, runUri).stream()
         .filter(DurableJob::isPublishing)
         .flatMap(
             job ->

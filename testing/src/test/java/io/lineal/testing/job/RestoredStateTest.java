@@ -1,0 +1,132 @@
+package io.lineal.testing.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.cli.backup.Backup;
+import io.lineal.client.JobState;
+import io.lineal.client.JobStatus;
+import io.lineal.storage.Uris;
+import io.lineal.storage.file.Directories;
+import io.lineal.testsupport.KnownIssue;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Gives a cluster a state directory that is older than its tables. */
+@Timeout(120)
+class RestoredStateTest {
+  private static final String APPEND = "INSERT INTO t SELECT 2";
+
+  @TempDir private Path directory;
+  @AutoClose private BackupFixture fixture;
+
+  /** Leaves the cluster without a worker, so that a job stays pending. */
+  @BeforeEach
+  void setUp() throws InterruptedException {
+    fixture =
+        new BackupFixture(
+            directory,
+            Map.of(),
+            Uris.convertToUri(directory.resolve("state")),
+            Uris.convertToUri(directory.resolve("warehouse")));
+    fixture.startCluster();
+    fixture.runJob("CREATE TABLE t AS SELECT 1 AS id");
+    fixture.stopCluster();
+    fixture.startCoordinator();
+  }
+
+  @Test
+  void pendingJobContinuesAndLaterKeysAreKnown() throws Exception {
+    String adoptedSql = "INSERT INTO t SELECT 10";
+    fixture.submitJob(adoptedSql, "adopted");
+    String backupUri = fixture.createBackup((_, _) -> {});
+    fixture.startWorker();
+    fixture.waitForSuccess(fixture.submitJob(adoptedSql, "adopted"));
+    JobStatus laterJob = fixture.waitForSuccess(fixture.submitJob(APPEND, "later"));
+    // The next commit removes the table's marker, which has the key's digest.
+    fixture.runJob("INSERT INTO t SELECT 100");
+
+    restoreState(backupUri);
+
+    fixture.waitForSuccess(fixture.submitJob(adoptedSql, "adopted"));
+    assertThat(fixture.waitForSuccess(fixture.submitJob(APPEND, "later")).jobId())
+        .isEqualTo(laterJob.jobId());
+    assertThat(fixture.queryRows("SELECT sum(id) FROM t")).isEqualTo("[[113]]");
+  }
+
+  @Test
+  void pendingJobCommitsToAnUnchangedTable() throws Exception {
+    JobStatus job = fixture.submitJob(APPEND, null);
+
+    restoreState(fixture.createBackup((_, _) -> {}));
+
+    fixture.waitForSuccess(job);
+    assertThat(fixture.queryRows("SELECT sum(id) FROM t")).isEqualTo("[[3]]");
+  }
+
+  @Test
+  void cancelledOverwriteKeepsTheRowsOfALaterJob() throws Exception {
+    assertThat(restoreCancelledOverwrite(APPEND)).isEqualTo("[[3]]");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.LOST_DATA,
+      trigger =
+          "A job is pending during a backup and is then cancelled, no other job writes its tables, and only `--state` is restored",
+      effect = "The job runs after all. Cancel it again before you start the workers")
+  @ExpectedToFail(value = "A cancelled job leaves no file", withExceptions = AssertionError.class)
+  void cancelledOverwriteOfAnUnchangedTableStaysCancelled() throws Exception {
+    assertThat(restoreCancelledOverwrite("SELECT 1")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "A coordinator that has no record of its mounts starts while the file system of `--state` is not mounted",
+      effect = "It starts a new cluster, in which a used submission key runs again")
+  @ExpectedToFail(
+      value = "An empty mount point looks like a new directory",
+      withExceptions = AssertionError.class)
+  void emptyMountPointRunsNoKeyAgain() throws Exception {
+    fixture.startWorker();
+    fixture.waitForSuccess(fixture.submitJob(APPEND, "key"));
+    fixture.runJob("INSERT INTO t SELECT 100");
+    fixture.stopCluster();
+    Directories.deleteRecursively(directory.resolve("state"));
+
+    fixture.startCluster();
+
+    assertThat(fixture.submitJob(APPEND, "key").attached()).isTrue();
+  }
+
+  /** Returns the table's sum once the restored job has ended. */
+  private String restoreCancelledOverwrite(String laterSql) throws Exception {
+    String jobId = fixture.submitJob("INSERT OVERWRITE t SELECT 0", null).jobId();
+    String backupUri = fixture.createBackup((_, _) -> {});
+    fixture.getService().cancelJob(jobId);
+    assertThat(fixture.getService().waitForJob(jobId, BackupFixture.JOB_TIMEOUT).state())
+        .isEqualTo(JobState.CANCELLED);
+    fixture.startWorker();
+    fixture.runJob(laterSql);
+    fixture.stopCluster();
+    // Ends the cleanup, which closes the job's transaction and then deletes that decision.
+    Directories.deleteRecursively(directory.resolve("warehouse/t/metadata/lineal-" + jobId));
+
+    restoreState(backupUri);
+
+    fixture.getService().waitForJob(jobId, BackupFixture.JOB_TIMEOUT);
+    return fixture.queryRows("SELECT sum(id) FROM t");
+  }
+
+  private void restoreState(String backupUri) throws Exception {
+    fixture.restoreBackup(backupUri, Backup.STATE);
+    fixture.startCluster();
+  }
+}
