@@ -14,14 +14,17 @@ import io.lineal.storage.Uris;
 import io.lineal.storage.file.AtomicFiles;
 import io.lineal.table.commit.ConsistencyRecord;
 import io.lineal.table.commit.IcebergCatalog;
+import io.lineal.table.commit.MarkerProperties;
 import io.lineal.table.commit.PendingCreations;
 import io.lineal.table.commit.RecordCopies;
 import io.lineal.table.iceberg.CreationRecords;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.RestCatalog;
+import io.lineal.table.iceberg.VersionListing;
 import io.lineal.table.manifest.OutputManifests;
 import io.lineal.transaction.JobTransactions;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -206,7 +209,8 @@ public final class JobCleaner {
             .filter(target -> target.catalogUrl() == null)
             .map(TableTarget::location)
             .distinct()
-            .mapToInt(location -> deleteWriteProbes(location) + cleanSharedMetadata(location))
+            .mapToInt(
+                location -> deleteWriteProbes(location) + cleanSharedMetadata(job.id(), location))
             .sum()
         + OutsideProbes.deleteProbes(store, targets);
   }
@@ -401,10 +405,19 @@ public final class JobCleaner {
   }
 
   /** Repairs what a kill during a publication leaves: a temporary file or a stale hint. */
-  private int cleanSharedMetadata(String location) {
+  private int cleanSharedMetadata(String jobId, String location) {
     DirectoryCatalog catalog = new DirectoryCatalog(store, location);
     catalog.updateVersionHint();
-    Store.DirectoryListing listing = store.listDirectory(catalog.getMetadataDirectory());
+    VersionListing listing = VersionListing.listVersions(store, catalog.getMetadataDirectory());
+    for (String uri : listing.staleUris()) {
+      // The job's request has arrived after DROP TABLE, and other engines would read this version.
+      byte[] content = store.readObject(uri);
+      if (content != null
+          && new String(content, StandardCharsets.UTF_8)
+              .contains(MarkerProperties.PREFIX + jobId + "-")) {
+        store.deleteObjects(List.of(uri));
+      }
+    }
     List<String> temporaryUris =
         listing.objects().stream()
             .map(Store.ObjectInfo::uri)

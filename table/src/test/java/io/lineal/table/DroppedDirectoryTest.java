@@ -56,6 +56,20 @@ class DroppedDirectoryTest {
     assertThat(warehouse.readIds()).containsExactly(2L);
   }
 
+  @Test
+  void cleanupDeletesTheDelayedVersionOfItsJob() throws IOException {
+    List<TableTarget> targets = List.of(warehouse.planWrite(CREATE));
+    warehouse.commitRow(CREATE, "a", 1);
+    byte[] content = Files.readAllBytes(getPath("v1.metadata.json"));
+    dropTable();
+    Path version = Files.write(getPath("v1.metadata.json"), content);
+
+    warehouse.cleanJob("b", targets, List.of());
+    assertThat(version).exists();
+    warehouse.cleanJob("a", targets, warehouse.getCommits("a"));
+    assertThat(version).doesNotExist();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void restoredTableOrThatOfAnotherEngineMayReuseNumbers(boolean isRestored) throws IOException {

@@ -50,6 +50,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -69,6 +70,9 @@ public final class JobPlanner {
   private final Permissions permissions;
   private final @Nullable ChangeContext submitContext;
   private final @Nullable SharedInputs sharedInputs;
+
+  /** The namespaces that the earlier plannings of one submit have created. */
+  private final List<CatalogChange.CreateNamespace> earlyCreations = new CopyOnWriteArrayList<>();
 
   public JobPlanner(Store store, @Nullable String defaultWarehouse, boolean hasRemoteWorkers) {
     this.submitContext = null;
@@ -95,6 +99,11 @@ public final class JobPlanner {
   /** Returns a planner that checks each location in a script, and each plan. */
   public JobPlanner restrictTo(Permissions newPermissions) {
     return new JobPlanner(this, newPermissions, submitContext, sharedInputs);
+  }
+
+  /** Returns the planner for all calls of {@link #planJob} that one submit makes. */
+  public JobPlanner startSubmit() {
+    return new JobPlanner(this, permissions, submitContext, sharedInputs);
   }
 
   public JobPlanner shareInputs(SharedInputs inputs) {
@@ -221,6 +230,7 @@ public final class JobPlanner {
       throws IOException {
     List<WarehouseCatalog> catalogs = new ArrayList<>(List.of(openCatalog(request, session)));
     catalogs.getFirst().presetVersions(preset);
+    catalogs.getFirst().findMetastore().addEarlyCreations(earlyCreations);
     catalogs.getFirst().prefetchTables(request.sql());
     Function<FunctionRegistry, JobPlan> planning =
         functions -> {
@@ -253,7 +263,8 @@ public final class JobPlanner {
                 }
                 catalogs.add(openCatalog(request, session));
                 catalogs.getLast().presetVersions(preset);
-                catalogs.getLast().findMetastore().addEarlyCreations(namespaces);
+                earlyCreations.addAll(namespaces);
+                catalogs.getLast().findMetastore().addEarlyCreations(earlyCreations);
                 return planning.apply(functions);
               }));
     } finally {

@@ -181,6 +181,7 @@ final class JobSubmitter {
             job -> leaderSupplier.get().isOwnerAlive(job),
             System::currentTimeMillis);
     SharedInputs inputs = planner.getSharedInputs();
+    JobPlanner submitPlanner = planner.startSubmit();
     EarlierTransactions.Verdict verdict =
         new EarlierTransactions(
                 transactions,
@@ -191,7 +192,7 @@ final class JobSubmitter {
             .planRequest(
                 inputs,
                 (preset, listener) ->
-                    planner.planJob(
+                    submitPlanner.planJob(
                         request,
                         session,
                         jarUris,

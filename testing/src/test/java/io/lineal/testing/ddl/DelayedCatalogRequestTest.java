@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
@@ -296,6 +297,25 @@ class DelayedCatalogRequestTest extends CatalogFixture {
     Files.delete(Uris.convertToPath(reservation.group(1)));
     runJob("DROP TABLE IF EXISTS t");
     runJob("DROP NAMESPACE $N");
+  }
+
+  @Test
+  void secondPlanningFindsMissingTheNamespaceThatTheFirstHasCreated() {
+    runJob("CREATE TABLE source AS SELECT 1 a");
+    AtomicBoolean hasChanged = new AtomicBoolean();
+    server.setGate(
+        request -> {
+          if (request.method().equals("POST")
+              && request.path().endsWith("sub/tables")
+              && !hasChanged.getAndSet(true)) {
+            runJob("INSERT INTO source SELECT 2");
+          }
+          return 0;
+        });
+
+    runJob("CREATE NAMESPACE $N.sub; CREATE TABLE $N.sub.t AS TABLE source");
+
+    assertThat(readRows("SELECT sum(a) FROM $N.sub.t")).containsExactly("3");
   }
 
   @Test
