@@ -199,8 +199,9 @@ public final class Commits {
                 .formatted(run.getId()));
         return false;
       }
+      // Only a rollback keeps the counts of a nondeterministic stage repeatable.
       String mismatch =
-          run.attempt.isSealed()
+          run.attempt.isSealed() && config.isEnabled(Protection.ROLLBACK)
               ? run.attempt.getRowTotals().findMismatch(id -> findSealedTotals(job, id))
               : null;
       if (mismatch != null) {
