@@ -37,7 +37,7 @@ final class DateTimeText {
         .implementPerCall(site -> createFormatter(site, 1));
     // For exports. The cast in date_format would move a local time that the job's zone skips.
     family
-        .define("date_format_ntz(TIMESTAMP_NTZ, STRING) -> STRING", FAILS_ON_PATTERN)
+        .define("system.date_format_ntz(TIMESTAMP_NTZ, STRING) -> STRING", FAILS_ON_PATTERN)
         .implementPerCall(DateTimeText::createLocalFormatter);
     // Spark's to_char reads a string as a number, so it must not become a timestamp here.
     family

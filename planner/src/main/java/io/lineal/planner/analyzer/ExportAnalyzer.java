@@ -184,7 +184,7 @@ final class ExportAnalyzer {
               ? context
                   .factory()
                   .createCall(
-                      kind == TypeKind.TIMESTAMP ? "date_format" : "date_format_ntz",
+                      kind == TypeKind.TIMESTAMP ? "date_format" : "system.date_format_ntz",
                       column,
                       createString(Objects.requireNonNull(patterns.get(kind))))
               : context.factory().createCast(column, DataType.STRING));
