@@ -37,10 +37,13 @@ public class JdbcClient {
       printColumn("catalog", connection.getMetaData().getCatalogs(), "TABLE_CAT");
       printColumn("table", connection.getMetaData().getTables(null, null, "item%", null), "TABLE_NAME");
       printColumn("column", connection.getMetaData().getColumns(null, null, "items", null), "COLUMN_NAME");
-      try {
-        statement.executeQuery("SELECT * FROM missing");
-      } catch (Exception e) {
-        System.out.println("error " + e.getMessage().split(" ")[0]);
+      for (String sql : new String[] {"SELECT * FROM missing", "SELEC 1", "SELECT 1 / 0", "SELECT int('x')",
+          "SELECT (SELECT id FROM range(2))", "SELECT raise_error('x')", "SET spark.lineal.scan.tasks=x"}) {
+        try {
+          statement.executeQuery(sql).next();
+        } catch (Exception e) {
+          System.out.println("error " + e.getMessage().split(" ")[0]);
+        }
       }
     }
   }

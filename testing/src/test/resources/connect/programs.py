@@ -295,8 +295,10 @@ class SelfJoinGenerator:
                 inputs[-1] = self.add_frame(f"{inputs[-1]}.alias('t{index}')")
                 stars.append(f"F.col('t{index}.*')")
         joined = inputs[0]
+        # All joins have one form, because Lineal refuses a key's name that an input has twice.
+        keys = self.random.choice(["'k'", "'k'", "['a', 'k']", None])
         for right in inputs[1:]:
-            condition = self.random.choice(["'k'", "'k'", "['a', 'k']", f"{inputs[0]}.k == {right}.k"])
+            condition = keys or f"{inputs[0]}.k == {right}.k"
             how = self.random.choice(["inner", "inner", "left", "right", "full", "semi"])
             joined = self.add_frame(f"{joined}.join({right}, {condition}, {how!r})")
             call = self.random.choice(["withColumn('w', F.lit(0))", "drop('d')", f"where({right}.k.isNotNull())", None, None])

@@ -2,6 +2,7 @@
 
 import json
 import os
+import pathlib
 import signal
 import subprocess
 import unittest
@@ -67,6 +68,24 @@ class FailoverTest(unittest.TestCase):
         for request in requests:
             client._execute_and_fetch(request, {})
         self.assertEqual(self.count_rows("copy"), 3000)
+
+    def test_the_next_leader_interrupts_a_write_that_waits_for_its_cache(self):
+        client = self.spark.client
+        request = client._execute_plan_request_with_metadata(str(uuid.uuid4()))
+        writer = self.spark.range(3).cache().writeTo("interrupted")._write
+        writer.mode = "create"
+        request.plan.command.CopyFrom(writer.command(client))
+        leader_pid, worker_pid = get_leader_pid(), get_status()["workers"][0]["pid"]
+        os.kill(worker_pid, signal.SIGSTOP)
+        self.addCleanup(os.kill, worker_pid, signal.SIGCONT)
+        call = client._stub.ExecutePlan(request, metadata=client._builder.metadata())
+        records = pathlib.Path(os.environ["CLUSTER_DIRECTORY"], "state/sessions-v1")
+        while subprocess.run(["grep", "-rqs", "--include=*.json", request.operation_id, records]).returncode != 0:
+            self.assertFalse(call.done())
+        os.kill(leader_pid, signal.SIGKILL)
+        self.assertIn(request.operation_id, self.spark.interruptAll())
+        self.assertRaisesRegex(Exception, "OPERATION_CANCELED", client._execute_and_fetch, request, {})
+        self.assertFalse(self.spark.catalog.tableExists("interrupted"))
 
     def test_result_resumes_after_a_leader_kill(self):
         self.check_resumption(signal.SIGKILL)

@@ -187,6 +187,16 @@ class ListingTest(SessionTest):
         self.spark.catalog.refreshByPath(landing)
         self.assertEqual(batch.count(), 3)
 
+    def test_a_query_keeps_the_files_of_its_paths(self):
+        self.spark.range(1).createTempView("ids")
+        for name in ["a", "b"]:
+            self.write_file(f"{name}/1.json", '{"id": 1}\n')
+        paths = f"TABLE json.`{self.directory}/a` UNION ALL TABLE json.`{self.directory}/b`"
+        frames = [self.spark.sql(paths), self.spark.sql(paths + " UNION ALL TABLE ids")]
+        self.assertEqual([frame.count() for frame in frames], [2, 3])
+        self.write_file("b/2.json", '{"id": 2}\n')
+        self.assertEqual([frame.count() for frame in frames + [self.spark.sql(paths)]], [2, 3, 3])
+
     def test_only_cached_rows_outlast_their_files(self):
         self.write_rows("source", 1)
         self.write_rows("other", 2)
@@ -238,6 +248,15 @@ class ViewTest(SessionTest):
             self.spark.range(1).selectExpr("convert(10)").createTempView(f"rate_{rate}")
         self.assertEqual(read_rows(frames[0].union(frames[1])), [(20,), (30,)])
         self.assertEqual(read_rows(self.spark.sql("TABLE rate_2 UNION ALL TABLE rate_3")), [(20,), (30,)])
+
+    def test_the_view_of_a_dataframe_keeps_the_inputs_of_a_sql_view(self):
+        for name in ["a", "b"]:
+            self.spark.range(1).createTempView(name)
+        self.spark.sql("CREATE TEMP VIEW united AS TABLE a UNION ALL TABLE b")
+        self.spark.table("united").createTempView("kept")
+        for name in ["a", "b"]:
+            self.spark.range(5).createOrReplaceTempView(name)
+        self.assertEqual([self.spark.table(name).count() for name in ["kept", "united"]], [2, 10])
 
     def test_a_query_keeps_what_its_names_denoted(self):
         frames = []
@@ -318,6 +337,14 @@ class NameTest(SessionTest):
         self.assert_refused("replaced or dropped", transfers.drop("amount").select(transfers["*"]).collect)
         both = transfers.union(transfers)
         self.assertEqual(transfers.join(both, transfers.sender == both.sender).select(transfers.sender).count(), 2)
+
+    def test_copies_of_a_column(self):
+        row = self.spark.sql("SELECT 1 AS k, 2 AS v")
+        self.assertEqual(row.select("k", "k", "v").drop(row.k).columns, ["v"])
+        totals = row.select("k", "k").toDF("p", "q").rollup("p", "q").agg(F.grouping_id())
+        self.assertEqual(read_rows(totals), [(1, 1, 0), (1, None, 1), (None, None, 3)])
+        self.assertEqual(row.selectExpr("string(v)").columns, ["v"])
+        self.assertEqual([row.sampleBy("k", {key: 1.0}, 1).count() for key in [1, "1"]], [1, 0])
 
     def test_a_hidden_key_leads_its_alias(self):
         left, right = self.spark.sql("SELECT 1 AS k"), self.spark.sql("SELECT 2 AS v, 1 AS k").alias("r")

@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import io.lineal.core.Digests;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.table.files.TableListing;
@@ -71,13 +72,16 @@ public final class SharedInputs {
 
   TableListing listFiles(TableDefinition definition, Supplier<TableListing> lister) {
     String readerKey = definition.options().get(READER_OPTION);
-    return readerKey == null || listingStore == null
-        ? listings.loadOnce(definition.toString(), lister)
-        : listings.loadOnce(
-            readerKey + definition.path(),
-            () ->
-                TableListing.decodeFiles(
-                    listingStore.loadListing(
-                        readerKey, definition.getUris(), () -> lister.get().encodeFiles())));
+    if (readerKey == null || listingStore == null) {
+      return listings.loadOnce(definition.toString(), lister);
+    }
+    // A query can have several paths.
+    String key = readerKey + "/" + Digests.computeDigest(definition.path());
+    return listings.loadOnce(
+        key,
+        () ->
+            TableListing.decodeFiles(
+                listingStore.loadListing(
+                    key, definition.getUris(), () -> lister.get().encodeFiles())));
   }
 }

@@ -100,9 +100,13 @@ final class RpcErrors {
 
   private static SparkError classifyCode(ErrorCode code) {
     return switch (code) {
+      // The JVM client cannot construct a ParseException without a condition.
       case SQL_SYNTAX ->
           new SparkError(
-              "org.apache.spark.sql.catalyst.parser.ParseException", "PARSE_SYNTAX_ERROR");
+              TokenCheck.isPythonClient()
+                  ? "org.apache.spark.sql.catalyst.parser.ParseException"
+                  : ANALYSIS_EXCEPTION,
+              "PARSE_SYNTAX_ERROR");
       case TABLE_NOT_FOUND -> new SparkError(ANALYSIS_EXCEPTION, "TABLE_OR_VIEW_NOT_FOUND");
       case SQL_INVALID, SQL_UNSUPPORTED, TABLE_UNSUPPORTED ->
           new SparkError(ANALYSIS_EXCEPTION, code.name());

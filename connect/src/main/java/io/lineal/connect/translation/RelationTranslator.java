@@ -147,11 +147,7 @@ final class RelationTranslator {
   private Step createStep(Relation relation) {
     return switch (relation.getRelTypeCase()) {
       case READ -> {
-        // A view reads the current files.
-        readerKey =
-            relation.getCommon().hasPlanId() && !keysAllSteps
-                ? CacheKeys.formatFrameKey(relation)
-                : null;
+        readerKey = findReaderKey(relation);
         yield ReadTranslator.translateRead(relation.getRead(), this);
       }
       case LOCAL_RELATION, CACHED_LOCAL_RELATION, CHUNKED_CACHED_LOCAL_RELATION ->
@@ -164,7 +160,7 @@ final class RelationTranslator {
                           relation.getCachedRemoteRelation().getRelationId())));
       case CATALOG -> LocalRows.createStep(runner.readCatalog(relation.getCatalog()));
       case RANGE -> translateRange(relation.getRange());
-      case SQL -> createQuery(getQuery(relation.getSql()), relation.getSql());
+      case SQL -> createQuery(getQuery(relation.getSql()), relation);
       case WITH_RELATIONS -> translateWithRelations(relation);
       case UNRESOLVED_TABLE_VALUED_FUNCTION -> {
         var function = relation.getUnresolvedTableValuedFunction();
@@ -340,13 +336,24 @@ final class RelationTranslator {
         definitions.isEmpty()
             ? query
             : "WITH %s SELECT * FROM (%s)".formatted(String.join(", ", definitions), query),
-        root.getSql());
+        root);
   }
 
-  private static Step createQuery(String query, SQL sql) {
-    Expression scope = sql.getNamedArgumentsMap().get(SCOPE_ARGUMENT);
-    Step step = Step.createQuery(query);
-    return scope == null ? step : step.addStrings(List.of(scope.getLiteral().getString()));
+  private Step createQuery(String query, Relation relation) {
+    Expression scope = relation.getSql().getNamedArgumentsMap().get(SCOPE_ARGUMENT);
+    Step step =
+        Step.createQuery(query)
+            .addStrings(scope == null ? List.of() : List.of(scope.getLiteral().getString()));
+    // Only a name in backticks can be a path.
+    String key = query.contains("`") ? findReaderKey(relation) : null;
+    return key == null ? step : step.addStrings(List.of(SharedInputs.READER_OPTION + "=" + key));
+  }
+
+  /** Returns null in a view, which reads the current files. */
+  private @Nullable String findReaderKey(Relation relation) {
+    return relation.getCommon().hasPlanId() && !keysAllSteps
+        ? CacheKeys.formatFrameKey(relation)
+        : null;
   }
 
   @SuppressWarnings("deprecation") // Clients before 4.0 send a map.

@@ -89,8 +89,13 @@ record SampleTranslator(RelationTranslator relations, QueryRunner runner) {
             "The fraction of a stratum must be 0 to 1, not " + stratum.getFraction());
       }
       fraction.append(
-          " WHEN %s <=> %s THEN %s"
+          " WHEN %s%s <=> %s THEN %s"
               .formatted(
+                  // Spark looks a value up among the keys, so a string equals no number or date.
+                  stratum.getStratum().hasNull()
+                      ? ""
+                      : "(typeof(%s) = 'string') = %s AND "
+                          .formatted(column, stratum.getStratum().hasString()),
                   column,
                   Literals.translateLiteral(stratum.getStratum()),
                   formatBound(stratum.getFraction())));

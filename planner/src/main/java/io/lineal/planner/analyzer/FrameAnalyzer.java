@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.parser.SqlParserPos;
@@ -107,15 +108,7 @@ final class FrameAnalyzer {
   private FrameRows analyzeStep(FrameStep step) {
     QueryContext context = step.context();
     return switch (step.syntax().operator()) {
-      case "query" ->
-          createLeaf(
-              step.getItems(2).isEmpty()
-                  ? QueryAnalyzer.analyzeQuery(step.getExpression(1, 0), context)
-                  : context
-                      .namespace()
-                      .getViews()
-                      .analyzeInScope(step.getString(2, 0), step.getExpression(1, 0), context),
-              context);
+      case "query" -> createLeaf(analyzeQuery(step), context);
       case "files" ->
           createLeaf(
               context
@@ -167,6 +160,20 @@ final class FrameAnalyzer {
           throw SqlErrors.createUnsupported(
               step.getNode(), "The DataFrame operator " + step.syntax().operator());
     };
+  }
+
+  /** Analyzes {@code query()(query)(id of its scope)(table option of its paths)}. */
+  private static Relation analyzeQuery(FrameStep step) {
+    SqlNode query = step.getExpression(1, 0);
+    Namespace namespace = step.context().namespace();
+    Supplier<Relation> analysis =
+        () ->
+            step.getItems(3).isEmpty()
+                ? QueryAnalyzer.analyzeQuery(query, step.context())
+                : namespace.analyzeReader(step.getString(3, 0), query, step.context());
+    return step.getItems(2).isEmpty()
+        ? analysis.get()
+        : namespace.getViews().analyzeInScope(step.getString(2, 0), query, analysis);
   }
 
   private FrameRows createLeaf(Relation rows, QueryContext context) {

@@ -1,6 +1,7 @@
 package io.lineal.planner.analyzer;
 
 import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.Lists;
@@ -84,7 +85,12 @@ final class FrameProjections {
     for (SqlNode node : step.syntax().getExpressions(2)) {
       NamedColumn column = findColumn(node, scope);
       if (column != null) {
-        removed.add(column);
+        removed.addAll(
+            Lists.filter(
+                input.getColumns(),
+                other ->
+                    other.column().equals(column.column())
+                        && other.name().equalsIgnoreCase(column.name())));
       }
     }
     return input.project(
@@ -110,7 +116,21 @@ final class FrameProjections {
   static FrameRows renameAllColumns(FrameStep step) {
     FrameRows input = step.readInput();
     Relation renamed = input.relation().withNames(step.getStrings(1), step.getNode());
-    return input.project(input.getPlan(), renamed.getVisibleColumns());
+    // Two copies of a column become different columns, which a rollup, for example, tells apart.
+    Set<ColumnReference> usedColumns = new HashSet<>();
+    List<Assignment> assignments = new ArrayList<>();
+    List<NamedColumn> columns = renamed.getVisibleColumns();
+    columns.replaceAll(
+        column -> {
+          if (usedColumns.add(column.column())) {
+            return column;
+          }
+          assignments.add(
+              new Assignment(
+                  step.context().registry().createAlias(column.column()), column.column()));
+          return column.withColumn(assignments.getLast().column());
+        });
+    return input.project(Plans.addColumns(input.getPlan(), assignments), columns);
   }
 
   /** Replaces each column for which {@code mapping} returns another expression. */

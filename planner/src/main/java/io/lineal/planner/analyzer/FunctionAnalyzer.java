@@ -83,6 +83,10 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
   private static final Set<String> NULL_SKIPPING =
       Set.of("first", "last", "first_value", "last_value", "any_value");
 
+  static boolean isCast(Syntax.FunctionCall call) {
+    return CAST_FUNCTIONS.containsKey(call.name()) && call.arguments().size() == 1;
+  }
+
   /** Returns the functions that the analyzer implements without an overload. */
   static List<String> listOwnFunctions() {
     return Stream.of(

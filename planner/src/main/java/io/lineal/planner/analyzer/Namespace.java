@@ -59,6 +59,9 @@ final class Namespace {
 
   private final PythonState python;
 
+  /** The table option that the paths in a query get, by the query's scope, or under null. */
+  private final Map<@Nullable View, String> readerOptions = new HashMap<>();
+
   /** {@code readListener} gets the key of each table and view that a statement reads. */
   Namespace(Catalog catalog, SessionState session, Consumer<String> readListener) {
     this.catalog = catalog;
@@ -112,6 +115,15 @@ final class Namespace {
       throw NameResolver.createTableNotFoundError(name);
     }
     return table;
+  }
+
+  /** Analyzes the query of a DataFrame, whose paths keep their listings by {@code readerOption}. */
+  Relation analyzeReader(String readerOption, SqlNode query, QueryContext context) {
+    View scope = views.findOpenView();
+    readerOptions.put(scope, readerOption);
+    Relation rows = QueryAnalyzer.analyzeQuery(query, context);
+    readerOptions.remove(scope);
+    return rows;
   }
 
   JsonHashCheck getJsonHashCheck() {
@@ -203,7 +215,12 @@ final class Namespace {
   Relation readRelation(SqlIdentifier givenName, QueryContext context) {
     String location = PathTables.findDefinition(givenName);
     if (location != null) {
-      return readLocation(location, givenName, context.registry());
+      String option =
+          givenName.names.getFirst().equalsIgnoreCase("iceberg")
+              ? null
+              : readerOptions.get(views.findOpenView());
+      return readLocation(
+          option == null ? location : location + "&" + option, givenName, context.registry());
     }
     View reader = views.findOpenView();
     View replaced = reader == null ? null : reader.replacedViews.get(getKey(givenName));

@@ -12,6 +12,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +77,7 @@ final class ScriptViews {
       throw SqlErrors.createInvalid(
           statement.name(), "View '" + key + "' exists; use CREATE OR REPLACE");
     } else {
-      views.values().forEach(reader -> reader.keepReplacedView(key, replaced));
+      views.values().forEach(reader -> reader.keepReplacedView(key, replaced, views));
       view.offerReplacedView(key, replaced);
     }
     invalidateViews(new Dependency(key, true));
@@ -96,7 +97,9 @@ final class ScriptViews {
   void dropView(SqlIdentifier name) {
     View dropped = views.remove(Namespace.getKey(name));
     if (dropped != null) {
-      views.values().forEach(reader -> reader.keepReplacedView(Namespace.getKey(name), dropped));
+      views
+          .values()
+          .forEach(reader -> reader.keepReplacedView(Namespace.getKey(name), dropped, views));
     }
     invalidateViews(new Dependency(Namespace.getKey(name), true));
   }
@@ -188,7 +191,7 @@ final class ScriptViews {
   /**
    * Analyzes a query in place, but with the names that it would see as the view {@code scopeId}.
    */
-  Relation analyzeInScope(String scopeId, SqlNode query, QueryContext context) {
+  Relation analyzeInScope(String scopeId, SqlNode query, Supplier<Relation> analysis) {
     SessionState.TemporaryView stored = scopes.get(scopeId);
     if (stored == null) {
       throw SqlErrors.createInvalid(query, "The query belongs to another session");
@@ -196,7 +199,7 @@ final class ScriptViews {
     View scope = View.restoreView(scopeId, stored);
     Set<Dependency> dependencies = new HashSet<>();
     dependenciesOfOpenViews.put(scope, dependencies);
-    Relation rows = QueryAnalyzer.analyzeQuery(query, context);
+    Relation rows = analysis.get();
     dependenciesOfOpenViews.remove(scope);
     addDependencies(dependencies);
     return rows;

@@ -37,6 +37,11 @@ record SparkNames(Scope scope, QueryContext context) {
     while (Syntax.unwrap(operand) instanceof Syntax.Cast cast) {
       operand = cast.operand();
     }
+    if (Syntax.unwrap(operand) instanceof Syntax.FunctionCall call
+        && FunctionAnalyzer.isCast(call)
+        && call.arguments().getFirst() instanceof SqlIdentifier column) {
+      operand = column;
+    }
     if (operand instanceof SqlIdentifier column) {
       return column.names.getLast();
     }

@@ -106,11 +106,37 @@ final class View {
   /**
    * Lets a DataFrame's view go on reading {@code old}, which has just lost the name {@code key}.
    */
-  void keepReplacedView(String key, View old) {
-    replacedViews.values().forEach(kept -> kept.keepReplacedView(key, old));
-    if (viewKeys.contains(key) && !equals(old)) {
-      offerReplacedView(key, old);
+  void keepReplacedView(String key, View old, Map<String, View> currentViews) {
+    if (text.startsWith("TABLE DATAFRAME")) {
+      keepInputs(key, old, currentViews);
     }
+  }
+
+  /** A SQL view would read the new {@code key}, so this one goes on with a copy that does not. */
+  private void keepInputs(String key, View old, Map<String, View> currentViews) {
+    replacedViews.values().forEach(kept -> kept.keepInputs(key, old, currentViews));
+    for (String inputKey : equals(old) ? Set.<String>of() : viewKeys) {
+      View input = currentViews.get(inputKey);
+      if (inputKey.equals(key)) {
+        replacedViews.putIfAbsent(key, old);
+      } else if (!replacedViews.containsKey(inputKey)
+          && input != null
+          && input.readsByName(key, currentViews)) {
+        View copy = restoreView(inputKey, input.describeTemporaryView(List.of()));
+        copy.keepInputs(key, old, currentViews);
+        replacedViews.put(inputKey, copy);
+      }
+    }
+  }
+
+  private boolean readsByName(String key, Map<String, View> currentViews) {
+    return !text.startsWith("TABLE DATAFRAME")
+        && viewKeys.stream()
+            .anyMatch(
+                inputKey ->
+                    inputKey.equals(key)
+                        || (currentViews.get(inputKey) instanceof View input
+                            && input.readsByName(key, currentViews)));
   }
 
   void offerReplacedView(String key, View old) {

@@ -37,7 +37,13 @@ class SparkConnectTest {
               "catalog spark_catalog",
               "table items",
               "column day",
-              "error [TABLE_OR_VIEW_NOT_FOUND]");
+              "error [TABLE_OR_VIEW_NOT_FOUND]",
+              "error [PARSE_SYNTAX_ERROR]",
+              "error [DIVIDE_BY_ZERO]",
+              "error [CAST_INVALID_INPUT]",
+              "error [SCALAR_SUBQUERY_TOO_MANY_ROWS]",
+              "error [INVALID_FUNCTION_ARGUMENT]",
+              "error [INVALID_ARGUMENT]");
     }
   }
 
