@@ -211,7 +211,8 @@ class ListingTest(SessionTest):
         for name, pattern in [("a/day-1", "a/day-*"), ("b/x", "b/{x,y}"), ("c,d", "c,d"), ("e/f", "e/*/*.parquet")]:
             self.write_rows(name, 1)
             cached = self.spark.read.parquet(str(self.directory / pattern)).cache()
-            self.assertEqual(read_rows(cached), [(1,)])
+            self.write_rows(name, 0)
+            self.assertEqual(read_rows(cached), [(0,)])
             self.write_rows(name, 2)
             self.assertEqual(read_rows(cached), [(2,)], pattern)
         self.spark.sql("CREATE TABLE t AS SELECT 1 AS id")

@@ -42,6 +42,19 @@ class ShellTest(unittest.TestCase):
         self.assertRegex(result.stderr, "SQL_INVALID: line 2, column 15: .*missing")
         self.assertEqual(result.returncode, 2)
 
+    def test_a_view_keeps_its_time_zone_until_drop_table(self):
+        script = """
+            CREATE TABLE a AS SELECT 100 AS h;
+            CREATE TEMP VIEW a AS SELECT hour(timestamp_seconds(id)) AS h FROM range(1);
+            SET TIME ZONE 'Asia/Tokyo';
+            CREATE TEMP VIEW b AS SELECT h + hour(timestamp_seconds(0)) AS h FROM a;
+            SET TIME ZONE '+02:00';
+            CREATE TABLE hours AS SELECT a.h AS a, b.h AS b, hour(timestamp_seconds(0)) AS c FROM a, b;
+            DROP VIEW b; DROP TABLE a;
+            SELECT * FROM hours, a"""
+        result = subprocess.run([*self.command, "--worker-cores=1"], input=script, capture_output=True, text=True)
+        self.assertEqual(result.stdout.splitlines(), ["a,b,c,h", "0,9,2,100"], result.stderr)
+
     def run_script(self, script):
         return subprocess.run([*self.command, "--worker-cores=1"], input=script, capture_output=True, text=True)
 

@@ -1,8 +1,11 @@
 package io.lineal.cli.shell;
 
+import io.lineal.planner.parser.SqlText;
 import io.lineal.planner.parser.SqlToken;
 import io.lineal.planner.parser.Statement;
+import io.lineal.planner.parser.TableStatement;
 import io.lineal.planner.parser.ViewStatement;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -23,14 +26,21 @@ record Preamble(List<Entry> entries) {
   /** {@code viewName} is that of the view that the statement creates or drops, in lower case. */
   record Entry(String sql, Statement statement, @Nullable String viewName) {}
 
-  /** Returns null if {@code statement} is a job. */
-  @Nullable Preamble tryAppend(String sql, Statement statement) {
+  /** Returns null if {@code statement} is a job. {@code initialZone} applies before any SET. */
+  @Nullable Preamble tryAppend(String sql, Statement statement, ZoneId initialZone) {
     List<Entry> result = new ArrayList<>(entries);
     switch (statement) {
-      case Statement.SetTimeZone _ -> {
-        // A script's time zone must precede its views.
-        result.removeIf(entry -> entry.statement() instanceof Statement.SetTimeZone);
-        result.addFirst(new Entry(sql, statement, null));
+      case Statement.SetTimeZone set -> {
+        if (result.stream()
+            .noneMatch(entry -> entry.statement() instanceof Statement.SetTimeZone)) {
+          // The views so far keep that zone.
+          result.addFirst(
+              new Entry(
+                  "SET TIME ZONE '%s'".formatted(initialZone),
+                  new Statement.SetTimeZone(set.keyword(), initialZone),
+                  null));
+        }
+        result.add(new Entry(sql, statement, null));
       }
       case Statement.Use _, Statement.SetAudit _, Statement.SetOverwriteMode _ ->
           result.add(new Entry(sql, statement, null));
@@ -43,9 +53,13 @@ record Preamble(List<Entry> entries) {
           removeIfUnread(result, formatName(view.name().names), entry);
         }
       }
-      case ViewStatement.Drop drop when listViews().contains(formatName(drop.name().names)) -> {
-        result.add(new Entry(sql, statement, formatName(drop.name().names)));
-        removeIfUnread(result, formatName(drop.name().names), null);
+      case ViewStatement.Drop _, TableStatement.Drop _ -> {
+        List<String> name = ((Statement.Definition) statement).name().names;
+        if (!listViews().contains(formatName(name))) {
+          return null;
+        }
+        result.add(new Entry("DROP VIEW " + SqlText.formatName(name), statement, formatName(name)));
+        removeIfUnread(result, formatName(name), null);
       }
       default -> {
         return null;
@@ -99,6 +113,12 @@ record Preamble(List<Entry> entries) {
         needsNamespace = !isUse && (needsNamespace || entry.viewName() != null);
       }
     }
+    // The job's zone is the last one among the first statements, which a COMMIT ends.
+    entries.reversed().stream()
+        .filter(
+            entry -> entry.statement() instanceof Statement.SetTimeZone && !neededNames.isEmpty())
+        .findFirst()
+        .ifPresent(entry -> script.insert(0, terminateStatement(entry.sql()) + "COMMIT;\n"));
     return script.toString();
   }
 

@@ -9,6 +9,8 @@ import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.task.Cancellation;
 import io.lineal.planner.parser.ScriptNotices;
 import io.lineal.planner.parser.ScriptParser;
@@ -105,7 +107,12 @@ public final class ShellSession {
       return null;
     }
     Preamble extended =
-        statements.size() == 1 ? preamble.tryAppend(sql, statements.getFirst()) : null;
+        statements.size() == 1
+            ? preamble.tryAppend(
+                sql,
+                statements.getFirst(),
+                Settings.parse(template.settings()).getValue(SqlSettings.TIME_ZONE))
+            : null;
     if (extended != null) {
       // The parser has checked a SET, and dropping a view that is broken must succeed.
       if (statements.getFirst() instanceof Statement.CreateView

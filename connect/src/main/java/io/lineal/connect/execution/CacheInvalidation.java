@@ -105,9 +105,12 @@ record CacheInvalidation(Operation operation) {
         changed.addAll(listSources(name));
       }
     }
-    // The rows are computed again from the written files. Other readers keep their listings.
+    // Cached rows must come from the written files. An entry has no sources until its first read.
     if (operation.session.getRecord().caches().values().stream()
-        .anyMatch(entry -> entry.kind() == CacheEntry.Kind.CACHE && readsAny(entry, changed))) {
+        .anyMatch(
+            entry ->
+                entry.kind() == CacheEntry.Kind.CACHE
+                    && (entry.sources().isEmpty() || readsAny(entry, changed)))) {
       new Listings(operation.session).refreshPaths(changed);
     }
     discardRows(operationId, changed, removed);

@@ -23,8 +23,9 @@ final class OperationLog {
     this.key = key;
   }
 
-  @Nullable OperationRecord findRecord() {
-    return session.getRecord().findOperation(OperationKeys.getOperationId(key));
+  @Nullable State findState() {
+    OperationRecord record = session.getRecord().findOperation(OperationKeys.getOperationId(key));
+    return record == null ? null : record.state();
   }
 
   /** Call it before a job whose key is not the operation's. */
@@ -37,8 +38,7 @@ final class OperationLog {
 
   /** Call it before the submit, so that any job of the operation has these {@code metrics}. */
   void endPreparation(List<ObservedMetrics> metrics) {
-    if (isPreparing
-        || (findRecord() instanceof OperationRecord record && record.state() == State.PREPARING)) {
+    if (isPreparing || findState() == State.PREPARING) {
       writeRecord(
           State.PREPARED,
           metrics.stream()
@@ -53,15 +53,14 @@ final class OperationLog {
     if (isPreparing && failure.getCode() == ErrorCode.CANCELLED) {
       writeRecord(State.INTERRUPTED, List.of());
     } else if (failure instanceof JobFailedException
-        || failure.getCode().getCategory() == ErrorCode.Category.USAGE) {
+        || failure.getCode().getCategory() != ErrorCode.Category.TRANSIENT) {
       endPreparation(List.of());
     }
   }
 
   List<ObservedMetrics> readMetrics() {
     List<ObservedMetrics> metrics = new ArrayList<>();
-    for (String text :
-        findRecord() instanceof OperationRecord record ? record.metrics() : List.<String>of()) {
+    for (String text : session.getRecord().listMetrics(OperationKeys.getOperationId(key))) {
       try {
         metrics.add(ObservedMetrics.parseFrom(Base64.getDecoder().decode(text)));
       } catch (InvalidProtocolBufferException e) {

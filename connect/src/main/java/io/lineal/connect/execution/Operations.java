@@ -26,7 +26,6 @@ import org.apache.spark.connect.proto.ExecutePlanRequest;
 import org.apache.spark.connect.proto.ExecutePlanResponse;
 import org.apache.spark.connect.proto.InterruptRequest;
 import org.apache.spark.connect.proto.ReattachExecuteRequest;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs, resumes and interrupts operations. The job of one is found by its submission key, its
@@ -177,10 +176,7 @@ public final class Operations {
           SessionRecord changed = record;
           for (String key : keys) {
             String id = OperationKeys.getOperationId(key);
-            List<String> metrics =
-                record.findOperation(id) instanceof OperationRecord earlier
-                    ? earlier.metrics()
-                    : List.of();
+            List<String> metrics = record.listMetrics(id);
             changed =
                 changed.putOperation(
                     new OperationRecord(id, key, OperationRecord.State.INTERRUPTED, metrics));
@@ -212,9 +208,8 @@ public final class Operations {
     }
     activeOperations.add(operation);
     try {
-      if (Operation.<@Nullable OperationRecord>callResumable(operation.log::findRecord)
-              instanceof OperationRecord record
-          && record.state() == OperationRecord.State.INTERRUPTED) {
+      if (Operation.callResumable(
+          () -> operation.log.findState() == OperationRecord.State.INTERRUPTED)) {
         operation.interruptOperation();
       }
       action.accept(operation);

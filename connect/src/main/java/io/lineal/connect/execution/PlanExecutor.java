@@ -78,7 +78,7 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
   /** A resent command can fail because its first copy has succeeded: its table exists by now. */
   private Outcome startOnce(Plan plan) {
     try {
-      JobStatus earlierJob = operation.log.findRecord() == null ? null : operation.findJob();
+      JobStatus earlierJob = operation.log.findState() == null ? null : operation.findJob();
       if (earlierJob != null) {
         return new Job(earlierJob, Operation.callResumable(operation.log::readMetrics));
       }

@@ -25,19 +25,19 @@ public record Listings(Session session) implements SharedInputs.ListingStore {
     if (known == null) {
       ListingEntry entry = new ListingEntry(readerKey, patterns, UUID.randomUUID().toString());
       byte[] content = lister.get();
-      session.store().writeListing(session, entry.id(), content);
+      session.store().getFrameFiles().writeListing(session, entry.id(), content);
       moveToFront(entry);
       if (entry.equals(findEntry(session.getRecord(), readerKey))) {
         return content;
       }
       // A concurrent action was first.
-      session.store().deleteListings(session, List.of(entry));
+      session.store().getFrameFiles().deleteListings(session, List.of(entry));
       return loadListing(readerKey, patterns, lister);
     }
     if (session.getRecord().listings().indexOf(known) >= MAX_LISTING_COUNT / 2) {
       moveToFront(known);
     }
-    byte[] content = session.store().readListing(session, known.id());
+    byte[] content = session.store().getFrameFiles().readListing(session, known.id());
     if (content == null) {
       throw new LinealException(
           ErrorCode.INPUT_CHANGED,
@@ -88,7 +88,7 @@ public record Listings(Session session) implements SharedInputs.ListingStore {
           removed.removeAll(entries);
           return record.withListings(entries);
         });
-    session.store().deleteListings(session, removed);
+    session.store().getFrameFiles().deleteListings(session, removed);
   }
 
   private static @Nullable ListingEntry findEntry(SessionRecord record, String readerKey) {

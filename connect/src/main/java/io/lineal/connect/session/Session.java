@@ -66,7 +66,7 @@ public record Session(SessionStore store, String id, String key, String serverId
 
   /** Stores {@code scope} for the rest of the session, and returns its id. */
   public String storeScope(QueryScope scope) {
-    return scope.formatId(store.writeScope(this, scope));
+    return scope.formatId(store.getFrameFiles().writeScope(this, scope));
   }
 
   /** Returns what the planner needs of {@code record} for {@code sql}. */
@@ -102,7 +102,7 @@ public record Session(SessionStore store, String id, String key, String serverId
                         Stream.of(sql), QueryScope.streamTexts(record.sqlState().temporaryViews()))
                     .toList(),
                 stableViews,
-                digest -> store.findScope(this, digest)))
+                digest -> store.getFrameFiles().findScope(this, digest)))
         .withPython(record.sqlState().python().withCodeDirectory(store.getCodeDirectory(this)))
         .withCaches(
             new CacheState(

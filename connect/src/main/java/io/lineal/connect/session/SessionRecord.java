@@ -176,6 +176,11 @@ public record SessionRecord(
         .orElse(null);
   }
 
+  public List<String> listMetrics(String operationId) {
+    OperationRecord operation = findOperation(operationId);
+    return operation == null ? List.of() : operation.metrics();
+  }
+
   /** An interruption is final. Forgets the oldest operations that are no longer preparing. */
   public SessionRecord putOperation(OperationRecord added) {
     OperationRecord earlier = findOperation(added.id());

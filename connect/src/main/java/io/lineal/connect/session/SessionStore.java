@@ -40,17 +40,16 @@ public final class SessionStore {
   private static final int MAX_SESSION_COUNT = 100_000;
   private static final int MAX_RECORD_BYTES = 16 << 20;
   private static final long MAX_ARTIFACT_BYTES = 1L << 30;
-  private static final String LISTING_PREFIX = "listing-";
+
   private static final Pattern RECORD_NAME = Pattern.compile("\\d{12}\\.json");
 
   private record Version(
       long epoch, long number, long writeTimeMillis, int byteCount, SessionRecord record) {}
 
-  private record StoredScope(int byteCount, QueryScope scope) {}
-
   private final Store store;
   private final String directoryUri;
   private final CacheFiles cacheFiles;
+  private final FrameFiles frameFiles;
   private final SessionJobService jobs;
   private final @Nullable String defaultWarehouse;
   private final InstantSource clock;
@@ -61,13 +60,6 @@ public final class SessionStore {
           .concurrencyLevel(1)
           .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
           .<String, Version>weigher((_, version) -> 1024 + version.byteCount())
-          .build();
-
-  private final Cache<String, StoredScope> scopes =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(Runtime.getRuntime().maxMemory() / 64)
-          .<String, StoredScope>weigher((_, stored) -> 1024 + stored.byteCount())
           .build();
 
   public SessionStore(
@@ -82,6 +74,7 @@ public final class SessionStore {
     this.jobs = jobs;
     this.defaultWarehouse = defaultWarehouse;
     this.clock = clock;
+    this.frameFiles = new FrameFiles(this, store, directoryUri);
   }
 
   /** Creates the session unless the client has seen it before, with {@code observedServerId}. */
@@ -191,14 +184,14 @@ public final class SessionStore {
         });
   }
 
-  private static long sumUploadBytes(List<Store.ObjectInfo> objects) {
+  static long sumUploadBytes(List<Store.ObjectInfo> objects) {
     return objects.stream()
-        .filter(object -> !Uris.getFileName(object.uri()).startsWith(LISTING_PREFIX))
+        .filter(object -> !Uris.getFileName(object.uri()).startsWith(FrameFiles.LISTING_PREFIX))
         .mapToLong(Store.ObjectInfo::size)
         .sum();
   }
 
-  private static void checkUploadBytes(long byteCount) {
+  static void checkUploadBytes(long byteCount) {
     if (byteCount > MAX_ARTIFACT_BYTES) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT,
@@ -221,45 +214,8 @@ public final class SessionStore {
     return content;
   }
 
-  /** Returns the digest under which {@code scope} is stored. */
-  String writeScope(Session session, QueryScope scope) {
-    byte[] json = StoredJson.encodeObject(scope);
-    String digest = Digests.computeDigest(json);
-    return findScope(session, digest) != null ? digest : writeArtifact(session, json);
-  }
-
-  @Nullable QueryScope findScope(Session session, String digest) {
-    String uri = getArtifactUri(session, digest);
-    StoredScope stored = scopes.getIfPresent(session.serverId() + uri);
-    if (stored == null && hasArtifact(session, digest)) {
-      byte[] json = readArtifact(session, digest);
-      stored = new StoredScope(json.length, StoredJson.decodeObject(uri, json, QueryScope.class));
-      scopes.put(session.serverId() + uri, stored);
-    }
-    return stored == null ? null : stored.scope();
-  }
-
-  void writeListing(Session session, String id, byte[] content) {
-    var _ = callLocked(session.key(), () -> store.putIfAbsent(getListingUri(session, id), content));
-  }
-
-  byte @Nullable [] readListing(Session session, String id) {
-    return this.<byte @Nullable []>callLocked(
-        session.key(), () -> store.readObject(getListingUri(session, id)));
-  }
-
-  /** What a failure leaves is deleted with the session. */
-  void deleteListings(Session session, List<ListingEntry> entries) {
-    if (!entries.isEmpty()) {
-      Threads.runLoggingFailure(
-          () ->
-              store.deleteObjects(
-                  entries.stream().map(entry -> getListingUri(session, entry.id())).toList()));
-    }
-  }
-
-  private String getListingUri(Session session, String id) {
-    return Uris.resolveUri(directoryUri, session.key() + "/" + LISTING_PREFIX + id);
+  FrameFiles getFrameFiles() {
+    return frameFiles;
   }
 
   CacheFiles getCacheFiles() {
@@ -409,7 +365,7 @@ public final class SessionStore {
   }
 
   /** A client repeats its request after an outage of the state's store. */
-  private <T extends @Nullable Object> T callLocked(String key, Supplier<T> action) {
+  <T extends @Nullable Object> T callLocked(String key, Supplier<T> action) {
     Lock lock = locks.get(key);
     lock.lock();
     try {
@@ -424,7 +380,7 @@ public final class SessionStore {
     }
   }
 
-  private List<Store.ObjectInfo> listObjects(String key) {
+  List<Store.ObjectInfo> listObjects(String key) {
     return store.listObjects(Uris.resolveUri(directoryUri, key));
   }
 
@@ -433,7 +389,7 @@ public final class SessionStore {
   }
 
   /** The client's text is never part of a path. */
-  private String getArtifactUri(Session session, String hash) {
+  String getArtifactUri(Session session, String hash) {
     return Uris.resolveUri(directoryUri, session.key() + "/upload-" + Digests.computeDigest(hash));
   }
 

@@ -31,7 +31,7 @@ public final class PlanTranslator {
   /** Returns one query, or the statements of a {@code sql} relation that is no query. */
   public String translateRelation(Relation relation) {
     if (relation.hasSql()) {
-      String script = relations.bindArguments(relation.getSql());
+      String script = new SqlTranslator(relations).bindArguments(relation.getSql());
       if (SqlFragments.findQuery(script) == null) {
         return script;
       }
@@ -41,7 +41,7 @@ public final class PlanTranslator {
 
   /** Returns the text of {@code sql} with the values of its arguments. */
   public String bindArguments(SQL sql) {
-    return relations.bindArguments(sql);
+    return new SqlTranslator(relations).bindArguments(sql);
   }
 
   /**
@@ -59,7 +59,7 @@ public final class PlanTranslator {
     return relation.toBuilder()
         .setSql(
             relation.getSql().toBuilder()
-                .putNamedArguments(RelationTranslator.SCOPE_ARGUMENT, argument.build()))
+                .putNamedArguments(SqlTranslator.SCOPE_ARGUMENT, argument.build()))
         .build();
   }
 

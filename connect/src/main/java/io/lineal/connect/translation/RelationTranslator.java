@@ -35,9 +35,6 @@ final class RelationTranslator {
   /** An {@code observe} call, whose metrics are the single row of the step {@code stepId}. */
   record Observation(String name, long planId, String stepId) {}
 
-  /** Has the id of a query's scope. No marker can have this name. */
-  static final String SCOPE_ARGUMENT = "(scope)";
-
   private final StepList steps = new StepList();
   private final ExpressionTranslator expressions =
       new ExpressionTranslator(
@@ -160,7 +157,7 @@ final class RelationTranslator {
                           relation.getCachedRemoteRelation().getRelationId())));
       case CATALOG -> LocalRows.createStep(runner.readCatalog(relation.getCatalog()));
       case RANGE -> translateRange(relation.getRange());
-      case SQL -> createQuery(getQuery(relation.getSql()), relation);
+      case SQL -> new SqlTranslator(this).translateQuery(relation, List.of());
       case WITH_RELATIONS -> translateWithRelations(relation);
       case UNRESOLVED_TABLE_VALUED_FUNCTION -> {
         var function = relation.getUnresolvedTableValuedFunction();
@@ -290,29 +287,6 @@ final class RelationTranslator {
                 range.getStart(), range.getEnd(), range.getStep(), range.getNumPartitions()));
   }
 
-  /** Returns the statements of {@code sql} with the values of its arguments. */
-  @SuppressWarnings("deprecation") // Clients before 4.0 send literals.
-  String bindArguments(SQL sql) {
-    Map<String, String> named = new HashMap<>();
-    sql.getArgsMap().forEach((name, value) -> named.put(name, Literals.translateLiteral(value)));
-    sql.getNamedArgumentsMap()
-        .forEach((name, value) -> named.put(name, expressions.translateExpression(value)));
-    return SqlFragments.bindArguments(
-        sql.getQuery(),
-        named,
-        Lists.concat(
-            Lists.map(sql.getPosArgsList(), Literals::translateLiteral),
-            expressions.translateAll(sql.getPosArgumentsList())));
-  }
-
-  private String getQuery(SQL sql) {
-    String query = SqlFragments.findQuery(bindArguments(sql));
-    if (query == null) {
-      throw Refusals.createUnsupported("SQL that is not one query as the input of a DataFrame");
-    }
-    return query;
-  }
-
   /** The references are subqueries, or for SQL the DataFrames that it names. */
   private Step translateWithRelations(Relation relation) {
     List<Relation> references = relation.getWithRelations().getReferencesList();
@@ -324,33 +298,11 @@ final class RelationTranslator {
           ? createStep(root)
           : Step.createIdentity(addRelation(root));
     }
-    List<String> definitions =
-        Lists.map(
-            Lists.filter(references, Relation::hasSubqueryAlias),
-            named ->
-                "%s AS (TABLE %s)"
-                    .formatted(
-                        Names.quoteName(named.getSubqueryAlias().getAlias()), addRelation(named)));
-    String query = getQuery(root.getSql());
-    return createQuery(
-        definitions.isEmpty()
-            ? query
-            : "WITH %s SELECT * FROM (%s)".formatted(String.join(", ", definitions), query),
-        root);
-  }
-
-  private Step createQuery(String query, Relation relation) {
-    Expression scope = relation.getSql().getNamedArgumentsMap().get(SCOPE_ARGUMENT);
-    Step step =
-        Step.createQuery(query)
-            .addStrings(scope == null ? List.of() : List.of(scope.getLiteral().getString()));
-    // Only a name in backticks can be a path.
-    String key = query.contains("`") ? findReaderKey(relation) : null;
-    return key == null ? step : step.addStrings(List.of(SharedInputs.READER_OPTION + "=" + key));
+    return new SqlTranslator(this).translateQuery(root, references);
   }
 
   /** Returns null in a view, which reads the current files. */
-  private @Nullable String findReaderKey(Relation relation) {
+  @Nullable String findReaderKey(Relation relation) {
     return relation.getCommon().hasPlanId() && !keysAllSteps
         ? CacheKeys.formatFrameKey(relation)
         : null;

@@ -93,9 +93,14 @@ final class CacheTables {
       }
     }
     LogicalNode plan = Plans.renameColumns(table.plan(), values, columns);
-    if (layout.partitioning() instanceof Partitioning(List<Integer> indexes, int count)) {
+    Partitioning partitioning = layout.partitioning();
+    if (partitioning != null) {
       plan =
-          new Repartition(plan, Lists.select(columns, indexes), count, SqlErrors.getPosition(node));
+          new Repartition(
+              plan,
+              Lists.select(columns, partitioning.columnIndexes()),
+              partitioning.partitionCount(),
+              SqlErrors.getPosition(node));
     }
     List<Ordering> orderings =
         Lists.map(

@@ -139,7 +139,8 @@ record FunctionAnalyzer(ExpressionAnalyzer analyzer, Syntax.FunctionCall call, S
       throw SqlErrors.createInvalid(
           node, call.name() + " must be a whole select item or a LATERAL VIEW");
     }
-    if (SeededFunctions.findGeneratedSeed(call) instanceof Syntax.FunctionCall generated) {
+    Syntax.FunctionCall generated = SeededFunctions.findGeneratedSeed(call);
+    if (generated != null) {
       return new SeededFunctions(analyzer, call, node).analyzeGeneratedDraw(generated);
     }
     if (DerivedFunctions.isDefined(call)) {

@@ -16,7 +16,7 @@ final class PlanIds {
    */
   record Origin(Output output, List<String> rightJoinIds, boolean passesSetOperation) {}
 
-  private sealed interface Entry {}
+  sealed interface Entry {}
 
   /** The column is number {@code index} of the step's {@code columnCount}. */
   record Output(String stepId, int index, int columnCount) implements Entry {}
@@ -53,6 +53,11 @@ final class PlanIds {
 
   boolean contains(String stepId) {
     return findOrigin(stepId) != null;
+  }
+
+  boolean passesSetOperation(String stepId) {
+    Origin origin = findOrigin(stepId);
+    return origin != null && origin.passesSetOperation();
   }
 
   @Nullable Origin findOrigin(String stepId) {

@@ -93,11 +93,7 @@ record Scope(List<NamedColumn> columns, @Nullable Scope outer) {
   /** Spark finds no DataFrame below a union, so such a column is only the last resort. */
   private static List<NamedColumn> skipSetOperations(List<NamedColumn> matches, String qualifier) {
     List<NamedColumn> preferred =
-        Lists.filter(
-            matches,
-            column ->
-                !(column.planIds().findOrigin(qualifier) instanceof PlanIds.Origin origin
-                    && origin.passesSetOperation()));
+        Lists.filter(matches, column -> !column.planIds().passesSetOperation(qualifier));
     return preferred.isEmpty() ? matches : preferred;
   }
 

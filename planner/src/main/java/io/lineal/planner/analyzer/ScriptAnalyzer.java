@@ -26,7 +26,6 @@ import io.lineal.planner.parser.TableStatement;
 import io.lineal.planner.parser.ViewStatement;
 import io.lineal.planner.session.CacheUsage;
 import io.lineal.planner.session.SessionState;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -64,6 +63,9 @@ public final class ScriptAnalyzer {
   private int commitGroup;
   private boolean isInPreamble = true;
 
+  /** The latest SET TIME ZONE, if it differs from the job's zone. Only views may use it. */
+  private Statement.@Nullable SetTimeZone viewZone;
+
   /** The time zone of {@code session} must be that of {@code factory}. */
   public ScriptAnalyzer(
       SourceText source,
@@ -93,6 +95,7 @@ public final class ScriptAnalyzer {
           resultNode, "Only the last statement of a script may return rows");
     }
     isInPreamble &= ScriptSettings.isPreamble(statement);
+    checkTimeZone(statement);
     callResult = mayFollowResult(statement) ? callResult : null;
     Namespace namespace = context.namespace();
     switch (statement) {
@@ -124,7 +127,10 @@ public final class ScriptAnalyzer {
       case Statement.ChangeRows change -> writes.addChange(change, commitGroup);
       case Statement.Definition definition ->
           SqlErrors.runAt(definition.name(), () -> analyzeDefinition(definition));
-      case Statement.CreateView view -> namespace.getViews().defineView(view, context);
+      case Statement.CreateView view ->
+          namespace
+              .getViews()
+              .defineView(view, viewZone == null ? context : context.withTimeZone(viewZone.zone()));
       case Statement.Cache cache -> {
         namespace.getCaches().addName(cache.name(), namespace);
         caches.addCache(cache, commitGroup);
@@ -147,7 +153,12 @@ public final class ScriptAnalyzer {
         settings.put(set.key(), set.value());
         applyAuditSettings();
       }
-      case Statement.SetTimeZone set -> checkTimeZone(set);
+      case Statement.SetTimeZone set ->
+          viewZone =
+              isInPreamble
+                      || set.zone().getRules().equals(context.factory().getTimeZone().getRules())
+                  ? null
+                  : set;
       case Statement.Commit _ -> finishGroup(false);
     }
     return List.of();
@@ -298,14 +309,16 @@ public final class ScriptAnalyzer {
         columns);
   }
 
-  private void checkTimeZone(Statement.SetTimeZone statement) {
-    ZoneId jobZone = new Settings(settings).getValue(SqlSettings.TIME_ZONE);
-    if (!isInPreamble && !statement.zone().getRules().equals(jobZone.getRules())) {
+  private void checkTimeZone(Statement statement) {
+    if (viewZone != null
+        && !ScriptSettings.isPreamble(statement)
+        && !(statement instanceof Statement.CreateView)
+        && !(statement instanceof ViewStatement.Drop)) {
       throw SqlErrors.create(
           ErrorCode.SQL_UNSUPPORTED,
-          SqlErrors.getPosition(statement.keyword()),
+          SqlErrors.getPosition(viewZone.keyword()),
           "A job has one time zone, here %s; set it before all statements other than SET and USE"
-              .formatted(jobZone));
+              .formatted(context.factory().getTimeZone()));
     }
   }
 

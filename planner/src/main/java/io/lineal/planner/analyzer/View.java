@@ -135,8 +135,8 @@ final class View {
             .anyMatch(
                 inputKey ->
                     inputKey.equals(key)
-                        || (currentViews.get(inputKey) instanceof View input
-                            && input.readsByName(key, currentViews)));
+                        || (currentViews.containsKey(inputKey)
+                            && currentViews.get(inputKey).readsByName(key, currentViews)));
   }
 
   void offerReplacedView(String key, View old) {
@@ -184,7 +184,7 @@ final class View {
       if (query == null) {
         query = ScriptParser.parseQuery(text, context.source());
       }
-      if (isInScript) {
+      if (isInScript && timeZone == null) {
         timeZone = context.factory().getTimeZone().getId();
       }
       QueryContext viewContext =

@@ -72,6 +72,10 @@ class DataFrameTest {
       clients.runPython(
           PROGRAMS.resolve("programs.py"), "--digests=" + PROGRAMS.resolve("program-digests.txt"));
       clients.runPython(
+          PROGRAMS.resolve("programs.py"),
+          "--self-joins",
+          "--digests=" + PROGRAMS.resolve("self-join-digests.txt"));
+      clients.runPython(
           PROGRAMS.resolve("doctests.py"),
           "--require-all",
           "--match=DataFrame\\.(show|transpose|unpivot|tail|crosstab|lateralJoin|to|unionByName|colRegex|approxQuantile)$");
