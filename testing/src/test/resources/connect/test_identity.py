@@ -16,17 +16,10 @@ from pyspark.sql import Observation, SparkSession
 from pyspark.sql import functions as F
 from pyspark.sql.connect import proto
 
+from test_cache import wait_until
 from test_dataframes import SessionTest, read_rows
 
 TIME_ZONE = "spark.sql.session.timeZone"
-
-
-def wait_until(find_result):
-    deadline = time.monotonic() + 120
-    while not (result := find_result()):
-        assert time.monotonic() < deadline, "timeout"
-        time.sleep(0.01)
-    return result
 
 
 class Gate:
