@@ -14,6 +14,7 @@ import io.lineal.connect.session.ConnectException;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.PythonFunction;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.spark.connect.proto.FetchErrorDetailsRequest;
@@ -38,6 +39,21 @@ final class RpcErrors {
   private static final String RUNTIME_EXCEPTION = "org.apache.spark.SparkRuntimeException";
   private static final String SPARK_EXCEPTION = "org.apache.spark.SparkException";
 
+  private static final String PARSE_EXCEPTION =
+      "org.apache.spark.sql.catalyst.parser.ParseException";
+  private static final String MISSING_ELEMENT_EXCEPTION =
+      "org.apache.spark.SparkNoSuchElementException";
+
+  /** The JVM client gets no condition, without which it cannot construct these classes. */
+  private static final Map<String, String> JVM_SUBSTITUTES =
+      Map.of(
+          PARSE_EXCEPTION,
+          ANALYSIS_EXCEPTION,
+          RUNTIME_EXCEPTION,
+          SPARK_EXCEPTION,
+          MISSING_ELEMENT_EXCEPTION,
+          SPARK_EXCEPTION);
+
   private static final int MAX_FETCHED_LENGTH = 16_000;
 
   /** By a random id. PySpark fetches one at once, and otherwise keeps the abbreviation. */
@@ -55,7 +71,7 @@ final class RpcErrors {
           createStatus(
               new SparkError(
                   e.getCondition().equals(ConnectException.PROPERTY_NOT_FOUND)
-                      ? "org.apache.spark.SparkNoSuchElementException"
+                      ? MISSING_ELEMENT_EXCEPTION
                       : SPARK_EXCEPTION,
                   e.getCondition()),
               e.getMessage());
@@ -100,13 +116,7 @@ final class RpcErrors {
 
   private static SparkError classifyCode(ErrorCode code) {
     return switch (code) {
-      // The JVM client cannot construct a ParseException without a condition.
-      case SQL_SYNTAX ->
-          new SparkError(
-              TokenCheck.isPythonClient()
-                  ? "org.apache.spark.sql.catalyst.parser.ParseException"
-                  : ANALYSIS_EXCEPTION,
-              "PARSE_SYNTAX_ERROR");
+      case SQL_SYNTAX -> new SparkError(PARSE_EXCEPTION, "PARSE_SYNTAX_ERROR");
       case TABLE_NOT_FOUND -> new SparkError(ANALYSIS_EXCEPTION, "TABLE_OR_VIEW_NOT_FOUND");
       case SQL_INVALID, SQL_UNSUPPORTED, TABLE_UNSUPPORTED ->
           new SparkError(ANALYSIS_EXCEPTION, code.name());
@@ -126,11 +136,15 @@ final class RpcErrors {
   private static StatusRuntimeException createStatus(SparkError error, @Nullable String problem) {
     String fullMessage = ("[" + error.condition() + "] " + problem).strip();
     String message = abbreviateMessage(fullMessage);
+    String className =
+        TokenCheck.isPythonClient()
+            ? error.className()
+            : JVM_SUBSTITUTES.getOrDefault(error.className(), error.className());
     ErrorInfo.Builder info =
         ErrorInfo.newBuilder()
-            .setReason(error.className())
+            .setReason(className)
             .setDomain("org.apache.spark")
-            .putMetadata("classes", "[\"" + error.className() + "\"]");
+            .putMetadata("classes", "[\"" + className + "\"]");
     // Given a condition, the JVM client would replace the message by Spark's template for it.
     if (TokenCheck.isPythonClient()) {
       info.putMetadata("errorClass", error.condition());
