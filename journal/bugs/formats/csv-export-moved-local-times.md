@@ -4,6 +4,6 @@ Found by a model tester (`reports-7`, and a lead). In `Europe/Berlin`, the `TIME
 
 Cause: `date_format` casts to `TIMESTAMP` in the job's zone. `nullValue` and `emptyValue` were written as they were given.
 
-Fix: The internal `system.date_format_ntz` formats without a zone. An overload of `date_format` would have differed from Spark's function. The markers are encoded like values. No cost.
+Fix: A local time is formatted in UTC, which skips none. An overload of `date_format` would have differed from Spark's function. The markers are encoded like values. No cost.
 
 Test: `ExportTest.localTimesDoNotDependOnTheTimeZone`.

@@ -35,10 +35,6 @@ final class DateTimeText {
     family
         .define("date_format(TIMESTAMP, STRING) -> STRING", FAILS_ON_PATTERN)
         .implementPerCall(site -> createFormatter(site, 1));
-    // For exports. The cast in date_format would move a local time that the job's zone skips.
-    family
-        .define("system.date_format_ntz(TIMESTAMP_NTZ, STRING) -> STRING", FAILS_ON_PATTERN)
-        .implementPerCall(DateTimeText::createLocalFormatter);
     // Spark's to_char reads a string as a number, so it must not become a timestamp here.
     family
         .define("to_char(TIMESTAMP, STRING) -> STRING", FAILS_ON_PATTERN)
@@ -135,13 +131,6 @@ final class DateTimeText {
                 .apply(row)
                 .writeInstant(
                     Math.multiplyExact(row.getLong(0), microsPerUnit), row.getZone(), output));
-  }
-
-  private static Kernel createLocalFormatter(CallSite site) {
-    Function<Arguments, DateTimePattern> pattern = compilePattern(site, false);
-    ZoneConverter utc = new ZoneConverter(ZoneOffset.UTC);
-    return Kernels.computeBytes(
-        (row, output) -> pattern.apply(row).writeInstant(row.getLong(0), utc, output));
   }
 
   private static Kernel createParser(CallSite site) {

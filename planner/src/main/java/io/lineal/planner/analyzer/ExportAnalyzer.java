@@ -15,10 +15,12 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.TypeKind;
+import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Statement;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -179,14 +181,15 @@ final class ExportAnalyzer {
             "CSV cannot hold column %s of type %s; convert it with to_json or base64"
                 .formatted(names.get(texts.size()), column.type()));
       }
+      // date_format casts to TIMESTAMP, which would move a local time that the job's zone skips.
+      ExpressionFactory factory =
+          kind == TypeKind.TIMESTAMP
+              ? context.factory()
+              : context.factory().withTimeZone(ZoneOffset.UTC);
       texts.add(
           patterns.containsKey(kind)
-              ? context
-                  .factory()
-                  .createCall(
-                      kind == TypeKind.TIMESTAMP ? "date_format" : "system.date_format_ntz",
-                      column,
-                      createString(Objects.requireNonNull(patterns.get(kind))))
+              ? factory.createCall(
+                  "date_format", column, createString(Objects.requireNonNull(patterns.get(kind))))
               : context.factory().createCast(column, DataType.STRING));
     }
     return texts;
