@@ -77,13 +77,15 @@ class FailoverTest(unittest.TestCase):
         request.plan.command.CopyFrom(writer.command(client))
         leader_pid, worker_pid = get_leader_pid(), get_status()["workers"][0]["pid"]
         os.kill(worker_pid, signal.SIGSTOP)
-        self.addCleanup(os.kill, worker_pid, signal.SIGCONT)
-        call = client._stub.ExecutePlan(request, metadata=client._builder.metadata())
-        records = pathlib.Path(os.environ["CLUSTER_DIRECTORY"], "state/sessions-v1")
-        while subprocess.run(["grep", "-rqs", "--include=*.json", request.operation_id, records]).returncode != 0:
-            self.assertFalse(call.done())
-        os.kill(leader_pid, signal.SIGKILL)
-        self.assertIn(request.operation_id, self.spark.interruptAll())
+        try:
+            call = client._stub.ExecutePlan(request, metadata=client._builder.metadata())
+            records = pathlib.Path(os.environ["CLUSTER_DIRECTORY"], "state/sessions-v1")
+            while subprocess.run(["grep", "-rqs", "--include=*.json", request.operation_id, records]).returncode != 0:
+                self.assertFalse(call.done())
+            os.kill(leader_pid, signal.SIGKILL)
+            self.assertIn(request.operation_id, self.spark.interruptAll())
+        finally:
+            os.kill(worker_pid, signal.SIGCONT)
         self.assertRaisesRegex(Exception, "OPERATION_CANCELED", client._execute_and_fetch, request, {})
         self.assertFalse(self.spark.catalog.tableExists("interrupted"))
 
