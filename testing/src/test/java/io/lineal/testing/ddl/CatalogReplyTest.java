@@ -158,8 +158,13 @@ class CatalogReplyTest extends CatalogFixture {
 
   @Test
   void firstStagedOverwriteIsPublished() {
-    runJob(
-        "CREATE TABLE t (a INT, p INT) PARTITIONED BY (p) TBLPROPERTIES ('write.wap.enabled' = 'true')");
+    // A table that Lineal creates already has a snapshot.
+    postRequest(
+        "tables",
+        """
+        {"name": "t", "properties": {"write.wap.enabled": "true"},
+         "schema": {"type": "struct", "fields": [{"id": 1, "name": "a", "type": "int", "required": false}, {"id": 2, "name": "p", "type": "int", "required": false}]},
+         "partition-spec": {"spec-id": 0, "fields": [{"source-id": 2, "field-id": 1000, "name": "p", "transform": "identity"}]}}""");
     runJob(
         "SET spark.wap.id = x; SET spark.sql.sources.partitionOverwriteMode = dynamic; INSERT OVERWRITE t VALUES (1, 1)");
 
@@ -314,10 +319,12 @@ class CatalogReplyTest extends CatalogFixture {
           {"action": "add-view-version", "view-version": {"version-id": 1, "timestamp-ms": 1, "schema-id": 0, "summary": {}, "default-namespace": [], "representations": [%s]}},
           {"action": "set-current-view-version", "view-version-id": -1}]}"""
             .formatted(texts);
-    var _ =
-        RestClient.postRequest(
-                "%sv1/namespaces/%s/views/%s".formatted(server.getUrl(), namespace, viewName),
-                request.getBytes(StandardCharsets.UTF_8))
+    postRequest("views/" + viewName, request);
+  }
+
+  /** Sends a request of another engine for {@code path} in the current namespace. */
+  private void postRequest(String path, String request) {
+    var _ = RestClient.postRequest("%sv1/namespaces/%s/%s".formatted(server.getUrl(), namespace, path), request.getBytes(StandardCharsets.UTF_8))
             .getSuccessBody();
   }
 
