@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.text.TypeParser;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -75,6 +77,21 @@ class AvroReaderTest {
       assertThat(readRows(scan, taskCount, batchSize))
           .isEqualTo(LongStream.range(0, 700).mapToObj(id -> createRow(id)).toList());
     }
+  }
+
+  @Test
+  void intervalsOfSparkKeepTheirTypes() throws IOException {
+    String fields =
+        """
+        {'name':'m','type':{'type':'int','spark.sql.catalyst.type':'interval year to month'}},
+        {'name':'d','type':{'type':'long','spark.sql.catalyst.type':'interval day to second'}}""";
+
+    TableScan scan = planScan(writeFile("a.avro", "null", fields, List.of("{'m':14,'d':1500000}")));
+
+    assertThat(scan.schema())
+        .extracting(Field::type)
+        .containsExactly(DataType.INTERVAL_YEAR_MONTH, DataType.INTERVAL_DAY_TIME);
+    assertThat(readRows(scan)).hasToString("[[14, 1500000]]");
   }
 
   @Test

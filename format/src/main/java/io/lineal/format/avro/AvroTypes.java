@@ -48,12 +48,15 @@ final class AvroTypes {
     return switch (schema.getType()) {
       case NULL -> DataType.NULL;
       case BOOLEAN -> DataType.BOOLEAN;
-      case INT -> getLogicalName(schema).equals("date") ? DataType.DATE : DataType.INT;
+      case INT ->
+          getLogicalName(schema).equals("date")
+              ? DataType.DATE
+              : isInterval(schema) ? DataType.INTERVAL_YEAR_MONTH : DataType.INT;
       case LONG ->
           switch (getLogicalName(schema)) {
             case "timestamp-millis", "timestamp-micros" -> DataType.TIMESTAMP;
             case "local-timestamp-millis", "local-timestamp-micros" -> DataType.TIMESTAMP_NTZ;
-            default -> DataType.BIGINT;
+            default -> isInterval(schema) ? DataType.INTERVAL_DAY_TIME : DataType.BIGINT;
           };
       case FLOAT -> DataType.FLOAT;
       case DOUBLE -> DataType.DOUBLE;
@@ -112,6 +115,12 @@ final class AvroTypes {
     return union.getTypes().stream()
         .filter(member -> member.getType() != Schema.Type.NULL)
         .toList();
+  }
+
+  /** Spark stores months as an int, and microseconds as a long. */
+  static boolean isInterval(Schema schema) {
+    String type = schema.getProp("spark.sql.catalyst.type");
+    return type != null && type.startsWith("interval ");
   }
 
   static String getLogicalName(Schema schema) {

@@ -123,6 +123,15 @@ final class ValueReaders {
           });
     }
     DataType source = new AvroTypes(uri, unions).convertSchema(schema, path);
+    if (AvroTypes.isInterval(schema) && (kind == Schema.Type.INT || kind == Schema.Type.LONG)) {
+      if (source.kind() == type.kind()) {
+        return (decoder, builder) -> ((LongColumnBuilder) builder).appendLong(decoder.readLong());
+      }
+      // A declared schema can select the stored number.
+      if (hasDeclaredSchema) {
+        source = kind == Schema.Type.INT ? DataType.INT : DataType.BIGINT;
+      }
+    }
     if (!source.children().isEmpty() || !TypeWidening.canWiden(source, type)) {
       throw createError(
           path,

@@ -324,7 +324,10 @@ class CatalogReplyTest extends CatalogFixture {
 
   /** Sends a request of another engine for {@code path} in the current namespace. */
   private void postRequest(String path, String request) {
-    var _ = RestClient.postRequest("%sv1/namespaces/%s/%s".formatted(server.getUrl(), namespace, path), request.getBytes(StandardCharsets.UTF_8))
+    var _ =
+        RestClient.postRequest(
+                "%sv1/namespaces/%s/%s".formatted(server.getUrl(), namespace, path),
+                request.getBytes(StandardCharsets.UTF_8))
             .getSuccessBody();
   }
 
