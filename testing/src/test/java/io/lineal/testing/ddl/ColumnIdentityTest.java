@@ -1,4 +1,5 @@
 package io.lineal.testing.ddl;
+import org.apache.iceberg.Table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -142,8 +143,7 @@ class ColumnIdentityTest extends CatalogFixture {
             .withFileSizeInBytes(1)
             .withRecordCount(1)
             .build();
-    Snapshot snapshot =
-        StagingOperations.createTable(store, base, base.location() + "/metadata", 1)
+    Snapshot snapshot = openStagedTable(base)
             .newRowDelta()
             .addDeletes(file)
             .apply();
@@ -206,8 +206,7 @@ class ColumnIdentityTest extends CatalogFixture {
             .withFileSizeInBytes(Files.size(path))
             .withRecordCount(1)
             .build();
-    Snapshot snapshot =
-        StagingOperations.createTable(store, base, base.location() + "/metadata", 1)
+    Snapshot snapshot = openStagedTable(base)
             .newAppend()
             .appendFile(file)
             .apply();
@@ -221,5 +220,9 @@ class ColumnIdentityTest extends CatalogFixture {
 
   private void changeMetadata(Function<TableMetadata, TableMetadata.Builder> change) {
     warehouse.changeMetadata(namespace + ".t", change);
+  }
+
+  private Table openStagedTable(TableMetadata base) {
+    return StagingOperations.createTable(store, base, base.location() + "/metadata", 1);
   }
 }

@@ -1,14 +1,19 @@
 package io.lineal.testing.ddl;
+import io.lineal.table.iceberg.RestClient;
+import java.nio.charset.StandardCharsets;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.testing.tables.LinealWarehouse;
+import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.iceberg.TableMetadata;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Adds the renames, which only a REST catalog has. */
 class RestStatementOrderTest extends StatementOrderTest {
@@ -101,5 +106,35 @@ class RestStatementOrderTest extends StatementOrderTest {
     assertFailure(script, ErrorCode.SQL_UNSUPPORTED, "RENAME TO");
 
     assertThat(readRows("SHOW TABLES")).containsExactly("$N|t|false");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "Another engine creates a branch in a REST catalog during the request of a `CREATE OR REPLACE` that changes a column's type",
+      effect =
+          "Both succeed. Lineal refuses to read the branch, but other engines read the column as NULL. Read its snapshot with `VERSION AS OF`")
+  @ExpectedToFail(
+      value = "No requirement of the REST protocol excludes a new branch",
+      withExceptions = AssertionError.class)
+  void retypingConflictsWithABranchThatPrecedesItsRequest() {
+    runJob("CREATE TABLE u AS SELECT 'paid' status");
+    AtomicBoolean isCreated = new AtomicBoolean();
+    server.setGate(
+        request -> {
+          if (request.method().equals("POST")
+              && request.path().endsWith("/tables/u")
+              && isCreated.compareAndSet(false, true)) {
+            // Unlike Lineal's own creation of a branch, this request takes no sequence number.
+            String body = """
+                {"requirements": [], "updates": [{"action": "set-snapshot-ref", "ref-name": "b", "type": "branch", "snapshot-id": %d}]}""".formatted(loadMetadata("u").currentSnapshot().snapshotId());
+            var _ = RestClient.postRequest(warehouse.openCatalog(namespace + ".u").getAddress(), body.getBytes(StandardCharsets.UTF_8)).getSuccessBody();
+          }
+          return 0;
+        });
+
+    assertFailure(
+        "CREATE OR REPLACE TABLE u AS SELECT 200 status", ErrorCode.COMMIT_CONFLICT, "branch");
   }
 }

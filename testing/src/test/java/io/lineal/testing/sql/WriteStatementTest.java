@@ -10,10 +10,12 @@ import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Uris;
+import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs INSERT and CREATE TABLE statements through the coordinator, a worker and Iceberg commits.
@@ -64,6 +67,27 @@ class WriteStatementTest {
     assertThat(readRows("SELECT v FROM daily_overwrites"))
         .hasSize(365)
         .noneMatch(row -> row.matches("\\D*0\\D*"));
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A script has about 200 or more dynamic overwrites of one table without `PARTITION` constants",
+      effect =
+          "It is refused for its nesting. Use constants, one overwrite, or `COMMIT` after every 100 statements")
+  @ExpectedToFail(
+      value = "Each overwrite nests the earlier ones, which exceeds the limit of a stage",
+      withExceptions = LinealException.class)
+  void overwritesHundredsOfComputedPartitionsInOneScript() {
+    runJob("CREATE TABLE computed_overwrites (d INT, v INT) PARTITIONED BY (d)");
+    runJob(
+        "SET spark.sql.sources.partitionOverwriteMode = dynamic;"
+            + IntStream.range(0, 365)
+                .mapToObj("INSERT OVERWRITE computed_overwrites SELECT %d, 1;"::formatted)
+                .collect(Collectors.joining()));
+
+    assertThat(readRows("SELECT d FROM computed_overwrites")).hasSize(365);
   }
 
   private static JobStatus runJob(String sql) {
