@@ -1,9 +1,12 @@
 package io.lineal.table;
 
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.PropertyChange;
 import io.lineal.core.table.TableAlteration;
 import io.lineal.core.table.TableTarget;
+import io.lineal.table.commit.ConflictChecker;
 import io.lineal.table.commit.DeclaredTypes;
 import io.lineal.table.commit.DefinitionChanges;
 import io.lineal.table.commit.TableChanges;
@@ -15,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +66,10 @@ final class PlannedDefinition {
     return isDropped ? null : current;
   }
 
+  @Nullable Schema findSchema() {
+    return current == null ? null : current.schema();
+  }
+
   @Nullable TableMetadata findReadable() {
     return isDropped ? null : readable;
   }
@@ -89,12 +97,29 @@ final class PlannedDefinition {
   }
 
   void applyWrite(TableTarget target) {
+    if (target.mode() == TableTarget.WriteMode.REPLACE
+        && groupBase != null
+        && !discardsHistory
+        && (!changesStructure || snapshots.hasOperations())) {
+      checkNotRetypedInSteps(groupBase, target);
+    }
     current =
         TableChanges.applyDefinition(
             current, isDropped ? target.withMode(TableTarget.WriteMode.REPLACE, false) : target);
     isDropped = false;
     hasNewRows = true;
     snapshots.checkRetentionUnchanged(target.name());
+  }
+
+  /** The commit sees only the group's first and last columns, and would report a conflict. */
+  private static void checkNotRetypedInSteps(TableMetadata groupBase, TableTarget target) {
+    String path = ConflictChecker.findColumnChangedInBranch(groupBase, target);
+    if (path != null) {
+      throw new LinealException(
+          ErrorCode.SQL_UNSUPPORTED,
+          "Table %s has a branch, and one transaction removes its column %s and defines it with another type; add COMMIT between the two"
+              .formatted(target.name(), path));
+    }
   }
 
   void applyAlteration(String name, TableAlteration alteration) {

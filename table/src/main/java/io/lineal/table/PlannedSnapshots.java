@@ -198,7 +198,12 @@ final class PlannedSnapshots {
             ? null
             : given;
     if (operationCount == 0) {
-      return PinnedSnapshot.resolveVersion(name, readable, version);
+      PinnedSnapshot stored = PinnedSnapshot.resolveVersion(name, readable, version);
+      // After a write, only the planner's rows of the main branch follow a change of the columns.
+      return given instanceof TableVersion.Reference(String refName)
+              && (version == null || readable.ref(refName).isBranch())
+          ? new PinnedSnapshot(stored.snapshot(), getDefinition().schema())
+          : stored;
     }
     checkSchemaUnchanged(name);
     TableMetadata table = getPreview();

@@ -49,6 +49,7 @@ public final class WarehouseCatalog implements Catalog {
       String name,
       @Nullable TableVersion version,
       @Nullable TableMetadata metadata,
+      @Nullable Schema branchSchema,
       int operationCount) {}
 
   private static final Set<String> ICEBERG_OPTIONS =
@@ -146,7 +147,7 @@ public final class WarehouseCatalog implements Catalog {
             || metadataType == MetadataTableType.SNAPSHOTS
             || metadataType.name().startsWith("ALL_");
     return tables.computeIfAbsent(
-        new TableKey(name.toLowerCase(Locale.ROOT), null, null, 0),
+        new TableKey(name.toLowerCase(Locale.ROOT), null, null, null, 0),
         _ -> new MetadataTable(store, name, Objects.requireNonNull(pinned.metadata), metadataType));
   }
 
@@ -212,6 +213,9 @@ public final class WarehouseCatalog implements Catalog {
             name.toLowerCase(Locale.ROOT),
             version,
             pinned == null ? null : pinned.planned.findReadable(),
+            pinned == null || !(version instanceof TableVersion.Reference)
+                ? null
+                : pinned.planned.findSchema(),
             pinned == null ? 0 : pinned.planned.snapshots.getOperationCount()),
         _ -> openTable(name, definition, catalog, version));
   }

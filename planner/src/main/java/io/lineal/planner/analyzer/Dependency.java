@@ -14,7 +14,8 @@ record Dependency(String key, boolean isView, @Nullable TableVersion version) {
   /** Unlike that of a table, the name of a branch or tag in a suffix is case-sensitive. */
   static String getPinKey(SqlIdentifier name) {
     String text = String.join(".", name.names);
-    return text.matches("(?s).+\\.(branch|tag)_[^.]+") ? text : text.toLowerCase(Locale.ROOT);
+    int end = text.matches("(?s).+\\.(branch|tag)_[^.]+") ? text.lastIndexOf('.') : text.length();
+    return text.substring(0, end).toLowerCase(Locale.ROOT) + text.substring(end);
   }
 
   /** Returns whether {@code pinKey} is the table {@code tableKey}, with or without a suffix. */

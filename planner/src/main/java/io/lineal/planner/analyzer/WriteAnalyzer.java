@@ -139,6 +139,9 @@ final class WriteAnalyzer {
     query = InsertColumns.arrangeColumns(statement, query, content, context);
     PendingWrite earlier = lastWrites.get(Namespace.getKey(name));
     TableTarget target = targets.planTarget(statement, query, findTarget(earlier));
+    if (statement.mode() == WriteMode.REPLACE) {
+      reloadBranches(name, target);
+    }
     if (!statement.mode().definesTable()) {
       InsertColumns.checkOmittedColumns(statement, queryNames, target);
       InsertColumns.checkPositions(
@@ -206,6 +209,18 @@ final class WriteAnalyzer {
     addPendingWrite(
         new PendingWrite(
             Namespace.getKey(name), commitGroup, target, rows, rewritten, usesDefinition));
+  }
+
+  /** All branches share the definition, so later statements read them with the new columns. */
+  private void reloadBranches(SqlIdentifier name, TableTarget target) {
+    context.namespace().getViews().forgetDefinition(name);
+    catalog.findAliases(target.name()).stream()
+        .filter(alias -> alias.startsWith(Namespace.getKey(name) + "."))
+        .forEach(
+            alias ->
+                context
+                    .namespace()
+                    .reloadDefinition(new SqlIdentifier(alias, name.getParserPosition())));
   }
 
   /** Returns whether no earlier partition overwrite of the group shares a partition with it. */

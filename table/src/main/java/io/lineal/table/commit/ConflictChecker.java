@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Decides whether a write can be serialized after every commit that the table has. A write that did
  * not read the table can, unless the table's definition has changed under it.
  */
-final class ConflictChecker {
+public final class ConflictChecker {
   private ConflictChecker() {}
 
   static void checkConflicts(Store store, @Nullable TableMetadata base, CommitRequest request) {
@@ -201,27 +201,34 @@ final class ConflictChecker {
 
   /** A branch is read with the new schema, which must neither hide nor restore its values. */
   static void checkBranches(TableMetadata table, TableTarget target) {
-    String branch = WritePlanner.findOtherBranch(table);
-    if (branch == null) {
-      return;
+    String path = findColumnChangedInBranch(table, target);
+    if (path != null) {
+      throw createConflictException(
+          target,
+          "after another writer's commit, the write would change the values of column %s in branch %s"
+              .formatted(path, WritePlanner.findOtherBranch(table)));
+    }
+  }
+
+  /** Returns null if no branch besides main would read other values after the replacement. */
+  public static @Nullable String findColumnChangedInBranch(
+      TableMetadata table, TableTarget target) {
+    if (WritePlanner.findOtherBranch(table) == null) {
+      return null;
     }
     Map<String, Types.NestedField> oldFields = IcebergSchemas.indexFields(table.schema());
-    IcebergSchemas.indexFields(IcebergSchemas.createSchema(target))
-        .forEach(
-            (path, field) -> {
-              Types.NestedField oldField = oldFields.get(path);
-              boolean isDropped =
-                  field.fieldId() <= table.lastColumnId()
-                      && table.schema().findField(field.fieldId()) == null;
-              if (isDropped
-                  || (oldField != null
-                      && !IcebergSchemas.canPromote(oldField.type(), field.type()))) {
-                throw createConflictException(
-                    target,
-                    "after another writer's commit, the write would change the values of column %s in branch %s"
-                        .formatted(path, branch));
-              }
-            });
+    for (var entry : IcebergSchemas.indexFields(IcebergSchemas.createSchema(target)).entrySet()) {
+      Types.NestedField field = entry.getValue();
+      Types.NestedField oldField = oldFields.get(entry.getKey());
+      boolean isDropped =
+          field.fieldId() <= table.lastColumnId()
+              && table.schema().findField(field.fieldId()) == null;
+      if (isDropped
+          || (oldField != null && !IcebergSchemas.canPromote(oldField.type(), field.type()))) {
+        return entry.getKey();
+      }
+    }
+    return null;
   }
 
   /** Returns whether the rows were checked against the limits that the table has now. */

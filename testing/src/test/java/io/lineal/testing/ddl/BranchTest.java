@@ -189,6 +189,7 @@ class BranchTest extends CatalogFixture {
     INSERT INTO t.branch_x VALUES (3) ==> TABLE_NOT_FOUND ==> CREATE BRANCH
     INSERT OVERWRITE t.branch_x VALUES (3) ==> TABLE_NOT_FOUND ==> CREATE BRANCH
     INSERT INTO missing.branch_b SELECT 3 a ==> TABLE_NOT_FOUND ==> is no branch
+    CREATE OR REPLACE TABLE t AS SELECT 1 c; CREATE OR REPLACE TABLE t AS SELECT 'x' a ==> SQL_UNSUPPORTED ==> add COMMIT
     INSERT INTO t VALUES (3); CALL system.fast_forward('t', 'b', 'main'); COMMIT; ALTER TABLE t ADD COLUMN c INT; TABLE t.branch_b ==> SQL_UNSUPPORTED ==> two jobs
     CALL system.rewrite_manifests('t'); ALTER TABLE t CREATE TAG x; ALTER TABLE t RENAME COLUMN a TO c ==> SQL_UNSUPPORTED ==> add COMMIT
     ALTER TABLE t CREATE TAG x; INSERT INTO t.branch_x VALUES (3) ==> SQL_INVALID ==> is a tag

@@ -1,5 +1,4 @@
 package io.lineal.testing.ddl;
-import org.apache.iceberg.Table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +22,7 @@ import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.mapping.MappingUtil;
@@ -143,10 +143,7 @@ class ColumnIdentityTest extends CatalogFixture {
             .withFileSizeInBytes(1)
             .withRecordCount(1)
             .build();
-    Snapshot snapshot = openStagedTable(base)
-            .newRowDelta()
-            .addDeletes(file)
-            .apply();
+    Snapshot snapshot = openStagedTable(base).newRowDelta().addDeletes(file).apply();
     changeMetadata(table -> TableMetadata.buildFrom(table).setBranchSnapshot(snapshot, "main"));
     runJob("ALTER TABLE t DROP COLUMN key; ALTER TABLE t ADD COLUMN unused INT");
     runJob("ALTER TABLE t DROP COLUMN unused; INSERT INTO t VALUES (2)");
@@ -206,10 +203,7 @@ class ColumnIdentityTest extends CatalogFixture {
             .withFileSizeInBytes(Files.size(path))
             .withRecordCount(1)
             .build();
-    Snapshot snapshot = openStagedTable(base)
-            .newAppend()
-            .appendFile(file)
-            .apply();
+    Snapshot snapshot = openStagedTable(base).newAppend().appendFile(file).apply();
     String mapping = NameMappingParser.toJson(MappingUtil.create(base.schema()));
     changeMetadata(
         table ->

@@ -106,6 +106,9 @@ class RandomScriptTest extends CatalogFixture {
     Copy separate = new Copy(namespace + "_separate");
     Copy combined = new Copy(namespace + "_combined");
     List<String> script = runStatements(new ScriptGenerator(seed), separate, combined);
+    if (script == null) {
+      return;
+    }
     String description = "seed %d:%n%s%n".formatted(seed, String.join(";\n", script));
 
     Map<String, Object> state =
@@ -123,8 +126,12 @@ class RandomScriptTest extends CatalogFixture {
         .containsAll(separate.listRetainedSnapshots());
   }
 
-  /** Returns the statements that the script may have, and that have succeeded as separate jobs. */
-  private List<String> runStatements(ScriptGenerator generator, Copy separate, Copy combined) {
+  /**
+   * Returns the statements that the script may have, and that have succeeded as separate jobs.
+   * Returns null if one has failed both alone and in the script.
+   */
+  private @Nullable List<String> runStatements(
+      ScriptGenerator generator, Copy separate, Copy combined) {
     List<String> script = new ArrayList<>();
     List<String> settings = new ArrayList<>();
     for (int i = 0; i < MAX_CANDIDATE_COUNT && script.size() < STATEMENT_COUNT; i++) {
@@ -150,13 +157,16 @@ class RandomScriptTest extends CatalogFixture {
             findError(
                 () -> warehouse.runJob(separate.bindScript(Lists.append(settings, statement))));
         if (error != null) {
-          // Only a commit checks a cherry-pick, and only a separate expiry removes some snapshots.
-          assertThat(
-                  error.getCode() == ErrorCode.COMMIT_CONFLICT
-                      || script.toString().contains("expire_snapshots"))
-              .as("%s is accepted after %s, but fails alone: %s", statement, script, error)
-              .isTrue();
-          continue;
+          // The script may still have the snapshot that the statement needs.
+          if (script.toString().contains("expire_snapshots")) {
+            continue;
+          }
+          // Only a commit checks a cherry-pick, or an operation after a procedure's snapshot.
+          script.addAll(addition);
+          assertThat(findError(() -> warehouse.runJob(combined.bindScript(script))))
+              .as("%s ends with a statement that fails alone: %s", script, error)
+              .isNotNull();
+          return null;
         }
       }
       script.addAll(addition);

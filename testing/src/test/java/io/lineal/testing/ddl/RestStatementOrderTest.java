@@ -1,15 +1,19 @@
 package io.lineal.testing.ddl;
-import io.lineal.table.iceberg.RestClient;
-import java.nio.charset.StandardCharsets;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.error.ErrorCode;
+import io.lineal.storage.Store;
+import io.lineal.storage.StoreMetrics;
+import io.lineal.storage.Uris;
+import io.lineal.storage.file.FileStore;
+import io.lineal.table.iceberg.RestClient;
 import io.lineal.testing.tables.LinealWarehouse;
 import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.iceberg.TableMetadata;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -121,15 +125,31 @@ class RestStatementOrderTest extends StatementOrderTest {
   void retypingConflictsWithABranchThatPrecedesItsRequest() {
     runJob("CREATE TABLE u AS SELECT 'paid' status");
     AtomicBoolean isCreated = new AtomicBoolean();
+    Store store = new FileStore(new StoreMetrics());
+    String location = loadMetadata("u").location();
+    // The second job writes its manifest list after its checks, and before its request.
+    BooleanSupplier isStaged =
+        () ->
+            store.listObjects(Uris.normalizeUri(location)).stream()
+                    .filter(object -> object.uri().contains("/snap-"))
+                    .count()
+                > 1;
     server.setGate(
         request -> {
           if (request.method().equals("POST")
               && request.path().endsWith("/tables/u")
+              && isStaged.getAsBoolean()
               && isCreated.compareAndSet(false, true)) {
             // Unlike Lineal's own creation of a branch, this request takes no sequence number.
-            String body = """
-                {"requirements": [], "updates": [{"action": "set-snapshot-ref", "ref-name": "b", "type": "branch", "snapshot-id": %d}]}""".formatted(loadMetadata("u").currentSnapshot().snapshotId());
-            var _ = RestClient.postRequest(warehouse.openCatalog(namespace + ".u").getAddress(), body.getBytes(StandardCharsets.UTF_8)).getSuccessBody();
+            String body =
+                """
+                {"requirements": [], "updates": [{"action": "set-snapshot-ref", "ref-name": "b", "type": "branch", "snapshot-id": %d}]}"""
+                    .formatted(loadMetadata("u").currentSnapshot().snapshotId());
+            var _ =
+                RestClient.postRequest(
+                        warehouse.openCatalog(namespace + ".u").getAddress(),
+                        body.getBytes(StandardCharsets.UTF_8))
+                    .getSuccessBody();
           }
           return 0;
         });

@@ -58,6 +58,27 @@ class StatementOrderTest extends CatalogFixture {
     assertThat(readRows("SELECT id FROM t")).containsExactlyInAnyOrder("1", "2", "3", "4", "9");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t VALUES (5, 1); ALTER TABLE t DROP COLUMN id; ALTER TABLE t ADD COLUMN id INT",
+        "CREATE OR REPLACE TABLE t AS SELECT 1 day, 2 other"
+      })
+  void branchIsReadWithTheColumnsAtItsPosition(String statements) {
+    String query = "SELECT to_json(struct(*)) FROM t.branch_b UNION ALL TABLE v";
+    String view = "CREATE TEMP VIEW v AS SELECT to_json(struct(*)) j FROM t VERSION AS OF 'b';";
+
+    assertThat(readRows(view + "CREATE TABLE u AS TABLE t.branch_b;" + statements + ";" + query))
+        .containsOnly("{\"day\":1}", "{\"day\":2}");
+  }
+
+  @Test
+  void statementReadsItsBranchInAnotherSpelling() {
+    runJob("DELETE FROM T.branch_b WHERE id IN (SELECT id + 1 FROM t.branch_b)");
+
+    assertThat(readRows("TABLE t.branch_b")).containsExactly("1|1");
+  }
+
   @Test
   void snapshotIsolationAppliesToEachRowLevelStatement() {
     runAroundAction(
