@@ -3,6 +3,7 @@ package io.lineal.coordinator;
 import static io.lineal.coordinator.StoredFormatSample.ROOT_URI;
 import static io.lineal.coordinator.TestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
@@ -19,6 +20,7 @@ import io.lineal.storage.file.Directories;
 import io.lineal.storage.log.FencedLog;
 import io.lineal.table.maintenance.TableMaintenance;
 import io.lineal.table.maintenance.Verification;
+import io.lineal.testsupport.KnownIssue;
 import io.lineal.worker.Worker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -33,6 +35,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Opens the job log, history and table that each release wrote. Never change a released sample. To
@@ -83,6 +86,26 @@ class StoredFormatTest {
       assertThat(service.submitJob(StoredFormatSample.COMMITTING_JOB).jobId()).isEqualTo(jobId);
       assertThat(TestCluster.queryRows(service, "SELECT COUNT(*), SUM(id) FROM t"))
           .hasToString("[[6, 31]]");
+    }
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "Only the warehouse is restored, to a time before a job that release 0.3.0 ran with a submission key",
+      effect = "The key still reports success. Repeat the job with a new key")
+  @ExpectedToFail(
+      value = "Without a transaction, a restore looks like an expiry or a drop",
+      withExceptions = AssertionError.class)
+  void keyOfAnEarlierReleaseReportsNoCommitThatARestoreHasUndone() throws Exception {
+    Store store = loadSample(MODULE.resolve("src/test/resources/stored-formats/0.3.0"));
+    store.deleteObjects(
+        store.listObjects(ROOT_URI + "/warehouse").stream().map(Store.ObjectInfo::uri).toList());
+
+    try (Coordinator leader = StoredFormatSample.startLeader(store)) {
+      assertThatThrownBy(() -> leader.getJobService().submitJob(StoredFormatSample.ENDED_JOB))
+          .hasMessageContaining("lacks its commit");
     }
   }
 
