@@ -1,19 +1,15 @@
 """Generates irregular files, reader options and writes from seeds, and compares the results with Spark's."""
 
-import argparse
 import collections
-import gc
 import gzip
 import hashlib
 import json
-import logging
-import os
 import pathlib
 import random
 import tempfile
 
+from comparison import finish_comparison, start_comparison
 from pyspark.errors import PySparkException
-from pyspark.sql import SparkSession
 from pyspark.sql import functions as F
 
 MODES = ["FAILFAST", "PERMISSIVE", "DROPMALFORMED"]
@@ -246,23 +242,7 @@ def compute_digest(result):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("url", nargs="?", default=os.environ.get("SPARK_REMOTE"), help="by default $SPARK_REMOTE")
-    parser.add_argument("--spark", help="the URL of Spark's server, whose default catalog is Iceberg's")
-    parser.add_argument("--seed", type=int, default=0, help="of the first case")
-    parser.add_argument("--count", type=int, default=200)
-    parser.add_argument("--digests", help="a file of Spark's results, which is written with --spark and otherwise read")
-    options = parser.parse_args()
-    logging.disable(logging.ERROR)
-    # The finalizers of PySpark can deadlock with a second session.
-    gc.disable()
-    lineal = SparkSession.builder.remote(options.url).create()
-    spark = options.spark and SparkSession.builder.remote(options.spark).create()
-    if spark:
-        digests = dict.fromkeys(range(options.seed, options.seed + options.count))
-    else:
-        with open(options.digests) as file:
-            digests = {int(seed): digest for seed, digest in map(str.split, file)}
+    options, lineal, spark, digests = start_comparison(__doc__)
     counts = collections.Counter()
     for seed in list(digests):
         case = Case(seed)
@@ -283,11 +263,7 @@ def main():
             for key in actual:
                 if actual[key] != expected.get(key):
                     print(f"# {key}: expected {expected.get(key)}\n# {key}: actual   {actual[key]}", flush=True)
-    if spark and options.digests:
-        with open(options.digests, "w") as file:
-            file.writelines(f"{seed} {digest}\n" for seed, digest in digests.items())
-    print(dict(counts))
-    raise SystemExit(counts["different"] > 0 or counts["equal"] == 0)
+    finish_comparison(options, digests, counts)
 
 
 if __name__ == "__main__":
