@@ -24,4 +24,12 @@ Inference by a job over all files, as in Spark, was not built: the server keeps 
 
 ## Cost
 
-TIMES
+CPU seconds of a scan of all six columns on four cores, with start-up, in alternating runs. The machine was overloaded, so only large changes would show. The CSV file has 955 MB, and the JSON file 879 MB.
+
+| | 0.4.0 | With the conventions |
+| --- | --- | --- |
+| CSV, `USING` | 11.4, 11.6, 11.9 | 9.8, 12.4, 10.7 |
+| CSV, `USING`, `PERMISSIVE` | 11.0, 11.6, 11.0 | 9.7, 12.0, 11.4 |
+| CSV, `--table` | 12.9, 9.5, 12.1 | 11.6, 9.9, 10.9 |
+| JSON, `USING` | 12.8, 12.1, 10.8 | 13.0, 14.0, 11.3 |
+| JSON, `--table` | 12.7, 13.3, 11.6 | 14.0, 12.4, 14.3 |

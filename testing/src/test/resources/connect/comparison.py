@@ -1,6 +1,5 @@
 """The command line, the sessions and the recorded digests of a generator's comparison with Spark."""
 
-import argparse
 import gc
 import logging
 import os
@@ -8,9 +7,8 @@ import os
 from pyspark.sql import SparkSession
 
 
-def start_comparison(description):
+def start_comparison(parser):
     """Returns the options, both sessions, and Spark's digests by seed. With --spark the digests are None, and otherwise its session is."""
-    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("url", nargs="?", default=os.environ.get("SPARK_REMOTE"), help="by default $SPARK_REMOTE")
     parser.add_argument("--spark", help="the URL of Spark's server")
     parser.add_argument("--seed", type=int, default=0, help="of the first case")

@@ -1,5 +1,6 @@
 """Generates irregular files, reader options and writes from seeds, and compares the results with Spark's."""
 
+import argparse
 import collections
 import gzip
 import hashlib
@@ -242,7 +243,7 @@ def compute_digest(result):
 
 
 def main():
-    options, lineal, spark, digests = start_comparison(__doc__)
+    options, lineal, spark, digests = start_comparison(argparse.ArgumentParser(description=__doc__))
     counts = collections.Counter()
     for seed in list(digests):
         case = Case(seed)

@@ -3,16 +3,14 @@
 import argparse
 import collections
 import datetime
-import gc
 import hashlib
 import json
-import logging
-import os
 import random
 import re
 
+from comparison import finish_comparison, start_comparison
 from pyspark.errors import PySparkException
-from pyspark.sql import SparkSession, Window
+from pyspark.sql import Window
 from pyspark.sql import functions as F
 
 DDL_TYPES = {"int": "int", "double": "double", "string": "string", "bool": "boolean", "date": "date", "array": "array<int>"}
@@ -333,23 +331,8 @@ def compute_digest(result):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("url", nargs="?", default=os.environ.get("SPARK_REMOTE"), help="by default $SPARK_REMOTE")
-    parser.add_argument("--spark", help="the URL of Spark's server")
-    parser.add_argument("--seed", type=int, default=0, help="of the first program")
-    parser.add_argument("--count", type=int, default=100)
-    parser.add_argument("--digests", help="a file of Spark's results, which is written with --spark and otherwise read")
     parser.add_argument("--self-joins", action="store_true", help="generates self-joins with stars")
-    options = parser.parse_args()
-    logging.disable(logging.ERROR)
-    # The finalizers of PySpark can deadlock with a second session.
-    gc.disable()
-    lineal = SparkSession.builder.remote(options.url).create()
-    spark = options.spark and SparkSession.builder.remote(options.spark).create()
-    if spark:
-        digests = dict.fromkeys(range(options.seed, options.seed + options.count))
-    else:
-        with open(options.digests) as file:
-            digests = {int(seed): digest for seed, digest in map(str.split, file)}
+    options, lineal, spark, digests = start_comparison(parser)
     counts = collections.Counter()
     for seed in list(digests):
         source, is_ordered = (SelfJoinGenerator if options.self_joins else ProgramGenerator)(seed).generate_program()
@@ -369,11 +352,7 @@ def main():
         for key in ["error"] if "error" in actual else actual:
             if actual[key] != expected.get(key):
                 print(f"# {key}: expected {expected.get(key)}\n# {key}: actual   {actual[key]}", flush=True)
-    if spark and options.digests:
-        with open(options.digests, "w") as file:
-            file.writelines(f"{seed} {digest}\n" for seed, digest in digests.items())
-    print(dict(counts))
-    raise SystemExit(counts["different"] > 0 or counts["equal"] == 0)
+    finish_comparison(options, digests, counts)
 
 
 if __name__ == "__main__":

@@ -114,7 +114,7 @@ public final class NumberText {
     return (character >= 0 && character <= ' ') || character == 0x7F;
   }
 
-  private static boolean areDigits(byte[] bytes, int start, int end) {
+  static boolean areDigits(byte[] bytes, int start, int end) {
     int index = start;
     while (index < end && isDigit(bytes[index])) {
       index++;

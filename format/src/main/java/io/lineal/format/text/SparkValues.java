@@ -35,7 +35,7 @@ public final class SparkValues {
       case DATE, TIMESTAMP ->
           pattern != null
               ? createPatternParser(pattern, type.kind(), options.getTimeZone())
-              : chainParsers(cast, rewriteText(cast, text -> text.replace("GMT", "")));
+              : createIsoParser(cast, options);
       // Spark applies timestampFormat only to TIMESTAMP, so ISO 8601 comes first.
       case TIMESTAMP_NTZ -> {
         ValueParser iso =
@@ -99,6 +99,18 @@ public final class SparkValues {
               || options.values().containsKey("date_format");
       default -> true;
     };
+  }
+
+  /** Spark reads a spreadsheet's day number, such as 46053, as a year. FAILFAST rejects it. */
+  private static ValueParser createIsoParser(ValueParser cast, ReadOptions options) {
+    ValueParser parser = chainParsers(cast, rewriteText(cast, text -> text.replace("GMT", "")));
+    return options.toleratesMalformedRows()
+        ? parser
+        : (bytes, start, end, builder) ->
+            !(end - start > 4
+                    && end - start < "2024-1-1".length()
+                    && NumberText.areDigits(bytes, start, end))
+                && parser.appendValue(bytes, start, end, builder);
   }
 
   private static ValueParser createPatternParser(String pattern, TypeKind kind, ZoneId timeZone) {

@@ -40,6 +40,7 @@ class PathTableTest {
     writeFile("swapped/a.csv", "id,name\n1,longer\n");
     writeFile("swapped/b.csv", "name,id\ny,2\n");
     writeFile("quotes.csv", "1,\"Best deal\n2,plain\n3,TV 55\"\n");
+    writeFile("serial.csv", "46053\n");
     writeFile("commas.csv", "1;12,500\n");
     warehouse.runJob(
         "INSERT OVERWRITE DIRECTORY '%s/export' USING parquet SELECT 7 n"
@@ -102,6 +103,7 @@ class PathTableTest {
       TABLE json.`input/bad.json` ==> is relative
       TABLE orc.`$D/export` ==> unsupported format
       SELECT * EXCEPT (ip) FROM (TABLE json.`$D/keys?sample_files=2`) ==> 'rare' is not in the schema
+      TABLE csv.`$D/serial.csv?schema=day DATE` ==> not a valid DATE
       TABLE csv.`$D/nested` ==> subdirectories that are no partitions
       TABLE csv.`$D/inbox/**/*.csv` ==> matches one level
       TABLE csv.`$D/swapped?header=true` ==> at another index
