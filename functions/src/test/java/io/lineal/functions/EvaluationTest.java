@@ -149,11 +149,12 @@ class EvaluationTest {
       delimiter = '|',
       quoteCharacter = '"',
       value = {
-        "2147483647 + 1|ARITHMETIC_OVERFLOW|2147483647 + 1 failed: the result is outside the range of INT",
+        "2147483647 + 1|ARITHMETIC_OVERFLOW|2147483647 + 1 failed: the result is outside the range of INT. Cast an argument to a wider type",
         "1.5 / 0|DIVIDE_BY_ZERO|1.5 / 0 failed: division by zero",
-        "CAST(300 AS TINYINT)|ARITHMETIC_OVERFLOW|CAST(300 AS TINYINT) failed",
+        "CAST(300 AS TINYINT)|ARITHMETIC_OVERFLOW|CAST(300 AS TINYINT) failed: the result is outside the range of TINYINT. Cast to a wider type, or use TRY_CAST",
         "CAST('1x' AS DATE)|INVALID_CAST|CAST('1x' AS DATE) failed: the text is not a valid DATE",
         "parse_url('a b', 'HOST')|INVALID_FUNCTION_ARGUMENT|parse_url('a b', 'HOST') failed: Illegal character in path at index 1",
+        "to_date('2027-13-45', 'yyyy-MM-dd')|INVALID_FUNCTION_ARGUMENT|. Correct the value, or guard the call",
         "lower(array(1))|SQL_INVALID|Cannot apply lower to (ARRAY<INT>)",
         "lowr('a')|SQL_INVALID|Unknown function 'lowr'"
       })

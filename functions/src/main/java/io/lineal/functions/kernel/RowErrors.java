@@ -7,12 +7,14 @@ import io.lineal.core.type.DataType;
 import io.lineal.core.type.Layout;
 import java.time.DateTimeException;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the exception of a row function into an error that shows the call with its values. */
 public final class RowErrors {
   private static final int MAX_VALUE_LENGTH = 200;
+  private static final Set<String> ASSERTIONS = Set.of("assert_true", "raise_error");
 
   private RowErrors() {}
 
@@ -51,8 +53,22 @@ public final class RowErrors {
     String reason =
         code == ErrorCode.ARITHMETIC_OVERFLOW
             ? "the result is outside the range of " + row.getSite().resultType()
-            : failure.getMessage();
-    return new LinealException(code, formatCall(row) + " failed: " + reason);
+            : String.valueOf(failure.getMessage());
+    // A second sentence is the function's own remedy, and an assertion's message is the user's.
+    boolean isComplete = reason.contains(". ") || ASSERTIONS.contains(row.getSite().name());
+    String remedy = isComplete ? "" : describeRemedy(code, row.getSite());
+    return new LinealException(code, formatCall(row) + " failed: " + reason + remedy);
+  }
+
+  private static String describeRemedy(ErrorCode code, CallSite site) {
+    if (site.name().equals("cast")) {
+      return code == ErrorCode.ARITHMETIC_OVERFLOW
+          ? ". Cast to a wider type, or use TRY_CAST to get NULL instead"
+          : ". Use TRY_CAST to get NULL instead";
+    }
+    return code == ErrorCode.ARITHMETIC_OVERFLOW && site.resultType().isNumeric()
+        ? ". Cast an argument to a wider type, or guard the call with CASE"
+        : ". Correct the value, or guard the call with CASE";
   }
 
   private static @Nullable ErrorCode findErrorCode(RuntimeException failure) {
