@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.Field;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +95,7 @@ public record JobStatus(
    * @param created whether the table did not exist before it
    * @param ignoredProperties as KEY=VALUE, the table's write properties that the write could not
    *     apply
+   * @param change null if the commit writes rows, or if an earlier release made it
    */
   public record Output(
       String table,
@@ -101,9 +103,32 @@ public record JobStatus(
       long snapshotId,
       long rowCount,
       boolean created,
-      List<String> ignoredProperties) {
+      List<String> ignoredProperties,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Change change) {
+    public enum Change {
+      ALTERED,
+      DROPPED
+    }
+
     public Output {
       ignoredProperties = Objects.requireNonNullElse(ignoredProperties, List.of());
+    }
+
+    public static Output describeCommit(TableTarget target, TableCommit commit) {
+      Change change = null;
+      if (target.change() != null && target.change().dropsTable()) {
+        change = Change.DROPPED;
+      } else if (target.mode() == TableTarget.WriteMode.ALTER) {
+        change = Change.ALTERED;
+      }
+      return new Output(
+          target.name(),
+          target.location(),
+          commit.snapshotId(),
+          commit.rowCount(),
+          commit.createsTable(),
+          target.layout().ignoredProperties(),
+          change);
     }
   }
 

@@ -124,12 +124,6 @@ public final class RecoveredJobs {
             .filter(commit::isTo)
             .findFirst()
             .orElseThrow();
-    return new JobStatus.Output(
-        target.name(),
-        target.location(),
-        commit.snapshotId(),
-        commit.rowCount(),
-        commit.createsTable(),
-        List.of());
+    return JobStatus.Output.describeCommit(target, commit);
   }
 }

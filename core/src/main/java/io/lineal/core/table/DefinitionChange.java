@@ -22,6 +22,13 @@ public record DefinitionChange(
     PropertyChange properties,
     List<SnapshotOperation> earlierOperations,
     List<SnapshotOperation> laterOperations) {
+  /** Marks a table as dropped, until its job removes it. */
+  public static final String DROPPED_PROPERTY = "lineal.dropped";
+
+  public boolean dropsTable() {
+    return properties.updates().containsKey(DROPPED_PROPERTY);
+  }
+
   public boolean hasOperations() {
     return !earlierOperations.isEmpty() || !laterOperations.isEmpty();
   }

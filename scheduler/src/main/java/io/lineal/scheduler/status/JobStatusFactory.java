@@ -78,14 +78,7 @@ public final class JobStatusFactory {
       TableCommit commit = stage.findCommit();
       TableTarget target = stage.findTarget();
       if (commit != null && target != null) {
-        outputs.add(
-            new JobStatus.Output(
-                target.name(),
-                target.location(),
-                commit.snapshotId(),
-                commit.rowCount(),
-                commit.createsTable(),
-                target.layout().ignoredProperties()));
+        outputs.add(JobStatus.Output.describeCommit(target, commit));
       }
       if (stage.getPlan().output() instanceof StageOutput.Result result) {
         resultSchema = result.fields();

@@ -1,5 +1,6 @@
 package io.lineal.table.iceberg;
 
+import io.lineal.core.table.DefinitionChange;
 import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * follow it. The table then counts as missing, and any process may remove it from its catalog.
  */
 public final class DroppedTables {
-  public static final String PROPERTY = "lineal.dropped";
+  public static final String PROPERTY = DefinitionChange.DROPPED_PROPERTY;
 
   private static final String MARKER_PREFIX = "_dropped-v";
   private static final Pattern MARKER_NAME = Pattern.compile(MARKER_PREFIX + "(\\d{1,18})");

@@ -253,6 +253,22 @@ class WebUiTest {
   }
 
   @Test
+  void jobPageNamesAnAlterationAndADrop(@TempDir Path warehouse) throws Exception {
+    JobService client = cluster.createClient();
+    for (List<String> step :
+        List.of(
+            List.of("CREATE TABLE changed AS SELECT 1 AS n", "Published changed1 row"),
+            List.of("ALTER TABLE changed ADD COLUMN m INT", "Table changedaltered"),
+            List.of("DROP TABLE changed", "Table changeddropped"))) {
+      String jobId =
+          client.submitJob(new JobRequest(step.getFirst(), Map.of(), warehouse.toString())).jobId();
+      browser.openUrl(cluster.getUrl() + "/#/jobs/" + jobId);
+      browser.waitForText(".tiles div", step.getLast());
+      browser.waitForText("h1 .badge", "SUCCEEDED");
+    }
+  }
+
+  @Test
   void longJobNameFitsAPhone() throws Exception {
     JobRequest request =
         new JobRequest("SELECT 1", Map.of(), null)

@@ -110,6 +110,10 @@ function renderHeading({ job_id: jobId, state, metadata, ...job }) {
   ];
 }
 
+function describeOutput({ table, change, row_count: rowCount }) {
+  return change ? [`Table ${table}`, change.toLowerCase()] : [`Published ${table}`, formatQuantity(rowCount, "row")];
+}
+
 function renderSummary(job) {
   const formatSum = (field) => formatCount(job.stages.reduce((sum, stage) => sum + stage[field], 0));
   return createTiles([
@@ -118,7 +122,7 @@ function renderSummary(job) {
     ["CPU time", formatSeconds(job.cpu_seconds)],
     ["Tasks", `${formatSum("completed_task_count")} / ${formatSum("task_count")}`],
     ["Rollbacks", job.rollback_count],
-    ...job.outputs.map((output) => [`Published ${output.table}`, formatQuantity(output.row_count, "row")]),
+    ...job.outputs.map(describeOutput),
   ]);
 }
 

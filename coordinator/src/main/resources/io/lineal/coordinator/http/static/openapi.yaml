@@ -358,6 +358,7 @@ components:
         row_count: { type: integer, format: int64 }
         created: { type: boolean, description: Whether this commit created the table }
         ignored_properties: { type: array, items: { type: string }, description: "As KEY=VALUE, the write properties that had no effect" }
+        change: { enum: [ALTERED, DROPPED], description: Absent if the commit writes rows }
     Field:
       type: object
       properties:
