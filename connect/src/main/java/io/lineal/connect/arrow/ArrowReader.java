@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.OutOfMemoryException;
 import org.apache.arrow.memory.RootAllocator;
@@ -33,21 +34,30 @@ public final class ArrowReader {
 
   private ArrowReader() {}
 
+  /** Boxed rows take up to 25 times the stream's size, so this is for short streams. */
   public static ArrowRows readRows(byte[] ipcStream) {
+    List<List<@Nullable Object>> rows = new ArrayList<>();
+    return new ArrowRows(streamRows(ipcStream, rows::add), rows);
+  }
+
+  /** Passes one row at a time, until {@code consumer} returns false. Returns the columns. */
+  public static List<Field> streamRows(
+      byte[] ipcStream, Predicate<List<@Nullable Object>> consumer) {
     try (BufferAllocator allocator = new RootAllocator(MAX_BUFFER_BYTES);
         ArrowStreamReader reader =
             new ArrowStreamReader(new ByteArrayInputStream(ipcStream), allocator)) {
       VectorSchemaRoot batch = reader.getVectorSchemaRoot();
       List<Field> fields = ArrowTypes.convertFields(batch.getSchema().getFields());
-      List<List<@Nullable Object>> rows = new ArrayList<>();
       ArrowReader values = new ArrowReader();
       while (reader.loadNextBatch()) {
         for (int row = 0; row < batch.getRowCount(); row++) {
           values.countValue();
-          rows.add(values.readRow(fields, batch.getFieldVectors(), row));
+          if (!consumer.test(values.readRow(fields, batch.getFieldVectors(), row))) {
+            return fields;
+          }
         }
       }
-      return new ArrowRows(fields, rows);
+      return fields;
     } catch (IOException
         | IllegalArgumentException
         | IndexOutOfBoundsException

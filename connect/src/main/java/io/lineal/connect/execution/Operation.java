@@ -28,13 +28,13 @@ import org.jspecify.annotations.Nullable;
 /** One request of a session, and the jobs that it runs. */
 final class Operation implements QueryRunner {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
-  private static final int MAX_COLLECTED_VALUE_COUNT = 2_000_000;
 
   private static final int MAX_ATTEMPT_COUNT = 20;
   private static final Set<ErrorCode> STORE_ERRORS =
       Set.of(ErrorCode.STORE_UNAVAILABLE, ErrorCode.ACCESS_DENIED);
 
   final SessionJobService jobs;
+  final CollectedRows collectedRows = new CollectedRows();
   final Session session;
   final String key;
   final OperationLog log;
@@ -185,18 +185,7 @@ final class Operation implements QueryRunner {
 
   List<List<@Nullable Object>> readRows(JobStatus job) {
     List<List<@Nullable Object>> rows = new ArrayList<>();
-    jobs.readResult(
-        job.jobId(),
-        0,
-        row -> {
-          if ((rows.size() + 1L) * Math.max(row.size(), 1) > MAX_COLLECTED_VALUE_COUNT) {
-            throw new LinealException(
-                ErrorCode.SQL_UNSUPPORTED,
-                "The operation needs over %d values on the coordinator; select fewer rows"
-                    .formatted(MAX_COLLECTED_VALUE_COUNT));
-          }
-          rows.add(row);
-        });
+    jobs.readResult(job.jobId(), 0, row -> collectedRows.addRow(rows, row));
     return rows;
   }
 

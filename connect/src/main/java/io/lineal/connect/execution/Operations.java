@@ -215,6 +215,7 @@ public final class Operations {
       action.accept(operation);
     } finally {
       activeOperations.remove(operation);
+      operation.collectedRows.releaseBytes();
       permits.release();
     }
     deleteRetiredCaches(operation.session);

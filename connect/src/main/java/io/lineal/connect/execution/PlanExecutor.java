@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the plan of an operation: as a job, as a change of the session, or from the catalog. */
 record PlanExecutor(Operation operation, Responses responses, PlanTranslator translator) {
+  /** More is read from files, because boxed rows are many times larger. */
+  private static final int MAX_LOCAL_BYTES = 256 << 10;
+
   private static final String QUERY_NAME = "(query)";
 
   sealed interface Outcome {}
@@ -66,7 +69,9 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
 
   /** Returns the rows of a relation that needs no planning, such as the result of SHOW. */
   static @Nullable ArrowRows findLocalRows(Relation relation) {
-    return relation.getLocalRelation().hasData() && !relation.getLocalRelation().hasSchema()
+    return relation.getLocalRelation().hasData()
+            && !relation.getLocalRelation().hasSchema()
+            && relation.getLocalRelation().getData().size() <= MAX_LOCAL_BYTES
         ? ArrowReader.readRows(relation.getLocalRelation().getData().toByteArray())
         : null;
   }

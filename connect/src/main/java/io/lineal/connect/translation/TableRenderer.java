@@ -1,6 +1,8 @@
 package io.lineal.connect.translation;
 
 import com.google.common.html.HtmlEscapers;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.table.ColumnDescription;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;
@@ -21,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 /** Renders the first rows of a relation as {@code show} prints them, or as HTML for a notebook. */
 record TableRenderer(RelationTranslator relations) {
   private static final int MIN_COLUMN_WIDTH = 3;
+
+  /** The text becomes a literal of a job. */
+  private static final long MAX_TEXT_LENGTH =
+      Math.max(8 << 20, Runtime.getRuntime().maxMemory() / 64);
 
   /** The characters that a terminal prints in two cells. */
   private static final Pattern WIDE =
@@ -139,12 +145,23 @@ record TableRenderer(RelationTranslator relations) {
     return alignsRight ? padding + text : text + padding;
   }
 
+  /** Each cell is padded to the widest, so one long value multiplies by the number of rows. */
+  private static void checkLength(long lineCount, long lineLength) {
+    if (lineCount * lineLength > MAX_TEXT_LENGTH) {
+      throw new LinealException(
+          ErrorCode.SQL_UNSUPPORTED,
+          "The text would have %d lines of %d characters, which is over %d in total; show fewer rows, or set truncate"
+              .formatted(lineCount, lineLength, MAX_TEXT_LENGTH));
+    }
+  }
+
   private static String formatTable(Cells cells, boolean alignsRight) {
     List<List<String>> rows = Lists.concat(List.of(cells.header()), cells.rows());
     List<Integer> widths =
         IntStream.range(0, cells.header().size())
             .mapToObj(i -> measureColumn(rows.stream().map(row -> row.get(i))))
             .toList();
+    checkLength(rows.size() + 3L, widths.stream().mapToLong(width -> width + 1L).sum());
     String rule = widths.stream().map("-"::repeat).collect(Collectors.joining("+", "+", "+\n"));
     List<String> lines =
         Lists.map(
@@ -162,6 +179,7 @@ record TableRenderer(RelationTranslator relations) {
     }
     int nameWidth = measureColumn(cells.header().stream());
     int valueWidth = measureColumn(cells.rows().stream().flatMap(List::stream));
+    checkLength(cells.rows().size() * (cells.header().size() + 1L), 5L + nameWidth + valueWidth);
     StringBuilder text = new StringBuilder();
     for (int index = 0; index < cells.rows().size(); index++) {
       String title = "-RECORD " + index;

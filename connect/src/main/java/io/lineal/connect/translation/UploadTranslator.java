@@ -2,7 +2,6 @@ package io.lineal.connect.translation;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.lineal.connect.arrow.ArrowReader;
-import io.lineal.connect.arrow.ArrowRows;
 import io.lineal.core.Digests;
 import io.lineal.core.table.ColumnDescription;
 import io.lineal.core.type.DataType;
@@ -11,12 +10,17 @@ import io.lineal.format.InlineFile;
 import io.lineal.planner.logical.Lists;
 import io.lineal.table.files.Globs;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.spark.connect.proto.LocalRelation;
 import org.apache.spark.connect.proto.Relation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Translates the data of {@code createDataFrame}. A few values become part of the plan. More are
@@ -25,6 +29,10 @@ import org.apache.spark.connect.proto.Relation;
 record UploadTranslator(RelationTranslator relations, QueryRunner runner) {
   private static final int MAX_INLINE_VALUE_COUNT = 4096;
   private static final int MAX_INLINE_BYTES = 128 << 10;
+
+  /** A chunk is held as bytes, as Arrow vectors and as a Parquet file while it is decoded. */
+  private static final Semaphore CHUNK_PERMITS =
+      new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / (512 << 20), 1, 16), true);
 
   Step translateRelation(Relation relation) {
     if (relation.hasChunkedCachedLocalRelation()) {
@@ -58,8 +66,7 @@ record UploadTranslator(RelationTranslator relations, QueryRunner runner) {
       return LocalRows.createStep(
           schema.isEmpty() ? List.of() : Types.parseSchema(schema), List.of());
     }
-    byte[] firstStream = chunks.getFirst().get();
-    ArrowRows first = ArrowReader.readRows(firstStream);
+    ChunkStart first = decodeChunk(chunks.getFirst(), UploadTranslator::readStart);
     List<Field> fields = first.fields();
     List<ColumnDescription> columns =
         schema.isEmpty()
@@ -70,10 +77,8 @@ record UploadTranslator(RelationTranslator relations, QueryRunner runner) {
           "The local data has %d columns, but its schema has %d"
               .formatted(fields.size(), columns.size()));
     }
-    if (chunks.size() == 1
-        && firstStream.length <= MAX_INLINE_BYTES
-        && (long) first.rows().size() * fields.size() <= MAX_INLINE_VALUE_COUNT) {
-      return LocalRows.createStep(columns, Lists.map(fields, Field::type), first.rows());
+    if (chunks.size() == 1 && first.inlineRows() != null) {
+      return LocalRows.createStep(columns, Lists.map(fields, Field::type), first.inlineRows());
     }
     Refusals.refuseIf(fields.isEmpty(), "Large local data without columns");
     List<Field> stored =
@@ -82,7 +87,10 @@ record UploadTranslator(RelationTranslator relations, QueryRunner runner) {
             .toList();
     String directory =
         runner.storeFiles(
-            key, Lists.map(chunks, chunk -> () -> encodeChunk(chunk.get(), fields, stored)));
+            key,
+            Lists.map(
+                chunks,
+                chunk -> () -> decodeChunk(chunk, stream -> encodeChunk(stream, fields, stored))));
     String files =
         relations.addStep(
             ReadTranslator.createFilesStep(
@@ -100,6 +108,30 @@ record UploadTranslator(RelationTranslator relations, QueryRunner runner) {
                 .toList());
   }
 
+  /** {@code inlineRows} is null if the chunk is too large to be part of a plan. */
+  private record ChunkStart(
+      List<Field> fields, @Nullable List<List<@Nullable Object>> inlineRows) {}
+
+  private static ChunkStart readStart(byte[] stream) {
+    if (stream.length > MAX_INLINE_BYTES) {
+      return new ChunkStart(ArrowReader.streamRows(stream, _ -> false), null);
+    }
+    List<List<@Nullable Object>> rows = new ArrayList<>();
+    IntPredicate fitsPlan = width -> (long) rows.size() * width <= MAX_INLINE_VALUE_COUNT;
+    List<Field> fields =
+        ArrowReader.streamRows(stream, row -> rows.add(row) && fitsPlan.test(row.size()));
+    return new ChunkStart(fields, fitsPlan.test(fields.size()) ? rows : null);
+  }
+
+  private static <T> T decodeChunk(Supplier<byte[]> chunk, Function<byte[], T> decoder) {
+    CHUNK_PERMITS.acquireUninterruptibly();
+    try {
+      return decoder.apply(chunk.get());
+    } finally {
+      CHUNK_PERMITS.release();
+    }
+  }
+
   /** Parquet has no type for a column of only NULLs. */
   private static DataType replaceNullTypes(DataType type) {
     return type.equals(DataType.NULL) ? DataType.STRING : replaceNestedNullTypes(type);
@@ -115,14 +147,19 @@ record UploadTranslator(RelationTranslator relations, QueryRunner runner) {
   }
 
   private static byte[] encodeChunk(byte[] stream, List<Field> expectedFields, List<Field> stored) {
-    ArrowRows chunk = ArrowReader.readRows(stream);
-    if (!chunk.fields().equals(expectedFields)) {
+    List<Field> fields = ArrowReader.streamRows(stream, _ -> false);
+    if (!fields.equals(expectedFields)) {
       throw Refusals.createInvalid(
           "The chunks of the local data have different columns: %s and %s"
-              .formatted(expectedFields, chunk.fields()));
+              .formatted(expectedFields, fields));
     }
     try (InlineFile.Writer writer = new InlineFile.Writer("local data", stored, Map.of())) {
-      chunk.rows().forEach(writer::addRow);
+      ArrowReader.streamRows(
+          stream,
+          row -> {
+            writer.addRow(row);
+            return true;
+          });
       return writer.finishFile().content();
     }
   }

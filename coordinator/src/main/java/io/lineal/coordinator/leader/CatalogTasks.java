@@ -55,12 +55,16 @@ record CatalogTasks(
     try {
       Runnable progressListener = progress.startAttempt(jobId);
       Store jobStore = MountedStore.guardVolumes(store, command.job().plan().volumes());
-      command.job().listTargets().stream()
-          .filter(target -> update.exportUris().contains(target.name()))
-          .forEach(
-              target ->
-                  new ExportPublisher(jobStore, target, progressListener).publishExportSerially());
-      Map<String, DeletedFiles> deletions = deleteExpiredFiles(jobStore, command, progressListener);
+      Map<String, DeletedFiles> deletions =
+          update.exportUris().isEmpty() && update.expiredTableNames().isEmpty()
+              ? Map.of()
+              : new HeapExhaustionGuard(store, getProgressDirectory(command) + "-full-heap")
+                  .runStep(
+                      String.join(", ", update.describeChanges()),
+                      () -> {
+                        publishExports(jobStore, command, progressListener);
+                        return deleteExpiredFiles(jobStore, command, progressListener);
+                      });
       Map.Entry<Integer, String> lastTransaction = command.job().listTransactionUris().lastEntry();
       if (update.warehouse() != null
           && (isFirstAttempt
@@ -138,6 +142,15 @@ record CatalogTasks(
       }
       JobLogger.logFailure(jobId, "marker of the catalog update", e);
     }
+  }
+
+  private static void publishExports(
+      Store jobStore, Command.UpdateCatalog command, Runnable progressListener) {
+    command.job().listTargets().stream()
+        .filter(target -> getUpdate(command).exportUris().contains(target.name()))
+        .forEach(
+            target ->
+                new ExportPublisher(jobStore, target, progressListener).publishExportSerially());
   }
 
   private static Map<String, DeletedFiles> deleteExpiredFiles(

@@ -16,6 +16,13 @@ import java.util.regex.Pattern;
  */
 final class TokenSource extends SparkGrammarTokenManager {
   private static final int MAX_NESTING_DEPTH = 100;
+
+  /**
+   * Each use of a parameter copies its value, so the limit on a request does not bound the script.
+   */
+  private static final long MAX_EXPANDED_LENGTH =
+      Math.max(16 << 20, Runtime.getRuntime().maxMemory() / 64);
+
   private static final Pattern EMBEDDED_PARAMETER = Pattern.compile("\\$\\{([^}]*)}");
   private static final Pattern HIVE_PREFIX = Pattern.compile("^hive(var|conf):");
   private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
@@ -27,6 +34,7 @@ final class TokenSource extends SparkGrammarTokenManager {
   private final TokenText text;
   private final AmbiguousParameters ambiguousParameters;
   private int nextIndex;
+  private long expandedLength;
 
   TokenSource(String sql, Map<String, String> parameters) {
     super(createStream(sql), BQID);
@@ -225,6 +233,14 @@ final class TokenSource extends SparkGrammarTokenManager {
           token,
           "Parameter '%s' has no value; the job's parameters are %s"
               .formatted(name, new TreeSet<>(parameters.keySet())));
+    }
+    expandedLength += value.length();
+    if (expandedLength > MAX_EXPANDED_LENGTH) {
+      throw ScriptParser.createError(
+          ErrorCode.SQL_UNSUPPORTED,
+          token,
+          "With parameter '%s' of %d characters, the uses of parameters expand to over %d characters. Use long values fewer times, or read them from a table"
+              .formatted(name, value.length(), MAX_EXPANDED_LENGTH));
     }
     return value;
   }

@@ -1,7 +1,9 @@
 package io.lineal.testing.connect;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.client.JobRequest;
 import io.lineal.testing.process.LinealCommand;
 import io.lineal.testing.process.ProcessCluster;
 import io.lineal.testing.process.SparkClients;
@@ -9,6 +11,7 @@ import io.lineal.testsupport.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -78,6 +81,33 @@ class SparkConnectTest {
       assertThat(cluster.createClient().listJobs(100, null))
           .extracting(job -> job.metadata().submitter())
           .containsOnly("analyst", "nightly");
+    }
+  }
+
+  @Test
+  void largeRequestsDoNotEndTheCoordinator() {
+    try (ProcessCluster cluster =
+        new ProcessCluster(
+            new LinealCommand(Map.of("LINEAL_JAVA_OPTIONS", "-Xmx512m")),
+            directory,
+            "--workers=1",
+            "--worker-cores=2",
+            "--restart-delay=1h")) {
+      new SparkClients(cluster, directory).runPython(PROGRAMS.resolve("test_memory.py"));
+      Map<String, String> parameters = Map.of("a", "x".repeat(1_000_000));
+      for (String value : List.of("'" + "${a}".repeat(2000) + "'", ":a, ".repeat(2000) + "''")) {
+        JobRequest request =
+            new JobRequest(
+                "SELECT CAST(id AS STRING) IN (%s) FROM range(3)".formatted(value),
+                Map.of(),
+                null,
+                Map.of(),
+                parameters,
+                List.of(),
+                null);
+        assertThatThrownBy(() -> cluster.createClient().submitJob(request))
+            .hasMessageContaining("the uses of parameters expand to over");
+      }
     }
   }
 

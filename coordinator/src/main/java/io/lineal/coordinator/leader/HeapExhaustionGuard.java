@@ -1,0 +1,63 @@
+package io.lineal.coordinator.leader;
+
+import io.lineal.coordinator.common.Futures;
+import io.lineal.coordinator.common.Threads;
+import io.lineal.core.Heap;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.storage.Store;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Keeps a step that has exhausted one leader's heap from ending each of its successors. A process
+ * cannot write after an OutOfMemoryError, so a marker exists whenever the step runs in a nearly
+ * full heap. A leader that is killed for another reason leaves none, and its job goes on.
+ */
+record HeapExhaustionGuard(Store store, String markerUri, BooleanSupplier heapCheck) {
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(20);
+
+  /** A check of a full heap runs the collector. */
+  private static final Duration FULL_CHECK_INTERVAL = Duration.ofSeconds(5);
+
+  HeapExhaustionGuard(Store store, String markerUri) {
+    this(store, markerUri, () -> Heap.hasAvailableBytes(Runtime.getRuntime().maxMemory() / 5));
+  }
+
+  /** {@code description} names the step's statements. */
+  <T> T runStep(String description, Supplier<T> step) {
+    if (store.findObject(markerUri) != null) {
+      throw new LinealException(
+          ErrorCode.OUT_OF_MEMORY,
+          "The previous leader ended with a full heap during %s, which is not repeated and may be incomplete. Give the coordinators a larger heap, and run that statement again"
+              .formatted(description));
+    }
+    CompletableFuture<Boolean> stepEnd = new CompletableFuture<>();
+    CompletableFuture<Void> watcherEnd =
+        CompletableFuture.runAsync(
+            () -> watchHeap(stepEnd), task -> Threads.startThread("heap-guard", task));
+    try {
+      return step.get();
+    } finally {
+      stepEnd.complete(true);
+      watcherEnd.join();
+    }
+  }
+
+  private void watchHeap(CompletableFuture<Boolean> stepEnd) {
+    while (!Futures.awaitCompletion(stepEnd, CHECK_INTERVAL)) {
+      if (!heapCheck.getAsBoolean()) {
+        Threads.runLoggingFailure(() -> store.putIfAbsent(markerUri, new byte[] {'{', '}'}));
+        boolean isFull = true;
+        while (isFull) {
+          isFull =
+              !Futures.awaitCompletion(stepEnd, FULL_CHECK_INTERVAL) && !heapCheck.getAsBoolean();
+        }
+        Threads.runLoggingFailure(() -> store.deleteObjects(List.of(markerUri)));
+      }
+    }
+  }
+}
