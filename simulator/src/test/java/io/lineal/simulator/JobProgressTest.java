@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.within;
 import io.lineal.client.JobProgress;
 import io.lineal.client.JobProgress.WaitReason;
 import io.lineal.client.StageStatus.RepeatedWork;
+import io.lineal.core.message.BatchProgress;
 import io.lineal.core.message.PartitionSizes;
+import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.task.TaskResults;
 import io.lineal.simulator.ManualCluster.Assignment;
 import io.lineal.simulator.plan.PlanBuilder;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +54,39 @@ class JobProgressTest {
                 batch.firstTask() == 5
                     && batch.ageSeconds() == 1
                     && batch.workerId().equals("w" + hot.workerId()));
+  }
+
+  @Test
+  void rowsOfAnOverdueBatchOutweighThePlannersEstimate() {
+    submitJob();
+    while (cluster.getStage(1).completedTaskCount() < TASK_COUNT) {
+      Assignment batch = cluster.assignments.getFirst();
+      long[] rowCounts = new long[batch.getBatch().tasks().getTaskCount()];
+      Arrays.fill(rowCounts, 1000);
+      long[] partitionBytes = new long[TASK_COUNT];
+      Arrays.fill(partitionBytes, 10_000);
+      cluster.reportSuccess(
+          batch, new TaskResults(rowCounts, rowCounts), PartitionSizes.summarize(partitionBytes));
+    }
+    cluster.advanceTime(5000);
+
+    // In 5 s, each of two slots has read 100 of the 17,000 rows.
+    for (int workerId = 1; workerId <= 2; workerId++) {
+      BatchProgress progress =
+          new BatchProgress(
+              cluster.getAssignmentOn(workerId).getBatch().executionId(),
+              5_000_000_000L,
+              1,
+              List.of(),
+              null,
+              0,
+              100);
+      cluster.sendMessage(
+          workerId,
+          new WorkerMessage.Heartbeat(0, Long.MAX_VALUE, Long.MAX_VALUE, List.of(progress)));
+    }
+
+    assertThat(getProgress().remainingSeconds()).isCloseTo(420, within(20.0));
   }
 
   @Test

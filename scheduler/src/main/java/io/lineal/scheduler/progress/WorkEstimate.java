@@ -118,15 +118,20 @@ record WorkEstimate(double fraction, @Nullable Double remainingSeconds) {
     if (run.attempt.isSealed() && !run.isActive()) {
       return new StageWork(doneSeconds, 0, 0);
     }
-    double secondsPerWeight =
-        run.sizer.getNanosPerWeight() > 0
-            ? run.sizer.getNanosPerWeight() / 1e9
-            : estimateRateFromRows(run, expectedSeconds, nowMillis);
+    double secondsPerWeight = run.sizer.getNanosPerWeight() / 1e9;
+    if (secondsPerWeight == 0) {
+      // A new leader has measured no batch, but its log has the time of the accepted ones.
+      double acceptedWeight = getAcceptedShare(run) * (double) run.weights.getTotalWeight();
+      secondsPerWeight =
+          doneSeconds > 0 && acceptedWeight > 0
+              ? doneSeconds / acceptedWeight
+              : estimateRateFromRows(run, expectedSeconds, nowMillis);
+    }
     double remainingSeconds = secondsPerWeight * (double) run.claims.pending.getWeight();
     double longestSeconds = 0;
     for (TaskClaims.Claim claim : run.claims.getClaims()) {
       Execution execution = claim.executions().getFirst();
-      double ageSeconds = execution.getAgeMillis(nowMillis) / 1000.0;
+      double ageSeconds = getAgeSeconds(execution, nowMillis);
       double delaySeconds =
           ageSeconds - secondsPerWeight * (double) run.weights.getWeight(claim.tasks());
       // An overdue batch is expected to take half of its delay again.
@@ -137,6 +142,11 @@ record WorkEstimate(double fraction, @Nullable Double remainingSeconds) {
       longestSeconds = Math.max(longestSeconds, batchSeconds);
     }
     return new StageWork(doneSeconds, remainingSeconds, longestSeconds);
+  }
+
+  /** A new leader counts a batch's age from its adoption, but gets its whole CPU time. */
+  private static double getAgeSeconds(Execution execution, long nowMillis) {
+    return Math.max(execution.getAgeMillis(nowMillis) / 1000.0, execution.getCpuNanos() / 1e9);
   }
 
   /** Returns the seconds per weight of a stage that has finished no batch. */
@@ -155,8 +165,13 @@ record WorkEstimate(double fraction, @Nullable Double remainingSeconds) {
     for (Execution execution : run.claims.listExecutions()) {
       if (isRunning(execution) && execution.getInputRowCount() > 0) {
         double batchWeight = (double) run.weights.getWeight(execution.getBatch().tasks());
-        double priorWeight = Math.min(batchWeight, PRIOR_SECONDS_PER_BATCH / expectedRate);
-        seconds += execution.getAgeMillis(nowMillis) / 1000.0 + priorWeight * expectedRate;
+        double ageSeconds = getAgeSeconds(execution, nowMillis);
+        // A batch that is still running long after its expected end has refuted that rate.
+        double priorWeight =
+            ageSeconds > PRIOR_SECONDS_PER_BATCH + 2 * batchWeight * expectedRate
+                ? 0
+                : Math.min(batchWeight, PRIOR_SECONDS_PER_BATCH / expectedRate);
+        seconds += ageSeconds + priorWeight * expectedRate;
         readWeight +=
             priorWeight
                 + Math.min(
