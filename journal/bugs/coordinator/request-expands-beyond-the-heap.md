@@ -3,7 +3,7 @@
 - **Found by** a model tester (`operator-24`, `operator-31`, `connect-21`).
 - **Symptom.** Each ended the leader with an `OutOfMemoryError`, and a client's retry ended the next: 20,000 uses of a parameter of 100 KB; `show(truncate=False)` of 2,000 rows of which one has 1 MB; 24 actions on local data of 8 MB.
 - **Cause.** The limits counted what arrived, not what it became: copies of a parameter, padding, and boxed rows. Collected rows were counted in values, not bytes.
-- **Fix.** Each expansion is measured before it is allocated (`TokenSource`, `TableRenderer`, `CollectedRows`). Local data is converted one row at a time, by a bounded number of actions, and only its first row is decoded once its files exist.
+- **Fix.** Each expansion is measured before it is allocated (`TokenSource`, `TableRenderer`, `CollectedRows`). The planner no longer compiles a call whose literals have over 16 Mi characters, which 1,500 uses of a variable in `concat` showed to be the same bug; the limit on the plan then refuses it. Local data is converted one row at a time, by a bounded number of actions, and only its first row is decoded once its files exist.
 - **Tests.** `SparkConnectTest.largeRequestsDoNotEndTheCoordinator`.
 
 ## A step that has ended a leader

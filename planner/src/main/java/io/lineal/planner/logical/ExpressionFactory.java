@@ -38,6 +38,9 @@ public final class ExpressionFactory {
   private static final Set<String> DAY_SHIFTS = Set.of("date_add", "dateadd", "date_sub");
   private static final int MAX_FOLDED_LENGTH = 1 << 16;
 
+  /** Compiling a call copies each argument, although a variable's uses share one value. */
+  private static final long MAX_COMPILED_LENGTH = 16 << 20;
+
   private final Functions functions;
   private final Environment environment;
   private final ZoneId jobZone;
@@ -146,6 +149,7 @@ public final class ExpressionFactory {
   public Expression checkLiterals(Expression expression) {
     if (expression instanceof Call call
         && !COMPARISONS.contains(call.function())
+        && isCompilable(call)
         && call.arguments().stream().noneMatch(Lambdas::isLambda)
         && call.arguments().stream()
             .anyMatch(
@@ -304,12 +308,25 @@ public final class ExpressionFactory {
     boolean constant =
         !Lambdas.isParameter(call) && call.arguments().stream().allMatch(Literal.class::isInstance);
     Expression folded =
-        constant && !Expressions.isVolatile(call) && call.type().children().isEmpty()
+        constant
+                && !Expressions.isVolatile(call)
+                && call.type().children().isEmpty()
+                && isCompilable(call)
             ? evaluateConstant(call)
             : call;
     return folded instanceof Call remaining && !getTimeZone().equals(jobZone)
         ? ZonedCalls.bindZone(remaining, getTimeZone())
         : folded;
+  }
+
+  private static boolean isCompilable(Call call) {
+    long length = 0;
+    for (Expression argument : call.arguments()) {
+      if (argument instanceof Literal literal && literal.value() != null) {
+        length += literal.value().length();
+      }
+    }
+    return length <= MAX_COMPILED_LENGTH;
   }
 
   private Expression evaluateConstant(Call call) {

@@ -108,6 +108,12 @@ class SparkConnectTest {
         assertThatThrownBy(() -> cluster.createClient().submitJob(request))
             .hasMessageContaining("the uses of parameters expand to over");
       }
+      String sql =
+          "DECLARE a = '%s'; SELECT concat(%s'')"
+              .formatted(parameters.get("a"), "a, ".repeat(2000));
+      assertThatThrownBy(
+              () -> cluster.createClient().submitJob(new JobRequest(sql, Map.of(), null)))
+          .hasMessageContaining("Split the script");
     }
   }
 
