@@ -70,7 +70,7 @@ class JobProgressTest {
     }
     cluster.advanceTime(5000);
 
-    // In 5 s, each of two slots has read 100 of the 17,000 rows.
+    // At 100 rows in 5 s, the four slots need 212.5 s for the 17,000 rows.
     for (int workerId = 1; workerId <= 2; workerId++) {
       BatchProgress progress =
           new BatchProgress(
@@ -86,7 +86,7 @@ class JobProgressTest {
           new WorkerMessage.Heartbeat(0, Long.MAX_VALUE, Long.MAX_VALUE, List.of(progress)));
     }
 
-    assertThat(getProgress().remainingSeconds()).isCloseTo(420, within(20.0));
+    assertThat(getProgress().remainingSeconds()).isCloseTo(207.5, within(5.0));
   }
 
   @Test
