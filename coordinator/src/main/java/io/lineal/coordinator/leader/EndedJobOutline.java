@@ -3,6 +3,7 @@ package io.lineal.coordinator.leader;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.core.Serialization;
@@ -54,6 +55,12 @@ record EndedJobOutline(
     try {
       return Serialization.BINARY.treeToValue(status, JobStatus.class);
     } catch (IOException _) {
+      // It is the one field that a valid output may lack.
+      for (JsonNode output : status.path("outputs")) {
+        if (output instanceof ObjectNode fields) {
+          fields.putIfAbsent("change", fields.nullNode());
+        }
+      }
       return createPartialStatus(
           jobId,
           Serialization.BINARY
