@@ -45,3 +45,13 @@ A stored scope is linear in the chain, and equal scopes share one object. A view
 ## Time zones
 
 Refusing a view after a change of the zone would need to know exactly which calls use it. Evaluating needs only a superset: `in_zone` replaces each call that has a `TIMESTAMP`, and only in a view whose zone differs from the job's. No rewrite looks into it, so such a filter prunes no files.
+
+## Cost
+
+Release 0.4.0 and a build with these changes and other bug fixes ran alternately on four cores of a busy host. The times are medians and ranges in seconds.
+
+| Action | 0.4.0 | Afterwards |
+| --- | --- | --- |
+| The attribution job as a DataFrame program, 1 million clicks, with four new readers | 1.80 (1.77 to 1.88) | 1.88 (1.85 to 1.97) |
+| `spark.sql` and `collect` of a small table | 0.091 (0.073 to 0.122) | 0.095 (0.073 to 0.135) |
+| `show` of a small table | 0.104 (0.089 to 0.112) | 0.109 (0.094 to 0.123) |

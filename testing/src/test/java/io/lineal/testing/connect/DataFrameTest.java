@@ -1,13 +1,17 @@
 package io.lineal.testing.connect;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.lineal.testing.process.LinealCommand;
 import io.lineal.testing.process.ProcessCluster;
 import io.lineal.testing.process.SparkClients;
+import io.lineal.testsupport.KnownIssue;
 import io.lineal.testsupport.Slow;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The programs in {@code resources/connect} have the assertions. */
 @Slow
@@ -46,6 +50,25 @@ class DataFrameTest {
   @Test
   void keepsCachedRows() {
     runProgram("test_cache.py", "CacheTest");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "`cache` or `unpersist` is called on the input of a [seeded draw](dataframes.md#random-values) between two actions",
+      effect =
+          "The actions draw other values. Cache the input before the first, or cache the draws")
+  @ExpectedToFail(
+      value = "A cached row's key is its position in the cache's table",
+      withExceptions = AssertionError.class)
+  void drawsRepeatAfterTheirInputIsCached() {
+    try (ProcessCluster cluster = startCluster()) {
+      assertThat(
+              new SparkClients(cluster, directory)
+                  .runPython(PROGRAMS.resolve("draws_across_cache.py")))
+          .isEqualTo("0\n");
+    }
   }
 
   @Test
