@@ -32,4 +32,5 @@ CPU seconds of a scan of all six columns on four cores, with start-up, in altern
 | CSV, `USING`, `PERMISSIVE` | 11.0, 11.6, 11.0 | 9.7, 12.0, 11.4 |
 | CSV, `--table` | 12.9, 9.5, 12.1 | 11.6, 9.9, 10.9 |
 | JSON, `USING` | 12.8, 12.1, 10.8 | 13.0, 14.0, 11.3 |
-| JSON, `--table` | 12.7, 13.3, 11.6 | 14.0, 12.4, 14.3 |
+| JSON, `--table`, median and range of nine | 12.7 (10.9 to 16.1) | 12.6 (11.8 to 14.3) |
+| Parquet of the CSV rows, by path | 12.5, 9.9, 15.1 | 12.3, 12.0, 13.2 |

@@ -31,7 +31,7 @@ final class ColumnNameTracker {
 
   /** Notes that the script takes all of {@code columns} but some, as in {@code * EXCEPT}. */
   void addOpenSelection(List<ColumnReference> columns, ColumnRegistry registry) {
-    Map<Catalog.Table, Set<Integer>> indexesByTable = new IdentityHashMap<>();
+    IdentityHashMap<Catalog.Table, Set<Integer>> indexesByTable = new IdentityHashMap<>();
     Set<ColumnReference> visited = new HashSet<>();
     for (ColumnReference column : columns) {
       visitSources(
