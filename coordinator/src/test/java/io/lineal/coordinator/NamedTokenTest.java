@@ -19,6 +19,7 @@ import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.client.LinealClient;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.fixtures.RestCatalogServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -233,6 +234,34 @@ class NamedTokenTest {
               "INSERT OVERWRITE DIRECTORY '%s/logs/export' USING csv SELECT 1 a"
                   .formatted(directory))) {
         assertThat(runJob(nightly, sql).state()).isEqualTo(JobState.SUCCEEDED);
+      }
+    }
+  }
+
+  @Test
+  void restCatalogIsTrustedForTheLocationsOfItsTables(@TempDir Path directory) throws Exception {
+    try (RestCatalogServer server = new RestCatalogServer(directory.toUri() + "lake");
+        TestCluster other =
+            createCluster(directory, TOKENS.replace("ROOT/logs", server.getUrl()))) {
+      Coordinator coordinator = other.startLeader(other.createStore());
+      other.startWorker(other.createStore(), coordinator);
+      JobService nightly = connectAs(coordinator, "nightly");
+
+      for (String sql :
+          List.of(
+              "CREATE NAMESPACE db; CREATE TABLE db.t AS SELECT id FROM range(3)",
+              "DELETE FROM db.t WHERE id = 1; SELECT * FROM db.t")) {
+        String jobId = nightly.submitJob(new JobRequest(sql, Map.of(), server.getUrl())).jobId();
+        assertThat(nightly.waitForJob(jobId, TIMEOUT).state()).isEqualTo(JobState.SUCCEEDED);
+      }
+      for (String sql :
+          List.of(
+              "ALTER TABLE db.t SET TBLPROPERTIES ('write.metadata.path' = '%s/private')",
+              "ALTER NAMESPACE db SET PROPERTIES ('location' = '%s/private')")) {
+        assertDenied(
+            () ->
+                nightly.submitJob(
+                    new JobRequest(sql.formatted(directory), Map.of(), server.getUrl())));
       }
     }
   }

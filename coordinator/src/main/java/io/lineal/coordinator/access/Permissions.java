@@ -71,7 +71,7 @@ public record Permissions(Caller caller, @Nullable String defaultWarehouse) {
   public JobRequest scopeSubmissionKey(JobRequest request) {
     String key = request.submissionKey();
     boolean isScoped =
-        SubmissionKeys.isSessionKey(key) || (key != null && key.startsWith(KEY_PREFIX))
+        (SubmissionKeys.isSessionKey(key) || (key != null && key.startsWith(KEY_PREFIX)))
             ? !isAdmin()
             : caller.role() == Role.READ && SubmissionKeys.findUserKey(key) != null;
     return isScoped ? request.withSubmissionKey(KEY_PREFIX + caller.name() + "/" + key) : request;

@@ -27,7 +27,7 @@ class HeapExhaustionGuardTest {
               "EXPORT",
               () -> {
                 while (Files.notExists(directory.resolve("marker"))) {
-                  Thread.yield();
+                  Thread.onSpinWait();
                 }
                 return assertThatThrownBy(() -> runOnNextLeader(store))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.OUT_OF_MEMORY)
