@@ -121,7 +121,11 @@ class RandomBackupTest {
         .forEach(job -> fixture.getService().waitForJob(job.jobId(), BackupFixture.JOB_TIMEOUT));
     Map<String, Long> restoredSums = querySums();
     int knownCount = 0;
-    while (knownCount < steps.size() && (lastJob = submitStep(knownCount)).attached()) {
+    while (knownCount < steps.size()) {
+      lastJob = submitStep(knownCount);
+      if (!lastJob.attached()) {
+        break;
+      }
       fixture.waitForSuccess(lastJob);
       knownCount++;
     }
