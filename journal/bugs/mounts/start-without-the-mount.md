@@ -8,4 +8,4 @@ Script: `known-R3`. Found by a model tester.
 - **Rejected.** A record per mount point would refuse all of `/tmp` once that is no longer a mount.
 - **Remaining.** A machine or user that has never written the volume has no evidence: an empty directory is also how a new warehouse starts.
 - **Cost.** One file lookup per level of a written directory, and one small file per volume outside the root file system.
-- **Test.** `MountRecordsTest`.
+- **Test.** `MountRecordsTest`, with an expected failure for the remaining case.

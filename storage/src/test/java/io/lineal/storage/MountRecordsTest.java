@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.table.Volume;
+import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MountRecordsTest {
   @Test
@@ -29,5 +31,29 @@ class MountRecordsTest {
     // The operator has copied the warehouse to the local disk.
     Files.writeString(warehouse.resolve(Volume.IDENTITY_FILE_NAME), "id");
     assertThatCode(() -> records.checkMounted(tableUri)).doesNotThrowAnyException();
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.LOST_DATA,
+      trigger =
+          "A job creates a table while the file system of its warehouse is not mounted, and its user has never written that warehouse from this machine",
+      effect = "The job succeeds, and the next mount hides its table")
+  @ExpectedToFail(
+      value = "Without a record, an empty mount point equals a new warehouse",
+      withExceptions = AssertionError.class)
+  void otherMachineRefusesTheEmptyMountPoint(@TempDir Path directory) throws IOException {
+    Path warehouse = Files.createDirectory(directory.toRealPath().resolve("warehouse"));
+    Path mountTable = directory.resolve("mountinfo");
+    Files.writeString(mountTable, "2 1 0:2 / %s rw - nfs server:/lake rw".formatted(warehouse));
+    new MountRecords(directory.resolve("first"), new MountTable(mountTable))
+        .recordVolume(new Volume(Uris.convertToUri(warehouse), "id", null));
+
+    Files.writeString(mountTable, "");
+    MountRecords records =
+        new MountRecords(directory.resolve("second"), new MountTable(mountTable));
+
+    assertThatThrownBy(() -> records.checkMounted(Uris.convertToUri(warehouse.resolve("t/data"))))
+        .hasMessageContaining("not mounted at " + warehouse);
   }
 }

@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import com.google.common.collect.Maps;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
@@ -9,6 +10,7 @@ import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogNames;
 import io.lineal.table.catalog.IcebergViews;
 import io.lineal.table.iceberg.IcebergColumns;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -159,7 +161,7 @@ final class PlannedViews implements Metastore.Views {
   /**
    * Returns the changes of views around {@code tableChanges}. A view and a table can take each
    * other's names, so views are dropped before those, and set after them. But a renamed view is
-   * dropped only after its copy exists, unless both of its names are those of tables.
+   * dropped or replaced only after its copy exists, unless both of its names are those of tables.
    */
   List<CatalogChange> surroundChanges(List<CatalogChange> tableChanges) {
     List<Entry> dropped =
@@ -167,7 +169,10 @@ final class PlannedViews implements Metastore.Views {
             .filter(entry -> entry.stored() != null && !entry.exists())
             .toList();
     List<Entry> updated =
-        entriesByKey.values().stream().filter(entry -> entry.planned() != null).toList();
+        entriesByKey.values().stream()
+            .filter(entry -> entry.planned() != null)
+            .sorted(Comparator.comparingInt(this::countDisplacedViews))
+            .toList();
     Set<String> takenKeys = new HashSet<>();
     Set<String> freedKeys = new HashSet<>();
     for (CatalogChange change : tableChanges) {
@@ -194,6 +199,16 @@ final class PlannedViews implements Metastore.Views {
             dropped.stream().filter(isDroppedLast).map(this::createChange))
         .flatMap(changes -> changes)
         .toList();
+  }
+
+  /** Returns 2 for {@code a} after the renames b to c and a to b. A cycle has no safe order. */
+  private int countDisplacedViews(Entry entry) {
+    Set<String> visitedKeys = new HashSet<>();
+    Set<String> keys = Set.of(CatalogNames.createKey(entry.identifier()));
+    while (visitedKeys.addAll(keys)) {
+      keys = Set.copyOf(Maps.filterValues(sourceKeysByKey, keys::contains).keySet());
+    }
+    return visitedKeys.size() - 1;
   }
 
   private boolean isCopy(Entry copy, Entry source) {

@@ -13,6 +13,7 @@ import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.FileStore;
 import io.lineal.table.maintenance.ExportPublisher;
+import io.lineal.testsupport.KnownIssue;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A publisher of the files 10 and 11 is interrupted before each of its requests in turn. */
 class ExportPublisherTest {
@@ -177,6 +179,22 @@ class ExportPublisherTest {
 
     assertThat(readIds()).isNotEmpty().doesNotContain(10L);
     assertThat(store.findObject(uri + "/_SUCCESS")).isNull();
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A process that [exports](exports.md#publication) with `atomic 'false'` pauses while another exports to that directory, and is then killed",
+      effect =
+          "The directory has the complete later export, but no `_SUCCESS` until a coordinator's next cleanup pass, or after a standalone `run` until the next export")
+  @ExpectedToFail(
+      value = "An object store cannot revoke a deletion that is in flight",
+      withExceptions = AssertionError.class)
+  void delayedDeletionKeepsTheSuccessFileOfALaterExport() {
+    delayRequest("deleteObjects", "_SUCCESS", () -> publishExport(commitExport(20)));
+
+    assertThat(store.findObject(uri + "/_SUCCESS")).isNotNull();
   }
 
   @ParameterizedTest

@@ -53,10 +53,11 @@ class RestExpiryTest {
   @KnownIssue(
       category = KnownIssue.Category.LOST_DATA,
       trigger =
-          "Another engine tags an expiring snapshot just before the request of an expiry reaches a REST catalog",
+          "Another engine tags an expiring snapshot just before the request of an expiry reaches a REST catalog, and Lineal cannot read the preceding versions in the table's metadata log",
       effect = "The catalog removes the tag, and its files are deleted, as with Spark's expiry")
   @ExpectedToFail(
-      value = "The protocol cannot require that a table has no further reference",
+      value =
+          "The protocol cannot require that a table has no further reference, and this catalog writes no files",
       withExceptions = AssertionError.class)
   void expiryKeepsATagThatAnotherEngineCreatesBeforeItsCommit(@TempDir Path directory)
       throws Exception {

@@ -273,7 +273,12 @@ class TableMaintenanceTest {
     warehouse.changeMetadata(builder -> builder.removeSnapshots(expired));
 
     DeletedFiles files =
-        ExpiredFiles.deleteFiles(warehouse.store, catalog.loadMetadata(), () -> {}, 2);
+        ExpiredFiles.deleteFiles(
+            warehouse.store,
+            catalog.loadMetadata(),
+            ExpiryIntents.readIntents(warehouse.store, base),
+            () -> {},
+            2);
 
     assertThat(files.dataCount()).isEqualTo(6);
     assertThat(warehouse.listFiles(base.location() + "/data"))

@@ -8,6 +8,7 @@ import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.Statement;
 import io.lineal.planner.parser.Syntax;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The constant arguments of a CALL, by parameter name. NULL stands for an omitted argument. */
 final class ProcedureArguments {
+  /** The end of the year 9999 in a western time zone is in this year of UTC. */
+  private static final int MAX_YEAR = 10_000;
+
   private final Statement.Call call;
   private final QueryContext context;
   private final Map<String, SqlNode> nodesByName = new HashMap<>();
@@ -92,8 +96,15 @@ final class ProcedureArguments {
           "%s needs a TIMESTAMP, not a %s; use timestamp_millis or timestamp_seconds"
               .formatted(name, type));
     }
-    return ((Instant) context.evaluateConstant(getNode(name), DataType.TIMESTAMP, name))
-        .toEpochMilli();
+    Instant time = (Instant) context.evaluateConstant(getNode(name), DataType.TIMESTAMP, name);
+    // A cast reads the month '202701' as a year, which is after every snapshot.
+    int year = time.atOffset(ZoneOffset.UTC).getYear();
+    if (type.equals(DataType.STRING) && year > MAX_YEAR) {
+      throw SqlErrors.createInvalid(
+          getNode(name),
+          "%s is in the year %d; write the time as 'yyyy-MM-dd HH:mm:ss'".formatted(name, year));
+    }
+    return time.toEpochMilli();
   }
 
   List<Long> listLongs(String name) {

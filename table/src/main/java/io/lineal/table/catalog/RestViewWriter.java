@@ -1,5 +1,7 @@
 package io.lineal.table.catalog;
 
+import com.google.common.collect.MapDifference;
+import com.google.common.collect.Maps;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
@@ -47,8 +49,19 @@ record RestViewWriter(RestCatalogClient client, TableIdentifier identifier, Chan
     RestCatalogClient.checkApplied(response);
     ViewMetadata view = client.loadView(identifier);
     if (view != null && IcebergViews.findOverwrittenVersion(view, context.jobId()) != null) {
+      restoreOverwrittenVersion(revertProperties(base, updated));
       throw createConflict();
     }
+  }
+
+  private static List<MetadataUpdate> revertProperties(ViewMetadata base, ViewMetadata updated) {
+    MapDifference<String, String> difference =
+        Maps.difference(base.properties(), updated.properties());
+    return List.of(
+        new MetadataUpdate.RemoveProperties(difference.entriesOnlyOnRight().keySet()),
+        new MetadataUpdate.SetProperties(
+            Maps.filterKeys(
+                base.properties(), key -> !difference.entriesInCommon().containsKey(key))));
   }
 
   private Response sendReplacement(ViewMetadata base, List<MetadataUpdate> changes) {
@@ -64,19 +77,17 @@ record RestViewWriter(RestCatalogClient client, TableIdentifier identifier, Chan
         .orElseThrow(RestViewWriter::createConflict);
   }
 
-  private void restoreOverwrittenVersion() {
+  private void restoreOverwrittenVersion(List<MetadataUpdate> propertyUpdates) {
     ViewMetadata view = client.loadView(identifier);
     ViewVersion overwritten =
         view == null ? null : IcebergViews.findOverwrittenVersion(view, context.jobId());
     if (view != null
         && overwritten != null
         && IcebergViews.isOfJob(view.currentVersion(), context.jobId())) {
-      RestCatalogClient.checkApplied(
-          sendReplacement(
-              view,
-              List.of(
-                  new MetadataUpdate.SetCurrentViewVersion(overwritten.versionId()),
-                  new MetadataUpdate.RemoveProperties(IcebergViews.VERSION_PROPERTIES))));
+      List<MetadataUpdate> updates = new ArrayList<>(propertyUpdates);
+      updates.add(new MetadataUpdate.SetCurrentViewVersion(overwritten.versionId()));
+      updates.add(new MetadataUpdate.RemoveProperties(IcebergViews.VERSION_PROPERTIES));
+      RestCatalogClient.checkApplied(sendReplacement(view, updates));
     }
   }
 
@@ -90,7 +101,7 @@ record RestViewWriter(RestCatalogClient client, TableIdentifier identifier, Chan
       new TransitName(client, context, identifier).revokeCreation();
       return;
     }
-    restoreOverwrittenVersion();
+    restoreOverwrittenVersion(List.of());
     if (new RequestRecords(context).hasUnansweredRequest()) {
       ViewMetadata view = client.loadView(identifier);
       if (view != null

@@ -205,7 +205,7 @@ final class IcebergVersion implements LoadedTable {
         && base.propertyAsBoolean(TableProperties.GC_ENABLED, TableProperties.GC_ENABLED_DEFAULT)) {
       // Running jobs may still read the dropped table's files, so the next expiry deletes them.
       // With gc.enabled=false, which the new table lacks, other tables may share them.
-      ExpiryIntents.writeIntent(store, base, base.snapshots());
+      ExpiryIntents.writeDropIntent(store, base);
     }
     Marker marker =
         record.createMarker(Marker.State.PUBLISHED, change.table().uuid(), change.commit());

@@ -26,8 +26,16 @@ import org.jspecify.annotations.Nullable;
  * delete their files. An intent proves nothing: the table decides which files are unreachable.
  */
 public final class ExpiryIntents {
-  /** Snapshots that are about to expire, and the URIs of their statistics files. */
-  public record Removal(List<Snapshot> snapshots, List<String> statisticsUris) {}
+  /**
+   * Snapshots that are about to expire, and the URIs of their statistics files.
+   *
+   * @param baseUri the metadata file on which an expiry has decided; null for DROP TABLE
+   */
+  public record Removal(
+      List<Snapshot> snapshots,
+      List<String> statisticsUris,
+      @Nullable String baseUri,
+      long baseSequenceNumber) {}
 
   /** {@code snapshots} are in Iceberg's JSON form. */
   private record Intent(
@@ -35,7 +43,8 @@ public final class ExpiryIntents {
       @Nullable String tableUuid,
       long lastSequenceNumber,
       List<String> snapshots,
-      List<String> statisticsUris) {}
+      List<String> statisticsUris,
+      @Nullable String baseUri) {}
 
   private static final int FORMAT_VERSION = 1;
 
@@ -45,6 +54,15 @@ public final class ExpiryIntents {
   private ExpiryIntents() {}
 
   public static void writeIntent(Store store, TableMetadata table, List<Snapshot> snapshots) {
+    writeIntent(store, table, snapshots, table.metadataFileLocation());
+  }
+
+  public static void writeDropIntent(Store store, TableMetadata table) {
+    writeIntent(store, table, table.snapshots(), null);
+  }
+
+  private static void writeIntent(
+      Store store, TableMetadata table, List<Snapshot> snapshots, @Nullable String baseUri) {
     String uri = getDirectoryUri(table) + "/" + NAME_PREFIX + UUID.randomUUID() + ".json";
     Intent intent =
         new Intent(
@@ -52,7 +70,8 @@ public final class ExpiryIntents {
             table.uuid(),
             table.lastSequenceNumber(),
             snapshots.stream().map(SnapshotParser::toJson).toList(),
-            listStatisticsUris(table, snapshots));
+            listStatisticsUris(table, snapshots),
+            baseUri);
     byte[] content =
         IcebergErrors.translateErrors(uri, () -> Serialization.JSON.writeValueAsBytes(intent));
     // Unlike putObject, this may use the reserved space of a full disk, which the expiry frees.
@@ -98,7 +117,9 @@ public final class ExpiryIntents {
         ? Optional.of(
             new Removal(
                 intent.snapshots().stream().map(SnapshotParser::fromJson).toList(),
-                Objects.requireNonNullElse(intent.statisticsUris(), List.of())))
+                Objects.requireNonNullElse(intent.statisticsUris(), List.of()),
+                intent.baseUri(),
+                intent.lastSequenceNumber()))
         : Optional.empty();
   }
 

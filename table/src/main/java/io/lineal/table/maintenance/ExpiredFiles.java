@@ -58,14 +58,21 @@ public final class ExpiredFiles {
    * Completes the {@link ExpiryIntents}. {@code table} must be loaded after the commit, which a
    * REST catalog may have applied to a newer version.
    */
-  static DeletedFiles deleteFiles(Store store, TableMetadata table, Runnable progressListener) {
-    return deleteFiles(store, table, progressListener, MAX_PASS_FILE_COUNT);
+  static DeletedFiles deleteFiles(
+      Store store,
+      TableMetadata table,
+      Map<String, ExpiryIntents.Removal> intents,
+      Runnable progressListener) {
+    return deleteFiles(store, table, intents, progressListener, MAX_PASS_FILE_COUNT);
   }
 
   /** {@code maxPassFileCount} is the number of manifest entries whose hashes fit the budget. */
   public static DeletedFiles deleteFiles(
-      Store store, TableMetadata table, Runnable progressListener, long maxPassFileCount) {
-    Map<String, ExpiryIntents.Removal> intents = ExpiryIntents.readIntents(store, table);
+      Store store,
+      TableMetadata table,
+      Map<String, ExpiryIntents.Removal> intents,
+      Runnable progressListener,
+      long maxPassFileCount) {
     Map<Long, Snapshot> expired = new HashMap<>();
     intents.values().stream()
         .flatMap(removal -> removal.snapshots().stream())
@@ -78,14 +85,15 @@ public final class ExpiredFiles {
         new ExpiredFiles(store, table, progressListener)
             .deleteSnapshots(
                 expired.values(), findExpiredStatistics(table, intents.values()), maxPassFileCount);
-    intents
-        .values()
-        .removeIf(
-            removal ->
-                !removal.snapshots().stream()
-                    .map(Snapshot::snapshotId)
-                    .allMatch(expired::containsKey));
-    store.deleteObjects(List.copyOf(intents.keySet()));
+    store.deleteObjects(
+        intents.entrySet().stream()
+            .filter(
+                intent ->
+                    intent.getValue().snapshots().stream()
+                        .map(Snapshot::snapshotId)
+                        .allMatch(expired::containsKey))
+            .map(Map.Entry::getKey)
+            .toList());
     return counts;
   }
 

@@ -23,9 +23,12 @@ import io.lineal.transaction.Marker;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.Snapshot;
@@ -132,7 +135,10 @@ public final class TableMaintenance {
               .formatted(name));
     }
     List<Long> snapshotIds = commitExpiry(this::loadUnpreparedTable, cutoff, retainedCount);
-    return new Expiry(snapshotIds, deleteExpiredFiles(() -> {}).totalCount());
+    Set<Long> restoredIds = new HashSet<>();
+    int fileCount = deleteExpiredFiles(() -> {}, restoredIds::add).totalCount();
+    return new Expiry(
+        snapshotIds.stream().filter(id -> !restoredIds.contains(id)).toList(), fileCount);
   }
 
   /** For an export's staging table, whose transactions depend only on its current snapshot. */
@@ -170,11 +176,30 @@ public final class TableMaintenance {
 
   /** Deletes the files of the snapshots that any expiry has removed so far. */
   public DeletedFiles deleteExpiredFiles(Runnable progressListener) {
+    return deleteExpiredFiles(progressListener, _ -> {});
+  }
+
+  private DeletedFiles deleteExpiredFiles(
+      Runnable progressListener, LongConsumer restorationListener) {
     TableMetadata table = loadTable();
-    while (true) {
+    for (int restorationCount = 0; ; ) {
       checkOwnsFiles(table);
       try {
-        DeletedFiles files = ExpiredFiles.deleteFiles(store, table, progressListener);
+        Map<String, ExpiryIntents.Removal> intents = ExpiryIntents.readIntents(store, table);
+        LostReferences lost =
+            catalog instanceof DirectoryCatalog
+                ? null
+                : LostReferences.findReferences(store, table, intents.values());
+        if (lost != null) {
+          if (++restorationCount > MAX_ATTEMPT_COUNT) {
+            throw lost.createFailure("the table has changed during each attempt");
+          }
+          var _ = catalog.tryCommit(table, lost.restoreReferences(table));
+          restorationListener.accept(lost.snapshotId());
+          table = loadTable();
+          continue;
+        }
+        DeletedFiles files = ExpiredFiles.deleteFiles(store, table, intents, progressListener);
         if (catalog instanceof DirectoryCatalog directory) {
           VersionExpiry.emptyOldVersions(store, directory, table);
         }

@@ -6,10 +6,14 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.fixtures.FaultyProxy;
 import io.lineal.fixtures.RestCatalogServer;
+import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
+import io.lineal.table.iceberg.ExpiryIntents;
 import io.lineal.table.iceberg.RestClient;
+import io.lineal.table.iceberg.StoreFileIO;
 import io.lineal.table.maintenance.TableMaintenance;
 import io.lineal.testing.tables.LinealWarehouse;
+import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -24,6 +28,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,9 +38,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway stands before the REST catalog. A second engine bypasses it. */
 class CatalogReplyTest extends CatalogFixture {
+  private static final String EXPIRY = "CALL system.expire_snapshots('t', TIMESTAMP '2100-01-01')";
+
   private FaultyProxy gateway;
   private LinealWarehouse otherEngine;
 
@@ -106,6 +115,18 @@ class CatalogReplyTest extends CatalogFixture {
 
     assertThat(remainingCount).hasValue(1);
     assertThat(readRows("SHOW VIEWS")).isEmpty();
+  }
+
+  @Test
+  void errorWithoutATypeIsNoMissingTable() {
+    runJob("CREATE TABLE t AS SELECT 1 a");
+    gateway.setInterceptor(
+        (header, _, _) ->
+            header.contains("/tables/t ")
+                ? FaultyProxy.createErrorReply(404, "{\"error\": {\"message\": \"no route\"}}")
+                : null);
+
+    assertFailure("DROP TABLE IF EXISTS t", ErrorCode.TABLE_NOT_FOUND, "no route");
   }
 
   @Test
@@ -184,6 +205,54 @@ class CatalogReplyTest extends CatalogFixture {
     warehouse.openMaintenance(namespace + ".t").expireSnapshots(Instant.now().plusSeconds(60), 1);
 
     assertThat(readRows("TABLE t.tag_audit")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void expiryRestoresTheReferencesOfAnotherEngine(boolean isJob) {
+    runJob("CREATE TABLE t AS SELECT 1 a; COMMIT; INSERT OVERWRITE t VALUES (2)");
+    runJob("INSERT OVERWRITE t VALUES (3); COMMIT; INSERT OVERWRITE t VALUES (4)");
+    List<Long> ids = listSnapshotIds();
+    runBeforeRequest(
+        (_, body) -> body.contains("remove-snapshots"),
+        () -> {
+          addReference("audit", "tag", ids.get(0));
+          addReference("repair", "branch", ids.get(1));
+        });
+
+    if (isJob) {
+      runJob(EXPIRY);
+    } else {
+      assertThat(
+              warehouse
+                  .openMaintenance(namespace + ".t")
+                  .expireSnapshots(Instant.now().plusSeconds(60), 1)
+                  .snapshotIds())
+          .containsExactly(ids.get(2));
+    }
+
+    runJob("INSERT INTO t.branch_repair VALUES (5)");
+    assertThat(readRows("SELECT * FROM t.tag_audit, t.branch_repair, t"))
+        .containsExactlyInAnyOrder("1|2|4", "1|5|4");
+    assertThat(warehouse.openMaintenance(namespace + ".t").verifySnapshot(ids.get(0)).problems())
+        .isEmpty();
+    // The first intent remains, and must not restore a tag that is dropped later.
+    runJob("ALTER TABLE t DROP TAG audit; " + EXPIRY);
+    runJob(EXPIRY);
+    assertThat(loadMetadata("t").refs()).containsOnlyKeys("main", "repair");
+  }
+
+  @Test
+  void droppedTagIsNotRestoredForAnExpiryThatWasNeverSent() {
+    runJob("CREATE TABLE t AS SELECT 1 a; COMMIT; INSERT OVERWRITE t VALUES (2)");
+    TableMetadata base = loadMetadata("t");
+    ExpiryIntents.writeIntent(Stores.create(), base, base.snapshots().subList(0, 1));
+    addReference("audit", "tag", listSnapshotIds().getFirst());
+
+    runJob("ALTER TABLE t DROP TAG audit; " + EXPIRY);
+
+    assertThat(loadMetadata("t").refs()).containsOnlyKeys("main");
+    assertThat(listSnapshotIds()).hasSize(1);
   }
 
   @Test
@@ -266,6 +335,50 @@ class CatalogReplyTest extends CatalogFixture {
   }
 
   @Test
+  void replacementThatLosesToAnotherEngineRevertsItsProperties() {
+    runJob("CREATE VIEW v TBLPROPERTIES (changed = 1, removed = 1) AS SELECT 1 a");
+    runBeforeRequest(
+        (header, _) -> header.matches("(?s)POST \\S+/views/v .*"), () -> addVersion("v", "spark"));
+
+    assertFailure(
+        "CREATE OR REPLACE VIEW v TBLPROPERTIES (changed = 3, added = 3) AS SELECT 3 a",
+        ErrorCode.COMMIT_CONFLICT,
+        "changed");
+
+    assertThat(readRows("SHOW TBLPROPERTIES v"))
+        .containsExactlyInAnyOrder("changed|1", "removed|1");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "Another engine changes a property of a REST view just before the request of a job that replaces the view and has that property too",
+      effect = "The other engine's value is lost, even if the job fails with `COMMIT_CONFLICT`")
+  @ExpectedToFail(
+      value = "A view has no requirement on its properties, and no history of them",
+      withExceptions = AssertionError.class)
+  void failedReplacementKeepsThePropertyOfAnotherEngine() {
+    runJob("CREATE VIEW v TBLPROPERTIES (k = 1) AS SELECT 1 a");
+    runBeforeRequest(
+        (header, _) -> header.matches("(?s)POST \\S+/views/v .*"),
+        () -> {
+          addVersion("v", "spark");
+          postRequest(
+              "views/v",
+              """
+              {"updates": [{"action": "set-properties", "updates": {"k": "2"}}]}""");
+        });
+
+    assertFailure(
+        "CREATE OR REPLACE VIEW v TBLPROPERTIES (k = 3) AS SELECT 3 a",
+        ErrorCode.COMMIT_CONFLICT,
+        "changed");
+
+    assertThat(readRows("SHOW TBLPROPERTIES v")).containsExactly("k|2");
+  }
+
+  @Test
   void otherDialectsOutlastARenameAndAnAlteration() {
     runJob("CREATE VIEW v AS SELECT 1 a");
     addVersion("v", "spark", "trino");
@@ -287,15 +400,23 @@ class CatalogReplyTest extends CatalogFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "; ALTER TABLE t RENAME TO v"})
+  @ValueSource(
+      strings = {
+        "",
+        "; ALTER TABLE t RENAME TO v",
+        "; ALTER VIEW u RENAME TO v",
+        "; CREATE VIEW v AS SELECT 3 a",
+        "; ALTER VIEW u RENAME TO v; CREATE VIEW u AS SELECT 4 a"
+      })
   void renamedViewStaysIfItsCreationIsRefused(String laterStatement) {
     runJob("CREATE VIEW v AS SELECT 1 a; CREATE TABLE t AS SELECT 2 a");
+    runJob("CREATE VIEW u AS SELECT 3 a");
     server.setGate(
         request -> request.method().equals("POST") && request.path().endsWith("/views") ? 403 : 0);
 
     assertFailure("ALTER VIEW v RENAME TO w" + laterStatement, ErrorCode.ACCESS_DENIED, "403");
 
-    assertThat(readRows("TABLE v")).containsExactly("1");
+    assertThat(readRows("SELECT * FROM v, u")).containsExactly("1|3");
   }
 
   @Test
@@ -305,6 +426,24 @@ class CatalogReplyTest extends CatalogFixture {
     runJob("DROP TABLE t; ALTER VIEW v RENAME TO t; ALTER TABLE u RENAME TO v");
 
     assertThat(readRows("SELECT * FROM t, v")).containsExactly("1|2");
+  }
+
+  /** Unlike a job, another engine takes no sequence number for a reference. */
+  private void addReference(String name, String type, long snapshotId) {
+    writeMetadataFile();
+    postRequest(
+        "tables/t",
+        """
+        {"requirements": [], "updates": [{"action": "set-snapshot-ref", "ref-name": "%s", "type": "%s", "snapshot-id": %d}]}"""
+            .formatted(name, type, snapshotId));
+    writeMetadataFile();
+  }
+
+  /** The reference server keeps these files in memory, but other catalogs write them. */
+  private void writeMetadataFile() {
+    TableMetadata table = otherEngine.openCatalog(namespace + ".t").loadMetadata();
+    TableMetadataParser.overwrite(
+        table, new StoreFileIO(Stores.create()).newOutputFile(table.metadataFileLocation()));
   }
 
   /** Gives a view of one INT column the query {@code SELECT 2 a}, as another engine would. */

@@ -54,6 +54,8 @@ class MaintenanceTest extends CatalogFixture {
         "CALL system.expire_snapshots('t', 1500000000000)", ErrorCode.SQL_INVALID, "not a BIGINT");
     assertFailure(
         "CALL system.rollback_to_timestamp('t', 1.5e12)", ErrorCode.SQL_INVALID, "not a DOUBLE");
+    assertFailure(
+        "CALL system.expire_snapshots('t', '202001')", ErrorCode.SQL_INVALID, "year 202001");
     runJob("CALL system.expire_snapshots('t', timestamp_millis(1500000000000))");
 
     assertThat(listSnapshotIds()).hasSize(3);
