@@ -420,6 +420,29 @@ class CatalogReplyTest extends CatalogFixture {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.LOST_DATA,
+      trigger = "A script swaps the names of two views, and the catalog refuses the second step",
+      effect =
+          "The job fails and lists the applied step. One definition remains only in its view's history")
+  @ExpectedToFail(
+      value = "A swap is two replacements, without a copy under a third name",
+      withExceptions = AssertionError.class)
+  void refusedSwapKeepsBothViews() {
+    runJob("CREATE VIEW v AS SELECT 1 a; CREATE VIEW w AS SELECT 2 a");
+    server.setGate(
+        request ->
+            request.method().equals("POST") && request.path().endsWith("/views/w") ? 403 : 0);
+
+    assertFailure(
+        "ALTER VIEW v RENAME TO u; ALTER VIEW w RENAME TO v; ALTER VIEW u RENAME TO w",
+        ErrorCode.ACCESS_DENIED,
+        "403");
+
+    assertThat(readRows("TABLE v UNION TABLE w")).containsExactlyInAnyOrder("1", "2");
+  }
+
+  @Test
   void viewTakesTheNameOfADroppedTableAndLeavesItsOwnToAnother() {
     runJob("CREATE VIEW v AS SELECT 1 a; CREATE TABLE t (a INT); CREATE TABLE u AS SELECT 2 a");
 
