@@ -68,6 +68,7 @@ final class PivotAnalyzer {
         String suffix =
             pivot.aggregates().size() == 1 ? null : getName(aggregateItem, result, context);
         names.add(suffix == null ? valueName : valueName + "_" + suffix);
+        context.namespace().getViews().addExpressionName(names.getLast());
         if (literalNames.hasName(valueName) || (suffix != null && literalNames.hasName(suffix))) {
           literalNames.addName(names.getLast());
         }

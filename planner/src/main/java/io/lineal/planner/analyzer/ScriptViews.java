@@ -32,9 +32,6 @@ final class ScriptViews {
   private final SequencedMap<View, Set<Dependency>> dependenciesOfOpenViews = new LinkedHashMap<>();
   private final Set<String> readKeys = new HashSet<>();
 
-  /** The names that select lists have given to expressions without an alias. */
-  private final Set<String> expressionNames = new HashSet<>();
-
   /**
    * @param readListener gets the key of each table and view that a statement reads
    * @param readCheck throws if a view may not read its dependency at this point of the script
@@ -51,8 +48,11 @@ final class ScriptViews {
     session.temporaryViews().forEach((key, view) -> views.put(key, View.restoreView(key, view)));
   }
 
-  Set<String> getExpressionNames() {
-    return expressionNames;
+  /** Records a column name that the innermost open view's own text has generated. */
+  void addExpressionName(String columnName) {
+    if (!dependenciesOfOpenViews.isEmpty()) {
+      dependenciesOfOpenViews.lastEntry().getKey().expressionNames.add(columnName);
+    }
   }
 
   @Nullable View findTemporaryView(SqlIdentifier givenName) {

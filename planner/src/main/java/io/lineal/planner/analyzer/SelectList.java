@@ -72,7 +72,7 @@ final class SelectList {
       Expression value = analyzer.analyzeExpression(expression);
       addValue(
           item.aliases().isEmpty()
-              ? getDefaultName(expression, node, analyzer.scope())
+              ? getDefaultName(expression, value, node, analyzer.scope())
               : item.aliases().getFirst(),
           value,
           node);
@@ -80,11 +80,17 @@ final class SelectList {
     }
   }
 
-  private String getDefaultName(SqlNode expression, SqlNode item, Scope scope) {
+  private String getDefaultName(SqlNode expression, Expression value, SqlNode item, Scope scope) {
     if (context.frame() != null) {
       return new SparkNames(scope, context).getColumnName(expression);
     }
+    ScriptViews views = context.namespace().getViews();
+    // A view of Spark has the name current_date() for current_date, and CAST(s.x AS INT) for x.
+    boolean isConstant = Expressions.getColumns(value).isEmpty();
     if (expression instanceof SqlIdentifier identifier) {
+      if (isConstant) {
+        views.addExpressionName(identifier.names.getLast());
+      }
       return identifier.names.getLast();
     }
     String windowName = TimeWindow.findName(expression);
@@ -94,10 +100,13 @@ final class SelectList {
     // Spark names a cast after its operand.
     if (Syntax.unwrap(expression) instanceof Syntax.Cast cast
         && cast.operand() instanceof SqlIdentifier identifier) {
+      if (isConstant || !identifier.isSimple()) {
+        views.addExpressionName(identifier.names.getLast());
+      }
       return identifier.names.getLast();
     }
     String text = context.source().getText(SqlErrors.getPosition(item));
-    context.namespace().getViews().getExpressionNames().add(text);
+    views.addExpressionName(text);
     context.namespace().literalNames.addExpressionText(text);
     return text;
   }

@@ -44,6 +44,12 @@ final class View {
   /** As in Spark, the view of a DataFrame keeps the views that it was defined on. */
   final Map<String, View> replacedViews = new HashMap<>();
 
+  /**
+   * The names of the query's expressions without an alias. An input's column is not one of them,
+   * even if it is named {@code sum(a)}: a replacement of that input can change its meaning.
+   */
+  final Set<String> expressionNames = new HashSet<>();
+
   private final Map<String, PythonFunction> functions = new HashMap<>();
 
   /** Of the unqualified names in the query; null for the warehouse's default. */
@@ -191,10 +197,7 @@ final class View {
           timeZone == null
               ? context.getTopLevel()
               : context.getTopLevel().withTimeZone(ZoneId.of(timeZone));
-      Relation rows =
-          selectColumns(
-              QueryAnalyzer.analyzeQuery(query, viewContext),
-              context.namespace().getViews().getExpressionNames());
+      Relation rows = selectColumns(QueryAnalyzer.analyzeQuery(query, viewContext));
       return castColumns(rows, context).withNames(columnNames, name);
     } catch (LinealException e) {
       if (isInScript || e.getCode().getCategory() != ErrorCode.Category.USAGE) {
@@ -245,7 +248,7 @@ final class View {
   }
 
   /** Selects the original columns by name, because a star may expand differently by now. */
-  private Relation selectColumns(Relation query, Set<String> expressionNames) {
+  private Relation selectColumns(Relation query) {
     List<String> names = query.getNames();
     if (queryNames == null || queryNames.equals(names)) {
       queryNames = names;

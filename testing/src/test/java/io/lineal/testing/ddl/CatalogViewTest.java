@@ -146,6 +146,18 @@ class CatalogViewTest extends CatalogFixture {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"VIEW", "TABLE"})
+  void viewIsRefusedIfAnExpressionOfItsInputIsGone(String kind) {
+    runJob("CREATE %s u AS SELECT sum(a), max(a + 1) FROM t".formatted(kind));
+    runJob("CREATE VIEW w AS SELECT * FROM u");
+
+    assertFailure(
+        "CREATE OR REPLACE %s u AS SELECT max(a + 1), count(*) FROM t; TABLE w".formatted(kind),
+        ErrorCode.SQL_INVALID,
+        "define it again");
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiterString = "=>",
       quoteCharacter = '"',

@@ -269,15 +269,16 @@ class ExportTest extends CatalogFixture {
     assertThat(readFiles("")).containsExactly("1|a");
   }
 
-  @Test
-  void failedJobLeavesTheDirectoryUnchanged() throws IOException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"%s; CREATE TABLE t AS SELECT 1 a", "CREATE TABLE t AS SELECT 1 a; COMMIT; %s"})
+  void failedJobLeavesTheDirectoryUnchanged(String script) throws IOException {
+    String export = "INSERT OVERWRITE DIRECTORY '%s' USING csv SELECT 2 a".formatted(destination);
     runExport("csv", "SELECT 1 a");
 
     assertThatThrownBy(
             () ->
-                runExport(
-                    "csv",
-                    "SELECT 2 a; CREATE TABLE t AS SELECT 1 a; SELECT assert_true(id > 0) FROM range(2)"))
+                runJob(script.formatted(export) + "; SELECT assert_true(id > 0) FROM range(2)"))
         .hasMessageContaining("assert");
     runExport("csv OPTIONS (if_exists 'ignore')", "SELECT 3 a; SELECT 1");
 

@@ -106,9 +106,6 @@ class RandomScriptTest extends CatalogFixture {
     Copy separate = new Copy(namespace + "_separate");
     Copy combined = new Copy(namespace + "_combined");
     List<String> script = runStatements(new ScriptGenerator(seed), separate, combined);
-    if (script == null) {
-      return;
-    }
     String description = "seed %d:%n%s%n".formatted(seed, String.join(";\n", script));
 
     Map<String, Object> state =
@@ -128,9 +125,9 @@ class RandomScriptTest extends CatalogFixture {
 
   /**
    * Returns the statements that the script may have, and that have succeeded as separate jobs.
-   * Returns null if one has failed both alone and in the script.
+   * They end before one that fails both alone and in the script.
    */
-  private @Nullable List<String> runStatements(
+  private List<String> runStatements(
       ScriptGenerator generator, Copy separate, Copy combined) {
     List<String> script = new ArrayList<>();
     List<String> settings = new ArrayList<>();
@@ -162,11 +159,12 @@ class RandomScriptTest extends CatalogFixture {
             continue;
           }
           // Only a commit checks a cherry-pick, or an operation after a procedure's snapshot.
-          script.addAll(addition);
-          assertThat(findError(() -> warehouse.runJob(combined.bindScript(script))))
-              .as("%s ends with a statement that fails alone: %s", script, error)
+          String failing =
+              new Copy(namespace + "_failing").bindScript(Lists.concat(script, addition));
+          assertThat(findError(() -> warehouse.runJob(failing)))
+              .as("%s ends with a statement that fails alone: %s", failing, error)
               .isNotNull();
-          return null;
+          return script;
         }
       }
       script.addAll(addition);

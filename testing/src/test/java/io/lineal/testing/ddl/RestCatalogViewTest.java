@@ -14,6 +14,11 @@ import io.lineal.storage.Uris;
 import io.lineal.storage.file.FileStore;
 import io.lineal.table.Warehouse;
 import io.lineal.table.catalog.CatalogUpdater;
+import io.lineal.testsupport.KnownIssue;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -29,12 +34,60 @@ class RestCatalogViewTest extends CatalogViewTest {
   @ParameterizedTest
   @ValueSource(strings = {"t", "legacy.$N.t"})
   void viewOverAnotherCatalogIsRefused(String table) {
+    storeView("SELECT a FROM " + table, "a", DataType.INT, "legacy");
+    JobRequest request = new JobRequest(expandScript("TABLE w"), Map.of(), warehouse.getUri());
+
+    assertThatThrownBy(
+            () ->
+                warehouse.runJob(request.withSettings(Map.of("spark.sql.defaultCatalog", "lake"))))
+        .hasMessageContaining("default catalog legacy");
+    assertThat(readRows("TABLE w")).containsExactly("1");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "A [view](ddl.md#views) that Spark created over a table of another catalog, in a job without `spark.sql.defaultCatalog`",
+      effect =
+          "The view reads the warehouse's table of that name. Set the property to Spark's name of the warehouse, and such a view is refused")
+  @ExpectedToFail(
+      value = "A view does not record its author's name of the catalog that stores it",
+      withExceptions = AssertionError.class)
+  void viewOverAnotherCatalogIsRefusedWithoutACatalogName() {
+    storeView("SELECT a FROM t", "a", DataType.INT, "legacy");
+
+    assertThatThrownBy(() -> readRows("TABLE w")).hasMessageContaining("default catalog legacy");
+  }
+
+  /** The column names are those of Spark 4.1. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '"',
+      textBlock =
+          """
+      SELECT current_date => current_date()
+      SELECT CAST(current_date AS DATE) => CAST(current_date() AS DATE)
+      SELECT CAST(s.x AS DATE) FROM (SELECT named_struct('x', current_date) s) => CAST(s.x AS DATE)
+      SELECT * EXCEPT (`1_m`) FROM (SELECT a, current_date d FROM t) PIVOT (max(d) m, MAX( d ) FOR a IN (1)) => 1_max(d)
+      """)
+  void viewOfSparkMayHaveAnotherNameForAnExpression(String sql, String columnName) {
+    storeView(sql, columnName, DataType.DATE, null);
+
+    assertThat(readRows("SELECT `%s` IS NULL FROM w".formatted(columnName)))
+        .containsExactly("false");
+  }
+
+  /** Creates the view w, which has one column. */
+  private void storeView(
+      String sql, String columnName, DataType type, @Nullable String defaultCatalog) {
     ViewDefinition view =
         new ViewDefinition(
-            "SELECT a FROM " + table.replace("$N", namespace),
-            List.of(new ColumnDescription("a", DataType.INT, false, null)),
-            List.of("a"),
-            "legacy",
+            sql.replace("$N", namespace),
+            List.of(new ColumnDescription(columnName, type, false, null)),
+            List.of(columnName),
+            defaultCatalog,
             List.of(namespace),
             Map.of());
     Store store = new FileStore(new StoreMetrics());
@@ -50,12 +103,5 @@ class RestCatalogViewTest extends CatalogViewTest {
             Uris.convertToUri(directory.resolve("progress-" + UUID.randomUUID())),
             true,
             () -> {});
-    JobRequest request = new JobRequest(expandScript("TABLE w"), Map.of(), warehouse.getUri());
-
-    assertThatThrownBy(
-            () ->
-                warehouse.runJob(request.withSettings(Map.of("spark.sql.defaultCatalog", "lake"))))
-        .hasMessageContaining("default catalog legacy");
-    assertThat(readRows("TABLE w")).containsExactly("1");
   }
 }
