@@ -277,8 +277,7 @@ class ExportTest extends CatalogFixture {
     runExport("csv", "SELECT 1 a");
 
     assertThatThrownBy(
-            () ->
-                runJob(script.formatted(export) + "; SELECT assert_true(id > 0) FROM range(2)"))
+            () -> runJob(script.formatted(export) + "; SELECT assert_true(id > 0) FROM range(2)"))
         .hasMessageContaining("assert");
     runExport("csv OPTIONS (if_exists 'ignore')", "SELECT 3 a; SELECT 1");
 

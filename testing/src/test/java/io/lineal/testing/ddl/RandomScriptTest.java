@@ -124,11 +124,10 @@ class RandomScriptTest extends CatalogFixture {
   }
 
   /**
-   * Returns the statements that the script may have, and that have succeeded as separate jobs.
-   * They end before one that fails both alone and in the script.
+   * Returns the statements that the script may have, and that have succeeded as separate jobs. They
+   * end before one that fails both alone and in the script.
    */
-  private List<String> runStatements(
-      ScriptGenerator generator, Copy separate, Copy combined) {
+  private List<String> runStatements(ScriptGenerator generator, Copy separate, Copy combined) {
     List<String> script = new ArrayList<>();
     List<String> settings = new ArrayList<>();
     for (int i = 0; i < MAX_CANDIDATE_COUNT && script.size() < STATEMENT_COUNT; i++) {

@@ -15,15 +15,15 @@ import io.lineal.storage.file.FileStore;
 import io.lineal.table.Warehouse;
 import io.lineal.table.catalog.CatalogUpdater;
 import io.lineal.testsupport.KnownIssue;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestCatalogViewTest extends CatalogViewTest {
   @Override
