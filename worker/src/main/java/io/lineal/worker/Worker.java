@@ -75,22 +75,10 @@ public final class Worker implements AutoCloseable {
           "Using %d of %d cores, because the heap has only %d MiB"
               .formatted(config.getSlotCount(), config.coreCount(), config.memoryBytes() >> 20));
     }
-    initializePoller();
+    FileInitializers.initializePoller();
     Worker worker = new Worker(config, store);
     worker.link.startConnecting();
     return worker;
-  }
-
-  /**
-   * The JDK opens its pollers when a virtual thread first waits for a socket. If descriptors are
-   * exhausted at that moment, no virtual thread of the process can ever use a socket.
-   */
-  private static void initializePoller() {
-    try {
-      Class.forName("sun.nio.ch.Poller");
-    } catch (ClassNotFoundException e) {
-      throw new IllegalStateException("The JDK has no socket poller; use JDK 25", e);
-    }
   }
 
   /**
@@ -100,6 +88,7 @@ public final class Worker implements AutoCloseable {
     new ZstdDecompressCtx().close();
     Serialization.preloadBinaryCodecs(CoordinatorMessage.class, WorkerMessage.class);
     BatchManifests.preloadClasses();
+    FileInitializers.initializeLibraries();
   }
 
   public String getWorkerId() {
