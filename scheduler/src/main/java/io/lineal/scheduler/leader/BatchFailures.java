@@ -95,8 +95,7 @@ final class BatchFailures {
       run.claims.returnToOwner(execution);
       return;
     }
-    if ((WORKER_INDEPENDENT_CODES.contains(code) || code == ErrorCode.USER_FUNCTION_FAILED)
-        && rollbacks.tryRollBackBeforeError(run, code)) {
+    if (WORKER_INDEPENDENT_CODES.contains(code) && rollbacks.tryRollBackBeforeError(run, code)) {
       return;
     }
     Worker worker = execution.getWorker();
@@ -109,7 +108,10 @@ final class BatchFailures {
         || (!transientFailure
             && run.failures.hasQuorum(batch.tasks(), code)
             && !(isMissingVolume(run, message) && run.job.tryRecheckMount()))) {
-      lifecycle.stopJob(run.job, code, message);
+      // Only a quorum shows that the rows made a function fail, and not one worker's environment.
+      if (code != ErrorCode.USER_FUNCTION_FAILED || !rollbacks.tryRollBackBeforeError(run, code)) {
+        lifecycle.stopJob(run.job, code, message);
+      }
       return;
     }
     String description =
