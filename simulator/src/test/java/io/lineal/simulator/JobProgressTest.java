@@ -119,6 +119,23 @@ class JobProgressTest {
     assertThat(getProgress().waitReason()).isEqualTo(WaitReason.FAILOVER);
   }
 
+  @Test
+  void ownCancelledBatchesAreNoWaitForOtherJobs() {
+    PlanBuilder plan = new PlanBuilder(320).setSetting("checkpoint", "never");
+    plan.addStage(DETERMINISTIC);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    cluster.submitJob(plan);
+    cluster.completeBatches(batch -> batch.workerId() != 1);
+    cluster.advanceTime(2000);
+
+    // Duplicates overtake the batches of worker 1, which does not confirm their cancellation.
+    cluster.completeBatches(batch -> batch.getStageId() == 1 && batch.workerId() != 1);
+
+    assertThat(cluster.assignments).anyMatch(batch -> batch.getStageId() == 1);
+    assertThat(getProgress().pendingTaskCount()).isPositive();
+    assertThat(getProgress().waitReason()).isNull();
+  }
+
   private void submitJob() {
     PlanBuilder plan = new PlanBuilder(TASK_COUNT).setSetting("checkpoint", "never");
     plan.addStage(DETERMINISTIC);

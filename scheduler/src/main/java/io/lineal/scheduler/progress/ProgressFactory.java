@@ -128,7 +128,10 @@ public final class ProgressFactory {
               "Every worker is suspected, draining, excluded after failures, or short of memory for its plan.",
               job));
     }
-    int otherCount = workers.getEligibleSlotCount() - slotCount;
+    // The job's own cancelled batches are in no claim, and keep their slots until they have ended.
+    int otherCount =
+        Math.min(
+            workers.getEligibleSlotCount() - slotCount, workers.countOtherSlotBatches(job.getId()));
     return (run != null || hasQueuedBatch) && otherCount > 0
         ? new Wait(
             WaitReason.SLOTS,

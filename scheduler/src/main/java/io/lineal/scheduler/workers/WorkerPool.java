@@ -62,6 +62,10 @@ public final class WorkerPool {
   /** Oldest first. {@link #countWarmingUpSlots} removes those whose warm-up has ended. */
   private final SequencedSet<Worker> warmingUpWorkers = new LinkedHashSet<>();
 
+  /** The executions that hold a slot or wait for one, including the cancelled ones. */
+  private final Map<String, Integer> slotBatchCountsByJobId = new HashMap<>();
+
+  private int slotBatchCount;
   private int warmingUpSlotCount;
   private long nextSequence;
   private long memoryBytes;
@@ -195,6 +199,11 @@ public final class WorkerPool {
       execution.markStarted(clock.getAsLong());
     } else {
       worker.slotBatchCount += change;
+      slotBatchCount += change;
+      slotBatchCountsByJobId.merge(
+          execution.getBatch().stage().jobId(),
+          change,
+          (count, _) -> count + change == 0 ? null : count + change);
       if (change > 0) {
         worker.queue.add(execution);
       } else if (!worker.queue.remove(execution)) {
@@ -314,6 +323,11 @@ public final class WorkerPool {
 
   public int getFreeSlotCount() {
     return freeSlotCount;
+  }
+
+  /** Counts the batches of all other jobs that hold a slot or wait for one. */
+  public int countOtherSlotBatches(String jobId) {
+    return slotBatchCount - slotBatchCountsByJobId.getOrDefault(jobId, 0);
   }
 
   /** Returns the slots for which work is divided, at least 1. */
