@@ -49,6 +49,7 @@ public final class RandomSchedule {
 
   private final SplittableRandom random;
   private final Scenario scenario;
+  private final boolean hasPartition;
   private final List<Pool> pools;
   private final Simulation simulation;
   private final List<Fault> enabledFaults = new ArrayList<>();
@@ -59,10 +60,11 @@ public final class RandomSchedule {
   public RandomSchedule(long seed, RemovedProtection removedProtection, boolean checkInvariants) {
     random = new SplittableRandom(seed);
     scenario = Scenario.selectForSeed(seed);
+    hasPartition = seed >= Scenario.FIRST_PARTITION_SEED;
     simulation =
         new Simulation(
             random.nextLong(),
-            random.nextInt(1, 6),
+            random.nextInt(1, 6) + (hasPartition ? 3 : 0),
             random.nextInt(1, 4),
             removedProtection,
             checkInvariants);
@@ -130,6 +132,9 @@ public final class RandomSchedule {
         new FaultRates(
             drawRate(0.1), drawRate(0.2), drawRate(0.3), drawRate(0.03), drawRate(0.05)));
     simulation.setObserver(this::observeStep);
+    if (hasPartition) {
+      simulation.getLoop().scheduleAction(random.nextLong(1500), this::partitionWorkers);
+    }
     int jobCount = random.nextInt(4) == 0 ? random.nextInt(2, 4) : 1;
     boolean hasMislabelledStage = false;
     for (int jobIndex = 0; jobIndex < jobCount; jobIndex++) {
@@ -224,6 +229,27 @@ public final class RandomSchedule {
       case TAKE_OVER -> simulation.startCoordinator();
       case CANCEL_JOB -> drawElement(simulation.getClients()).cancelJob();
       case COMMIT_EXTERNALLY -> simulation.commitExternally("t" + random.nextInt(3));
+    }
+  }
+
+  /** Divides the workers into two or three sides, of which the first may also lose the store. */
+  private void partitionWorkers() {
+    List<SimulatedWorker> workers = simulation.getWorkers();
+    int[] sides = random.ints(workers.size(), 0, random.nextInt(2, 4)).toArray();
+    long durationMillis = random.nextLong(2000, 90_000);
+    observer.accept(
+        "Partition into sides " + Arrays.toString(sides) + " for " + durationMillis + " ms");
+    boolean cutsStore = random.nextInt(4) == 0;
+    for (int index = 0; index < sides.length; index++) {
+      SimulatedWorker worker = workers.get(index);
+      for (int peerIndex = 0; peerIndex < sides.length; peerIndex++) {
+        if (sides[index] != sides[peerIndex]) {
+          worker.partitionFromPeer(workers.get(peerIndex), durationMillis);
+        }
+      }
+      if (cutsStore && sides[index] == 0) {
+        worker.failStoreRequests(ErrorCode.STORE_UNAVAILABLE, durationMillis);
+      }
     }
   }
 

@@ -15,7 +15,12 @@ public enum Scenario {
   /** From here on, the jobs of a schedule belong to pools. */
   public static final long FIRST_POOL_SEED = 2_000_000_000;
 
+  /** From here on, clusters are larger, and begin with a partition between groups of workers. */
+  public static final long FIRST_PARTITION_SEED = 4_000_000_000L;
+
   public static Scenario selectForSeed(long seed) {
-    return seed < FIRST_MIXED_SEED ? PROCESS_FAULTS : values()[(int) (seed % values().length)];
+    return seed < FIRST_MIXED_SEED || seed >= FIRST_PARTITION_SEED
+        ? PROCESS_FAULTS
+        : values()[(int) (seed % values().length)];
   }
 }

@@ -122,7 +122,7 @@ final class OwnerPlanner {
   }
 
   private boolean hasLostOwner(OwnedRange range) {
-    return !range.owner().isServing() || range.owner().hasCondition(Worker.Condition.DRAINING);
+    return !range.owner().isReachable() || range.owner().hasCondition(Worker.Condition.DRAINING);
   }
 
   /**

@@ -176,7 +176,7 @@ final class Ownership {
    */
   private void updateBypassedWorkers(StageRun producer, Prefetch prefetch) {
     List<String> workerIds =
-        prefetch.peers.stream().filter(peer -> !peer.isServing()).map(Worker::getId).toList();
+        prefetch.peers.stream().filter(peer -> !peer.isReachable()).map(Worker::getId).toList();
     if (!workerIds.equals(prefetch.bypassedWorkerIds)) {
       prefetch.bypassedWorkerIds = workerIds;
       job.channel.multicastMessage(

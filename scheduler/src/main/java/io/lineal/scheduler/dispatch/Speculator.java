@@ -15,10 +15,14 @@ import io.lineal.scheduler.workers.Execution;
 import io.lineal.scheduler.workers.FailureDetector;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +30,12 @@ import org.jspecify.annotations.Nullable;
  * its tasks among all workers. To any other it is a duplicate, and the first success is accepted.
  */
 public final class Speculator {
-  private record Step(long count, long timeMillis) {}
 
-  private static final double SECOND_DUPLICATE_DELAY_MILLIS = 10_000;
+  /** A batch without a step for this long hangs, even if no other batch shows what is normal. */
+  private static final double HANG_MILLIS = 10_000;
+
+  /** A batch is stalled after this many times the break-even delay without any progress. */
+  private static final int STALL_FACTOR = 2;
 
   private final Timers timers;
   private final WorkerPool workers;
@@ -36,7 +43,7 @@ public final class Speculator {
   private final ReplicaMap replicas;
   private final CopySpeeds copySpeeds;
   private final Dispatcher dispatcher;
-  private final Map<Execution, Step> lastSteps = new WeakHashMap<>();
+
   private final Map<StageRun, ServerProbes> serverProbes = new WeakHashMap<>();
 
   public Speculator(
@@ -81,11 +88,13 @@ public final class Speculator {
     ServerProbes probes = serverProbes.computeIfAbsent(run, _ -> new ServerProbes());
     probes.reviewProbes(
         run.claims, execution -> getDelayMillis(run, execution), rule, timers.getNowMillis());
+    Set<Worker> stalledWorkers = findStalledWorkers(run, rule);
+    boolean mayHaveIdleWorker = workers.getFreeSlotCount() > 0;
     double typicalMillis = -1;
     for (TaskClaims.Claim claim : List.copyOf(run.claims.getClaims())) {
       Execution execution = findSoleExecution(claim);
       if (execution == null) {
-        reviewDuplicatedClaim(run, claim);
+        reviewDuplicatedClaim(run, claim, probes, stalledWorkers);
         continue;
       }
       double delayMillis = getDelayMillis(run, execution);
@@ -102,22 +111,26 @@ public final class Speculator {
       double alternativeMillis = estimateAlternativeMillis(run, execution);
       if (rule.shouldStartAlternative(delayMillis, 0, alternativeMillis)) {
         typicalMillis = typicalMillis < 0 ? getTypicalDelayMillis(run) : typicalMillis;
-        if (!rule.shouldStartAlternative(delayMillis, typicalMillis, alternativeMillis)) {
-          continue;
-        }
         // A batch that waits for a server or a source may not be at fault, which a duplicate shows.
-        if (cause != null && admission == ServerProbes.Admission.PROBE) {
-          duplicateClaim(run, claim, execution);
-          if (!claim.executions().getLast().equals(execution)) {
-            probes.addProbe(cause.server(), claim.executions().getLast(), execution);
+        boolean isProbe = admission == ServerProbes.Admission.PROBE;
+        if (rule.shouldStartAlternative(delayMillis, typicalMillis, alternativeMillis)) {
+          if (isProbe
+              || !(execution.getWaits().isEmpty() && tryReassign(run, claim, execution, rule))) {
+            Worker worker = findOtherWorker(run, claim, other -> !stalledWorkers.contains(other));
+            duplicateClaim(
+                run, claim, execution, worker == null ? findOtherWorker(run, claim) : worker);
           }
-        } else if (!(execution.getWaits().isEmpty() && tryReassign(run, claim, execution, rule))) {
-          duplicateClaim(run, claim, execution);
+        } else if (mayHaveIdleWorker && isStalled(run, execution, rule)) {
+          // A fault of many workers makes its delay the typical one. An idle slot is free.
+          mayHaveIdleWorker = tryDuplicateOnIdleSlot(run, claim, execution, stalledWorkers);
+        }
+        if (cause != null && isProbe && !claim.executions().getLast().equals(execution)) {
+          probes.addProbe(cause.server(), claim.executions().getLast(), execution);
         }
       } else if (isLateOnNewWorker(run, execution)) {
         Worker worker = findOtherWorker(run, claim);
         if (worker != null && worker.hasFreeSlot() && !workers.isWarmingUp(worker)) {
-          duplicateClaim(run, claim, execution);
+          duplicateClaim(run, claim, execution, worker);
         }
       }
     }
@@ -140,35 +153,95 @@ public final class Speculator {
   }
 
   /** A duplicate can hang too. Each further one needs an idle slot and four times the delay. */
-  private void reviewDuplicatedClaim(StageRun run, TaskClaims.Claim claim) {
-    double minDelayMillis =
-        Math.max(SECOND_DUPLICATE_DELAY_MILLIS, run.estimateMillis(claim.tasks()))
-            * Math.pow(4, claim.executions().size() - 2);
-    if (claim.executions().stream()
-            .mapToDouble(execution -> measureHangMillis(run, execution))
-            .min()
-            .orElseThrow()
-        > minDelayMillis) {
-      Worker worker = findOtherWorker(run, claim);
-      if (worker != null && worker.hasFreeSlot()) {
-        duplicateClaim(run, claim, claim.executions().getLast());
+  private void reviewDuplicatedClaim(
+      StageRun run, TaskClaims.Claim claim, ServerProbes probes, Set<Worker> stalledWorkers) {
+    double backoff = Math.pow(4, claim.executions().size() - 2);
+    for (Execution execution : claim.executions()) {
+      BatchProgress.StoreWait cause =
+          ServerProbes.findCause(execution, getDelayMillis(run, execution));
+      double timeoutMillis =
+          execution.findReport() == null
+              ? Math.max(HANG_MILLIS, run.estimateMillis(claim.tasks()))
+              : computeStallTimeoutMillis(run, execution, detector.getRule());
+      if (measureStallMillis(run, execution) <= backoff * timeoutMillis
+          || probes.getAdmission(cause, run.job.throttling) == ServerProbes.Admission.NONE) {
+        return;
       }
     }
+    var _ = tryDuplicateOnIdleSlot(run, claim, claim.executions().getLast(), stalledWorkers);
   }
 
-  /** Returns for how long an execution that waits for no other process has made no step. */
-  private double measureHangMillis(StageRun run, Execution execution) {
-    Step step =
-        lastSteps.merge(
-            execution,
-            new Step(execution.getStepCount(), timers.getNowMillis()),
-            (last, current) -> last.count() == current.count() ? last : current);
+  private boolean tryDuplicateOnIdleSlot(
+      StageRun run, TaskClaims.Claim claim, Execution delayed, Set<Worker> stalledWorkers) {
+
+    // An idle worker may have the same fault, least likely the one with the latest success.
+    Worker worker =
+        workers.getWorkers().stream()
+            .filter(Worker::isEligible)
+            .filter(
+                createOtherWorkerFilter(
+                    run, claim, other -> isIdle(other) && !stalledWorkers.contains(other)))
+            .max(Comparator.comparingLong(Worker::getAcceptanceTimeMillis))
+            .orElse(null);
+    if (worker == null) {
+      return false;
+    }
+    duplicateClaim(run, claim, delayed, worker);
+    return true;
+  }
+
+  /** Behind a saturated store all slots are free, and a duplicate would only add another upload. */
+  private static boolean isIdle(Worker worker) {
+    return worker.hasFreeSlot()
+        && worker.getExecutions().values().stream()
+            .allMatch(execution -> execution.findReport() == null);
+  }
+
+  /** Such a worker may look idle, because a batch that waits for its copy has no slot. */
+  private Set<Worker> findStalledWorkers(StageRun run, BreakEvenRule rule) {
+    return run.claims.listExecutions().stream()
+        .filter(execution -> measureStallMillis(run, execution) > (double) rule.reactionMillis())
+        .map(Execution::getWorker)
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * A worker that still finishes batches has a saturated link rather than a cut one. If the store
+   * explains the wait, a probe tells them apart instead.
+   */
+  private boolean isStalled(StageRun run, Execution execution, BreakEvenRule rule) {
+    double timeoutMillis = computeStallTimeoutMillis(run, execution, rule);
+    return measureStallMillis(run, execution) > timeoutMillis
+        && (execution.findReport() != null
+            || isWaitingForStore(run, execution)
+            || (double) execution.getWorker().getAcceptanceTimeMillis()
+                < (double) timers.getNowMillis() - timeoutMillis);
+  }
+
+  private boolean isWaitingForStore(StageRun run, Execution execution) {
+    return ServerProbes.findCause(execution, getDelayMillis(run, execution)) != null;
+  }
+
+  private double computeStallTimeoutMillis(StageRun run, Execution execution, BreakEvenRule rule) {
+    double repeatedMillis =
+        execution.findReport() == null
+            ? run.estimateComputationMillis(execution, execution.getCpuNanos())
+            : estimateCopyMillis(run, execution);
+    double timeoutMillis = STALL_FACTOR * (repeatedMillis + (double) rule.reactionMillis());
+    boolean hasEvidence =
+        run.attempt.getAcceptedTaskCount() > 0 || isWaitingForStore(run, execution);
+    return hasEvidence ? timeoutMillis : Math.max(HANG_MILLIS, timeoutMillis);
+  }
+
+  /** Returns for how long an execution that waits for no other worker has made no progress. */
+  private double measureStallMillis(StageRun run, Execution execution) {
+    if (!execution.getWaits().isEmpty()) {
+      return 0;
+    }
     double delayMillis = getDelayMillis(run, execution);
-    return execution.findReport() == null
-            && execution.getWaits().isEmpty()
-            && ServerProbes.findCause(execution, delayMillis) == null
-        ? Math.min(delayMillis, (double) (timers.getNowMillis() - step.timeMillis()))
-        : 0;
+    return execution.findReport() != null
+        ? delayMillis
+        : Math.min(delayMillis, (double) execution.getTimeSinceStepMillis(timers.getNowMillis()));
   }
 
   /**
@@ -189,7 +262,7 @@ public final class Speculator {
           && tryReassign(run, claim, execution, rule);
     }
     if (run.claims.pending.getCount() == 0) {
-      duplicateClaim(run, claim, execution);
+      duplicateClaim(run, claim, execution, findOtherWorker(run, claim));
       return true;
     }
     return false;
@@ -237,15 +310,10 @@ public final class Speculator {
 
   /** A batch that waits for its copy is delayed only while its worker finishes no copy at all. */
   private double getDelayMillis(StageRun run, Execution execution) {
-    long nowMillis = timers.getNowMillis();
     if (execution.findReport() != null) {
-      return (double)
-          (nowMillis
-              - Math.max(
-                  execution.getReportTimeMillis(),
-                  replicas.getLastCopyMillis(execution.getWorker())));
+      return (double) replicas.getCopyDelayMillis(execution);
     }
-    return execution.getAgeMillis(nowMillis)
+    return execution.getAgeMillis(timers.getNowMillis())
         - run.estimateComputationMillis(execution, execution.getCpuNanos());
   }
 
@@ -255,16 +323,20 @@ public final class Speculator {
     if (execution.isWaitingForSilentSource()) {
       return computationMillis;
     }
-    double millis = Math.max(run.estimateMillis(execution.getBatch().tasks()), computationMillis);
+    return Math.max(run.estimateMillis(execution.getBatch().tasks()), computationMillis)
+        + estimateCopyMillis(run, execution);
+  }
+
+  /** Returns 0 unless the execution waits for its copy. */
+  private double estimateCopyMillis(StageRun run, Execution execution) {
     WorkerMessage.BatchSucceeded report = execution.findReport();
     if (report == null) {
-      return millis;
+      return 0;
     }
     double byteCount = (double) report.partitionSizes().sumBytes();
-    return millis
-        + Math.max(
-            copySpeeds.estimateUploadMillis(run.getId(), byteCount).orElse(0),
-            copySpeeds.estimatePeerCopyMillis(run.getId(), byteCount).orElse(0));
+    return Math.max(
+        copySpeeds.estimateUploadMillis(run.getId(), byteCount).orElse(0),
+        copySpeeds.estimatePeerCopyMillis(run.getId(), byteCount).orElse(0));
   }
 
   /**
@@ -296,15 +368,26 @@ public final class Speculator {
   }
 
   private @Nullable Worker findOtherWorker(StageRun run, TaskClaims.Claim claim) {
+    return findOtherWorker(run, claim, _ -> true);
+  }
+
+  private @Nullable Worker findOtherWorker(
+      StageRun run, TaskClaims.Claim claim, Predicate<Worker> filter) {
+    return workers.findLeastLoadedWorker(createOtherWorkerFilter(run, claim, filter));
+  }
+
+  private Predicate<Worker> createOtherWorkerFilter(
+      StageRun run, TaskClaims.Claim claim, Predicate<Worker> filter) {
     List<Worker> busyWorkers = claim.executions().stream().map(Execution::getWorker).toList();
-    return workers.findLeastLoadedWorker(
-        dispatcher.createWorkerFilter(
-            run, claim.tasks().start(), candidate -> !busyWorkers.contains(candidate)));
+    return dispatcher.createWorkerFilter(
+        run,
+        claim.tasks().start(),
+        candidate -> !busyWorkers.contains(candidate) && filter.test(candidate));
   }
 
   /** Queues are full until a stage's end, so a duplicate does not wait for room in one. */
-  private void duplicateClaim(StageRun run, TaskClaims.Claim claim, Execution delayed) {
-    Worker worker = findOtherWorker(run, claim);
+  private void duplicateClaim(
+      StageRun run, TaskClaims.Claim claim, Execution delayed, @Nullable Worker worker) {
     if (worker != null) {
       dispatcher.assignBatch(run, claim.tasks(), worker, false);
       announceAlternative(

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +55,7 @@ public final class UserCodeTrials {
     // Of any two, one is another job than a given stage's.
     List<JobRun> exposedJobs =
         jobs.getJobs().stream()
-            .filter(job -> job.getRuns().stream().anyMatch(ExposedSegments::needsCopies))
+            .filter(job -> job.getRuns().stream().anyMatch(StageRun::needsCopies))
             .limit(2)
             .toList();
     Predicate<StageRun> needsTrial =
@@ -71,12 +72,11 @@ public final class UserCodeTrials {
         }
       }
     }
-    for (StageRun run : trials.keySet()) {
-      Worker worker = findTrialWorker(run);
-      if (worker != null) {
-        peerCopies.requireIrreplaceableCopies(worker);
-      }
-    }
+    trials.keySet().stream()
+        .map(this::findTrialWorker)
+        .filter(Objects::nonNull)
+        .distinct()
+        .forEach(peerCopies::requireIrreplaceableCopies);
   }
 
   /** Starts a trial, or moves it from a worker that is suspected or has failed the next task. */
@@ -98,7 +98,8 @@ public final class UserCodeTrials {
         .min(
             Comparator.<Worker, Boolean>comparing(worker -> !worker.hasFreeSlot())
                 .thenComparing(workers::isSlow)
-                .thenComparingLong(worker -> exposed.countUncopiedSegments(worker, run.job)))
+                .thenComparingLong(
+                    worker -> exposed.streamUncopiedSegments(worker, run.job).count()))
         .ifPresent(worker -> trials.put(run, new Trial(worker, endTimeMillis)));
   }
 
@@ -123,14 +124,14 @@ public final class UserCodeTrials {
     if (trialWorker == null) {
       return _ -> true;
     }
-    return exposed.countUncopiedSegments(trialWorker, run.job) == 0
+    return exposed.streamUncopiedSegments(trialWorker, run.job).findAny().isEmpty()
         ? trialWorker::equals
         : _ -> false;
   }
 
   /** Returns whether a batch of {@code run} on {@code worker} is accepted only after its copy. */
   public boolean requiresCopy(StageRun run, Worker worker) {
-    return ExposedSegments.needsCopies(run)
+    return run.needsCopies()
         && trials.keySet().stream()
             .anyMatch(other -> !other.job.equals(run.job) && worker.equals(findTrialWorker(other)));
   }

@@ -6,6 +6,7 @@ import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.BatchProgress;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.plan.StageOutput;
+import io.lineal.core.settings.RecoverySettings;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.api.Protection;
 import io.lineal.scheduler.api.SchedulerConfig;
@@ -116,6 +117,13 @@ public final class StageRun {
     return stage.isDeterministic() || !config.isEnabled(Protection.ROLLBACK);
   }
 
+  /** Returns whether the loss of a segment would be a rollback that a checkpoint can prevent. */
+  public boolean needsCopies() {
+    return stage.isShuffle()
+        && !isRecomputable()
+        && job.checkpointMode != RecoverySettings.CheckpointMode.NEVER;
+  }
+
   /** Returns whether the stage is so small that running it first delays the others little. */
   public boolean isSmall() {
     return weights.getTotalWeight() <= SMALL_STAGE_BYTES;
@@ -127,7 +135,7 @@ public final class StageRun {
         progress.stepCount() - execution.getStepCount());
     job.throttling.recordWait(
         execution.getWorker().getId(), execution.findStoreWait(), progress.storeWait());
-    execution.recordProgress(progress);
+    execution.recordProgress(progress, job.timers.getNowMillis());
     if (progress.stepCount() > 0) {
       recordAdvance(execution.getBatch().tasks(), progress.stepCount());
     } else if (!attempt.getInputs().isEmpty()) {

@@ -152,6 +152,7 @@ final class BatchAcceptance {
     workers.removeExecution(execution);
     outbox.emitRecord(
         new LogRecord.BatchAccepted(job.getId(), report, worker.getId(), timers.getNowMillis()));
+    worker.recordAcceptance(timers.getNowMillis());
     run.recordInputWait(execution);
     recordSlowdowns(run, execution, report.metrics());
     run.claims.completeClaim(execution);
@@ -191,6 +192,14 @@ final class BatchAcceptance {
           rule.computeSlowdown(
               (double) overtaken.getAgeMillis(timers.getNowMillis()),
               run.estimateComputationMillis(overtaken, overtaken.getCpuNanos())));
+      // A long computation would hide that the worker's copies do not arrive.
+      if (overtaken.findReport() != null && winner.findReport() != null) {
+        workers.raiseSlowdown(
+            overtaken.getWorker(),
+            rule.computeSlowdown(
+                (double) replicas.getCopyDelayMillis(overtaken),
+                (double) (timers.getNowMillis() - winner.getReportTimeMillis())));
+      }
     }
     if (run.attempt.getAcceptedTaskCount() > tasks.getTaskCount()) {
       double expectedMillis =

@@ -29,6 +29,7 @@ import io.lineal.scheduler.lineage.JobRetention;
 import io.lineal.scheduler.lineage.Rollbacks;
 import io.lineal.scheduler.policy.CopySpeeds;
 import io.lineal.scheduler.replicas.CheckpointScopes;
+import io.lineal.scheduler.replicas.NetworkPartitions;
 import io.lineal.scheduler.replicas.PeerCopies;
 import io.lineal.scheduler.replicas.ReplicaMap;
 import io.lineal.scheduler.replicas.ReplicaReconciler;
@@ -74,6 +75,7 @@ public final class Leader {
   private final Membership membership;
   private final Backoffs backoffs;
   private final SlowSources slowSources;
+  private final NetworkPartitions partitions;
   private final Drains drains;
   private final Registrations registrations;
   private final BatchAcceptance acceptance;
@@ -104,10 +106,12 @@ public final class Leader {
     reports = new ReplicaReports(config, outbox, timers, jobs, replicas, scopes, copySpeeds);
     replicaReconciler =
         new ReplicaReconciler(
-            config, timers, workers, jobs, replicas, copySpeeds, peerCopies, scopes);
+            config, timers, workers, detector, jobs, replicas, copySpeeds, peerCopies, scopes);
     slowSources =
         new SlowSources(
             config, timers, workers, detector, jobs, replicas, scopes, copySpeeds, peerCopies);
+    partitions =
+        new NetworkPartitions(config, timers, workers, detector, jobs, replicas, slowSources);
     cleanup = new Cleanup(config, jobTable, outbox, timers, ids);
     retention = new JobRetention(jobTable, outbox, timers, cleanup);
     lifecycle =
@@ -244,6 +248,7 @@ public final class Leader {
       reviewTimeMillis = timers.getNowMillis();
       backoffs.removeDisconnectedWorkers();
       workers.decaySlowdowns(intervalMillis);
+      partitions.reviewPartitions();
       slowSources.reviewSources();
       reconcileState();
       dispatcher.reviewShares();
@@ -340,8 +345,22 @@ public final class Leader {
       }
       run.job.cpu.recordProgress(worker, progress);
       run.recordProgress(execution, progress);
-      slowSources.recordWaits(run, execution);
+      if (progress.stepCount() == 0 && isAwaitingHolders(run)) {
+        run.claims.postponeExecution(execution);
+      } else {
+        slowSources.recordWaits(run, execution);
+      }
     }
+  }
+
+  /**
+   * An adopted batch that still fetches would read every segment of an absent worker from the
+   * store.
+   */
+  private boolean isAwaitingHolders(StageRun run) {
+    return run.job.isAwaitingRegistrations()
+        && run.job.blockedStages.contains(run)
+        && replicas.mayStartReaders(run);
   }
 
   /** Returns null for a repeated report (F23). */

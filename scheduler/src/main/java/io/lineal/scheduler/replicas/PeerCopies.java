@@ -9,11 +9,15 @@ import io.lineal.scheduler.state.Segment;
 import io.lineal.scheduler.workers.PeerPlacement;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
+import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The copies of segments onto workers that are in flight, from a peer or from the store. */
@@ -27,6 +31,9 @@ public final class PeerCopies {
   private final ReplicaMap replicas;
   private final Map<BatchId, Copy> copies = new LinkedHashMap<>();
 
+  /** The restores that another worker repeats. They still count if they end first. */
+  private final Set<Copy> lateRestores = new LinkedHashSet<>();
+
   public PeerCopies(Timers timers, WorkerPool workers, RunningJobs jobs, ReplicaMap replicas) {
     this.timers = timers;
     this.workers = workers;
@@ -37,6 +44,22 @@ public final class PeerCopies {
   @Nullable Worker findTarget(BatchId segment) {
     Copy copy = copies.get(segment);
     return copy == null ? null : copy.target();
+  }
+
+  Stream<Copy> streamRestores() {
+    return copies.values().stream().filter(copy -> copy.source() == null);
+  }
+
+  Set<Copy> getLateRestores() {
+    return Collections.unmodifiableSet(lateRestores);
+  }
+
+  /** Starts a restore on a further worker, if one passes the filter. */
+  void repeatRestore(StageRun run, Copy restore, Predicate<Worker> filter) {
+    startRestore(run, restore.segment(), filter);
+    if (!restore.equals(copies.get(restore.segment()))) {
+      lateRestores.add(restore);
+    }
   }
 
   boolean isInFlight(BatchId segment) {
@@ -70,21 +93,19 @@ public final class PeerCopies {
    * so that other jobs do not make it fill the store.
    */
   public void requireIrreplaceableCopies(Worker worker) {
-    replicas.forEachSegment(
-        worker,
-        (run, segment) -> {
-          if (!run.isRecomputable()
-              && replicas.mayRequireUpload(run, segment, worker)
-              && !tryCopyToRequiredPeer(run, segment, worker)) {
-            replicas.requireUpload(run, segment, worker);
-          }
-        });
+    for (BatchId id : replicas.getUncopiedSegments(worker)) {
+      StageRun run = jobs.getHeldRun(id);
+      Segment segment = run.getHeldSegment(id);
+      if (replicas.mayRequireUpload(run, segment, worker)
+          && !tryCopyToRequiredPeer(run, segment, worker)) {
+        replicas.requireUpload(run, segment, worker);
+      }
+    }
   }
 
   private boolean tryCopyToRequiredPeer(StageRun run, Segment segment, Worker holder) {
     return CheckpointTargets.mayUsePeers(run)
         && (isInFlight(segment.id())
-            || replicas.hasRequiredPeerCopy(run, segment, holder)
             || tryStartCopy(run, segment.id(), holder, replicas.getStage(run).getHolders(segment)));
   }
 
@@ -119,7 +140,13 @@ public final class PeerCopies {
   public Optional<Copy> takeCopy(Worker target, BatchId segment) {
     Copy copy = copies.get(segment);
     if (copy == null || !copy.target().equals(target)) {
-      return Optional.empty();
+      Optional<Copy> late =
+          lateRestores.stream()
+              .filter(
+                  restore -> restore.target().equals(target) && restore.segment().equals(segment))
+              .findFirst();
+      late.ifPresent(lateRestores::remove);
+      return late;
     }
     removeCopy(copy);
     return Optional.of(copy);
@@ -134,16 +161,17 @@ public final class PeerCopies {
     }
   }
 
-  /** Ends the copies whose target is suspected, or whose attempt is no longer current. */
+  /** Ends the copies that cannot arrive, or whose attempt is no longer current. */
   public List<Copy> takeStalledCopies() {
-    List<Copy> stalled =
-        copies.values().stream()
-            .filter(
-                copy ->
-                    !copy.target().isServing()
-                        || jobs.findCurrentRun(copy.segment().stage()) == null)
-            .toList();
+    lateRestores.removeIf(this::isStalled);
+    List<Copy> stalled = copies.values().stream().filter(this::isStalled).toList();
     stalled.forEach(this::removeCopy);
     return stalled;
+  }
+
+  private boolean isStalled(Copy copy) {
+    return !copy.target().isReachable()
+        || (copy.source() != null && copy.source().hasCondition(Worker.Condition.PARTITIONED))
+        || jobs.findCurrentRun(copy.segment().stage()) == null;
   }
 }

@@ -92,9 +92,13 @@ public final class ReplicaMap {
     return Collections.unmodifiableSet(getWorker(worker).uploads.keySet());
   }
 
-  /** Returns when one of the worker's segments last reached the store or a peer. */
-  public long getLastCopyMillis(Worker worker) {
-    return Math.max(getWorker(worker).lastUploadMillis, getWorker(worker).lastPeerCopyMillis);
+  /** Returns for how long a successful batch has waited while its worker finished no copy. */
+  public long getCopyDelayMillis(Execution held) {
+    WorkerReplicas writer = getWorker(held.getWorker());
+    return timers.getNowMillis()
+        - Math.max(
+            held.getReportTimeMillis(),
+            Math.max(writer.lastUploadMillis, writer.lastPeerCopyMillis));
   }
 
   /** Returns whether a consumer can read all of the attempt's output now. */
@@ -237,11 +241,12 @@ public final class ReplicaMap {
         });
   }
 
-  /** Returns whether a peer of {@code holder} has a copy that replaces the segment's checkpoint. */
-  public boolean hasRequiredPeerCopy(StageRun run, Segment segment, Worker holder) {
-    return CheckpointTargets.mayUsePeers(run)
-        && getStage(run).getHolders(segment).stream()
-            .anyMatch(peer -> !peer.equals(holder) && peer.isServing());
+  /**
+   * Returns a view of a worker's segments that cannot be recomputed, and have neither a checkpoint
+   * nor a copy on a peer that replaces it.
+   */
+  public Set<BatchId> getUncopiedSegments(Worker worker) {
+    return Collections.unmodifiableSet(getWorker(worker).uncopiedSegments);
   }
 
   boolean mayRequireUpload(StageRun run, Segment segment, Worker holder) {

@@ -12,6 +12,7 @@ import io.lineal.scheduler.policy.CopySpeeds;
 import io.lineal.scheduler.policy.RetentionPolicy;
 import io.lineal.scheduler.state.Segment;
 import io.lineal.scheduler.workers.Execution;
+import io.lineal.scheduler.workers.FailureDetector;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
 import java.util.ArrayList;
@@ -41,12 +42,13 @@ public final class ReplicaReconciler {
       SchedulerConfig config,
       Timers timers,
       WorkerPool workers,
+      FailureDetector detector,
       RunningJobs jobs,
       ReplicaMap replicas,
       CopySpeeds copySpeeds,
       PeerCopies peerCopies,
       CheckpointScopes scopes) {
-    this.restores = new Restores(config, timers, workers, jobs, replicas, peerCopies);
+    this.restores = new Restores(config, timers, workers, detector, jobs, replicas, peerCopies);
     this.awaitedRepairs = new AwaitedRepairs(workers, jobs, replicas);
     this.timers = timers;
     this.workers = workers;
@@ -63,6 +65,7 @@ public final class ReplicaReconciler {
         changes != null;
         changes = replicas.takeChanges()) {
       deleteFiles(changes.obsoleteFiles);
+      changes.changedJobs.forEach(this::updateCopyTargets);
       changes.changedJobs.forEach(this::freeDispensableStages);
       changes.changedJobs.forEach(scopes::evaluateNewStages);
       changes.fullWorkers.forEach(this::evictSegments);
@@ -113,6 +116,12 @@ public final class ReplicaReconciler {
     boolean keepsAll = run.job.state.isPublishing() || run.job.state.findStopRequest() != null;
     if (segment.checkpointed() || (!run.isNeeded() && !keepsAll)) {
       replicas.getStage(run).freeReplica(segment, holder);
+    }
+  }
+
+  private void updateCopyTargets(JobRun job) {
+    if (jobs.isRunning(job)) {
+      job.getRuns().forEach(run -> replicas.getStage(run).updateCopyTarget());
     }
   }
 

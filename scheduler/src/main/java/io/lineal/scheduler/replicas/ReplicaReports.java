@@ -101,13 +101,18 @@ public final class ReplicaReports {
     if (segment == null) {
       replicas.addObsoleteFile(run.job, copy.target(), copy.segment());
     } else {
-      replicas.getStage(run).addHolder(segment, copy.target());
+      StageReplicas stage = replicas.getStage(run);
+      long byteCount = segment.sizes().sumBytes();
+      long durationMillis = timers.getNowMillis() - copy.startMillis();
       if (copy.source() == null) {
-        replicas.getStage(run).removeDamageReporters(segment.id());
+        stage.removeDamageReporters(segment.id());
+        if (stage.getStoreOnlySegments().contains(segment.id())) {
+          stage.getRestoreTimes().addRestore(byteCount, durationMillis);
+        }
       } else {
-        copySpeeds.addPeerCopy(
-            run.getId(), segment.sizes().sumBytes(), timers.getNowMillis() - copy.startMillis());
+        copySpeeds.addPeerCopy(run.getId(), byteCount, durationMillis);
       }
+      stage.addHolder(segment, copy.target());
     }
   }
 

@@ -6,9 +6,14 @@ import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRun;
+import io.lineal.scheduler.policy.BreakEvenRule;
+import io.lineal.scheduler.state.Segment;
+import io.lineal.scheduler.workers.FailureDetector;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -17,7 +22,20 @@ import java.util.Set;
  * batch sends its own requests for each, which exceeds the store's request rate on any cluster.
  */
 final class Restores {
+  /**
+   * Readers that have waited for this many holders of a segment may be unable to reach any worker,
+   * so they keep reading its checkpoint.
+   */
+  private static final int MAX_SLOW_HOLDER_COUNT = 2;
+
+  /** Behind a saturated store, healthy restores often take twice as long as the finished ones. */
+  private static final int MIN_DELAY_FACTOR = 2;
+
+  /** Each further repetition of a restore waits this many times as long. */
+  private static final int REPETITION_BACKOFF = 4;
+
   private final SchedulerConfig config;
+  private final FailureDetector detector;
   private final Timers timers;
   private final WorkerPool workers;
   private final RunningJobs jobs;
@@ -31,12 +49,14 @@ final class Restores {
       SchedulerConfig config,
       Timers timers,
       WorkerPool workers,
+      FailureDetector detector,
       RunningJobs jobs,
       ReplicaMap replicas,
       PeerCopies peerCopies) {
     this.config = config;
     this.timers = timers;
     this.workers = workers;
+    this.detector = detector;
     this.jobs = jobs;
     this.replicas = replicas;
     this.peerCopies = peerCopies;
@@ -44,6 +64,7 @@ final class Restores {
 
   void restoreSegments() {
     busyTimesMillis.keySet().removeIf(run -> !run.equals(jobs.findCurrentRun(run.getId())));
+    repeatLateRestores();
     for (JobRun job : jobs.getJobs()) {
       for (StageRun run : job.getRuns()) {
         StageReplicas stage = replicas.getStage(run);
@@ -51,7 +72,10 @@ final class Restores {
           startRestores(run, stage);
         } else {
           busyTimesMillis.remove(run);
-          stage.setAwaitedRestoreCount(0);
+          // Under a new leader, each of these gets a holder soon: by a registration, or else by a
+          // restore.
+          stage.setAwaitedRestoreCount(
+              needsRestores(run) ? stage.getStoreOnlySegments().size() : 0);
           stage.setBeingVerified(false);
         }
       }
@@ -59,7 +83,83 @@ final class Restores {
   }
 
   private boolean mayRestore(StageRun run) {
-    return config.restoresCheckpoints() && run.isNeeded() && !run.job.isAwaitingRegistrations();
+    return needsRestores(run) && !run.job.isAwaitingRegistrations();
+  }
+
+  private boolean needsRestores(StageRun run) {
+    return config.restoresCheckpoints() && run.isNeeded();
+  }
+
+  /**
+   * Applies {@link BreakEvenRule} to restores, because a request to an unreachable store fails only
+   * after the client's retries. Only a worker without a restore repeats one, so a uniformly slow
+   * store gets few further requests.
+   */
+  private void repeatLateRestores() {
+    List<PeerCopies.Copy> restores = peerCopies.streamRestores().toList();
+    Set<Worker> busyWorkers = new HashSet<>();
+    Map<BatchId, Integer> repetitionCounts = new HashMap<>();
+    restores.forEach(restore -> busyWorkers.add(restore.target()));
+    for (PeerCopies.Copy late : peerCopies.getLateRestores()) {
+      busyWorkers.add(late.target());
+      repetitionCounts.merge(late.segment(), 1, Integer::sum);
+      measureOvertakenTarget(late);
+    }
+    if (busyWorkers.size() >= workers.getConnectedWorkerCount()) {
+      return;
+    }
+
+    for (PeerCopies.Copy restore : restores) {
+      BatchId id = restore.segment();
+      StageRun run = jobs.findCurrentRun(id.stage());
+      if (run != null
+          && mayRestore(run)
+          && isLate(run, restore, repetitionCounts.getOrDefault(id, 0))) {
+        Set<String> reporterIds = replicas.getStage(run).getDamageReporters(id);
+        peerCopies.repeatRestore(
+            run,
+            restore,
+            worker ->
+                !busyWorkers.contains(worker)
+                    && !reporterIds.contains(worker.getId())
+                    && canRestore(run, id, worker));
+      }
+    }
+  }
+
+  private boolean isLate(StageRun run, PeerCopies.Copy restore, int repetitionCount) {
+    if (!replicas.getStage(run).getStoreOnlySegments().contains(restore.segment())) {
+      return false;
+    }
+    double backoff = MIN_DELAY_FACTOR * Math.pow(REPETITION_BACKOFF, repetitionCount);
+    return detector
+        .getRule()
+        .shouldStartAlternative(
+            getAgeMillis(restore) / backoff,
+            0,
+            estimateMillis(run, run.getHeldSegment(restore.segment())));
+  }
+
+  /** A slow worker gets no restore, and no batch that would wait for the same store. */
+  private void measureOvertakenTarget(PeerCopies.Copy late) {
+    StageRun run = jobs.findCurrentRun(late.segment().stage());
+    Segment segment = run == null ? null : run.findAcceptedSegment(late.segment());
+    if (run != null
+        && segment != null
+        && !workers.isSlow(late.target())
+        && !replicas.getStage(run).getStoreOnlySegments().contains(segment.id())) {
+      workers.raiseSlowdown(
+          late.target(),
+          detector.getRule().computeSlowdown(getAgeMillis(late), estimateMillis(run, segment)));
+    }
+  }
+
+  private double estimateMillis(StageRun run, Segment segment) {
+    return replicas.getStage(run).getRestoreTimes().estimateMillis(segment.sizes().sumBytes());
+  }
+
+  private double getAgeMillis(PeerCopies.Copy restore) {
+    return (double) (timers.getNowMillis() - restore.startMillis());
   }
 
   /**
@@ -92,6 +192,7 @@ final class Restores {
     for (BatchId id : stage.getStoreOnlySegments()) {
       Long busyMillis = busyTimes.get(id);
       if (!peerCopies.isInFlight(id)
+          && stage.countSlowHolders(id) < MAX_SLOW_HOLDER_COUNT
           && (busyMillis == null || nowMillis - busyMillis > config.lossTimeoutMillis())) {
         peerCopies.startRestore(run, id, worker -> canRestore(run, id, worker));
       }

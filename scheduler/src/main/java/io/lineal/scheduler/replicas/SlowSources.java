@@ -87,6 +87,7 @@ public final class SlowSources {
    * Charges the sources that a batch of {@code consumer} has waited for since its last heartbeat.
    */
   public void recordWaits(StageRun consumer, Execution execution) {
+    boolean suggestsPartition = NetworkPartitions.suggestsPartition(execution, workers);
     for (BatchProgress.SourceWait wait : execution.getWaits()) {
       StageRun producer = consumer.job.findRun(wait.stageId());
       Worker source = workers.findWorker(wait.workerId());
@@ -105,7 +106,7 @@ public final class SlowSources {
         return;
       }
       ReadRate rate = readRates.get(consumer);
-      if (rate != null && rate.isAtFullSpeed()) {
+      if (suggestsPartition || (rate != null && rate.isAtFullSpeed())) {
         continue;
       }
       // Each running batch stands for an equal share of the stage's time, and each source for an
@@ -313,7 +314,7 @@ public final class SlowSources {
                 workers.getPlanningSlotCount());
   }
 
-  private void bypassSource(
+  void bypassSource(
       StageRun producer, Worker source, List<Segment> segments, TimelineKind kind, String reason) {
     StageReplicas stage = replicas.getStage(producer);
     boolean repairPossible = canRecompute(producer);

@@ -6,6 +6,7 @@ import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.scheduler.jobs.TaskClaims;
+import io.lineal.scheduler.policy.RestoreTimes;
 import io.lineal.scheduler.state.AttemptState;
 import io.lineal.scheduler.state.Segment;
 import io.lineal.scheduler.workers.Worker;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StageReplicas {
   private final ReplicaMap map;
+  private final StageRun run;
   private final JobRun job;
   private final AttemptState attempt;
   private final TaskClaims claims;
@@ -61,11 +63,17 @@ public final class StageReplicas {
 
   private boolean repairPossible;
 
+  /** Whether a copy on a peer counted when {@link WorkerReplicas#uncopiedSegments} was derived. */
+  private boolean peersAllowed;
+
   /** The segments that readers would fetch from the store, one request per batch and segment. */
   private final Set<BatchId> storeOnlySegments = new LinkedHashSet<>();
 
   /** The segments whose files were freed on purpose, and so are not restored. */
   private final Set<BatchId> freedSegments = new HashSet<>();
+
+  /** Starts anew whenever the store is the only source of a first segment. */
+  private RestoreTimes restoreTimes = new RestoreTimes();
 
   private int awaitedRestoreCount;
   private int directReadCount;
@@ -84,11 +92,13 @@ public final class StageReplicas {
 
   StageReplicas(Timers timers, ReplicaMap map, StageRun run) {
     this.map = map;
+    this.run = run;
     this.job = run.job;
     this.attempt = run.attempt;
     this.claims = run.claims;
     this.publisher = new SegmentPublisher(timers, job, attempt, this::findListedHolder);
     this.recomputable = run.isRecomputable();
+    this.peersAllowed = CheckpointTargets.mayUsePeers(run);
     if (run.stage.isShuffle()) {
       attempt.getSegments().forEach(this::updateAvailability);
     }
@@ -123,6 +133,11 @@ public final class StageReplicas {
 
   boolean isBypassed(BatchId id, Worker holder) {
     return bypassedHolders.getOrDefault(id, Set.of()).contains(holder);
+  }
+
+  /** Counts the bypassed holders that no known partition explains. */
+  long countSlowHolders(BatchId id) {
+    return bypassedHolders.getOrDefault(id, Set.of()).stream().filter(Worker::isReachable).count();
   }
 
   boolean hasBypassedHolders() {
@@ -236,6 +251,9 @@ public final class StageReplicas {
     boolean unreadable = !segment.checkpointed() && !served;
     boolean lost = !segment.checkpointed() && holder == null;
     if (segment.checkpointed() && !prompt && !freedSegments.contains(segment.id())) {
+      if (storeOnlySegments.isEmpty()) {
+        restoreTimes = new RestoreTimes();
+      }
       storeOnlySegments.add(segment.id());
     } else {
       storeOnlySegments.remove(segment.id());
@@ -267,6 +285,33 @@ public final class StageReplicas {
         !(prompt && segment.checkpointed() && !bypassedHolders.containsKey(segment.id())));
     if (holder != null && !prompt) {
       map.markChanged(segment.id());
+    }
+    indexUncopiedSegment(segment);
+  }
+
+  /** Follows a rollback or repeated repairs, after which only the store counts as a copy. */
+  void updateCopyTarget() {
+    if (run.needsCopies() && peersAllowed != CheckpointTargets.mayUsePeers(run)) {
+      peersAllowed = !peersAllowed;
+      attempt.getSegments().forEach(this::indexUncopiedSegment);
+    }
+  }
+
+  private void indexUncopiedSegment(Segment segment) {
+    if (!run.needsCopies()) {
+      return;
+    }
+    List<Worker> segmentHolders = getHolders(segment);
+    for (Worker holder : segmentHolders) {
+      Set<BatchId> ids = map.getWorker(holder).uncopiedSegments;
+      if (segment.checkpointed()
+          || (peersAllowed
+              && segmentHolders.stream()
+                  .anyMatch(peer -> !peer.equals(holder) && peer.isServing()))) {
+        ids.remove(segment.id());
+      } else {
+        ids.add(segment.id());
+      }
     }
   }
 
@@ -319,6 +364,10 @@ public final class StageReplicas {
 
   Set<BatchId> getStoreOnlySegments() {
     return Collections.unmodifiableSet(storeOnlySegments);
+  }
+
+  RestoreTimes getRestoreTimes() {
+    return restoreTimes;
   }
 
   void setAwaitedRestoreCount(int count) {

@@ -20,6 +20,10 @@ final class WorkerReplicas {
   }
 
   final Set<BatchId> segments = new LinkedHashSet<>();
+
+  /** The segments whose loss with this worker would be a rollback that a copy can prevent. */
+  final Set<BatchId> uncopiedSegments = new LinkedHashSet<>();
+
   final Map<BatchId, Upload> uploads = new LinkedHashMap<>();
 
   /** The segments that it was asked to verify, with the readers that reported damage. */
@@ -33,6 +37,7 @@ final class WorkerReplicas {
 
   void removeSegment(BatchId id) {
     segments.remove(id);
+    uncopiedSegments.remove(id);
     uploads.remove(id);
     verifications.remove(id);
   }

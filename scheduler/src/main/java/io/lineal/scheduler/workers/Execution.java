@@ -22,6 +22,7 @@ public final class Execution {
   private long reportTimeMillis;
   private long cpuNanos;
   private long stepCount;
+  private long stepTimeMillis;
   private long inputRowCount;
   private List<BatchProgress.SourceWait> waits = List.of();
   private BatchProgress.@Nullable StoreWait storeWait;
@@ -92,7 +93,10 @@ public final class Execution {
     return report;
   }
 
-  public void recordProgress(BatchProgress progress) {
+  public void recordProgress(BatchProgress progress, long nowMillis) {
+    if (progress.stepCount() != stepCount) {
+      stepTimeMillis = nowMillis;
+    }
     cpuNanos = progress.cpuNanos();
     stepCount = progress.stepCount();
     inputRowCount = progress.inputRowCount();
@@ -111,6 +115,11 @@ public final class Execution {
 
   public long getStepCount() {
     return stepCount;
+  }
+
+  /** Returns the time since its last step, or since its start. */
+  public long getTimeSinceStepMillis(long nowMillis) {
+    return Math.min(getAgeMillis(nowMillis), nowMillis - stepTimeMillis);
   }
 
   /** Returns the fetches that it was waiting for at its worker's last heartbeat. */

@@ -25,6 +25,8 @@ public final class Worker {
     SILENT(false),
     /** Its recent batches have failed. */
     BACKING_OFF(true),
+    /** It is on the smaller side of a partition between the workers, and can still upload. */
+    PARTITIONED(true),
     DRAINING(true),
     /** It has finished draining and was told to exit. */
     DRAINED(true);
@@ -48,6 +50,7 @@ public final class Worker {
   long warmUpEndMillis = Long.MIN_VALUE;
   private final Map<ExecutionId, Execution> executions = new LinkedHashMap<>();
   private long excludedUntilMillis = Long.MIN_VALUE;
+  private long acceptanceTimeMillis = Long.MIN_VALUE;
   private long planBytes;
   private ClusterStatus.@Nullable WorkerResources resources;
   final Set<Condition> conditions = EnumSet.noneOf(Condition.class);
@@ -107,6 +110,11 @@ public final class Worker {
     return true;
   }
 
+  /** Returns whether it serves, and the workers that get batches can connect to it. */
+  public boolean isReachable() {
+    return isServing() && !hasCondition(Condition.PARTITIONED);
+  }
+
   /** Returns whether it may get new batches. */
   public boolean isEligible() {
     return conditions.isEmpty();
@@ -145,6 +153,15 @@ public final class Worker {
   /** Returns the executions that wait for a slot, in the order in which they will start. */
   public List<Execution> getQueuedExecutions() {
     return List.copyOf(queue);
+  }
+
+  public void recordAcceptance(long nowMillis) {
+    acceptanceTimeMillis = nowMillis;
+  }
+
+  /** Returns when one of its batches was last accepted. */
+  public long getAcceptanceTimeMillis() {
+    return acceptanceTimeMillis;
   }
 
   /** Records that some job excludes it. */
@@ -188,7 +205,7 @@ public final class Worker {
     if (hasCondition(Condition.DRAINING)) {
       return "DRAINING";
     }
-    return isExcluded(nowMillis) ? "EXCLUDED" : "ACTIVE";
+    return isExcluded(nowMillis) || hasCondition(Condition.PARTITIONED) ? "EXCLUDED" : "ACTIVE";
   }
 
   public ClusterStatus.WorkerStatus createStatus(long nowMillis) {

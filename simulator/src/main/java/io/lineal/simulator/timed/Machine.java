@@ -29,6 +29,8 @@ final class Machine {
   private boolean impaired;
   private boolean cutInbound;
   private boolean cutOutbound;
+  private boolean cutFromOtherSide;
+  private boolean cutFromStore;
 
   Machine(EventLoop loop, Hardware hardware) {
     this.loop = loop;
@@ -53,9 +55,22 @@ final class Machine {
     return !cutOutbound;
   }
 
-  /** Returns whether a reader receives nothing from this machine now. */
-  boolean isSilent() {
-    return cutInbound || !process.isRunning();
+  /** Returns whether {@code reader} receives nothing from this machine now. */
+  boolean isSilent(Machine reader) {
+    return isCutFrom(reader) || !process.isRunning();
+  }
+
+  private boolean isCutFrom(Machine reader) {
+    return cutInbound || reader.cutOutbound || cutFromOtherSide != reader.cutFromOtherSide;
+  }
+
+  /** Adds this machine's part of a transfer from the store. */
+  Operation addStoreRead(Operation operation, double byteCount) {
+    return operation.addRequest(cutFromStore ? cutLink : ingress, byteCount);
+  }
+
+  Operation addStoreWrite(Operation operation, double byteCount) {
+    return operation.addRequest(cutFromStore ? cutLink : egress, byteCount);
   }
 
   void addDiskAccess(Operation operation, double byteCount, double readCount) {
@@ -66,7 +81,7 @@ final class Machine {
   void addTransfer(Operation operation, Machine reader, double byteCount, double readCount) {
     addDiskAccess(operation, byteCount, readCount);
     if (reader != this) {
-      operation.addRequest(cutInbound || reader.cutOutbound ? cutLink : egress, byteCount);
+      operation.addRequest(isCutFrom(reader) ? cutLink : egress, byteCount);
       operation.addRequest(reader.ingress, byteCount);
     }
   }
@@ -102,6 +117,12 @@ final class Machine {
       case CUT_INBOUND -> cutInbound = true;
       case CUT_OUTBOUND -> cutOutbound = true;
     }
+  }
+
+  /** Transfers that have begun still end. */
+  void injectPartition(Partition partition) {
+    cutFromStore |= partition == Partition.FROM_STORE;
+    cutFromOtherSide |= partition == Partition.FROM_OTHER_WORKERS;
   }
 
   private void setLinkRate(double bytesPerSecond) {

@@ -118,10 +118,11 @@ final class TimedBatch {
       double cacheBytes = hitShare * cost.lookupBytes() + (hitShare > 0 ? cost.scanBytes() : 0);
       computation =
           new Operation(cluster.loop, listener)
-              .addRequest(machine.processor, cpuSeconds + warmUpSeconds)
-              .addRequest(machine.ingress, readBytes)
-              .addRequest(machine.egress, tableBytes)
-              .addRequest(cluster.store.bytes, readBytes + tableBytes);
+              .addRequest(machine.processor, cpuSeconds + warmUpSeconds);
+      machine.addStoreRead(computation, readBytes);
+      machine
+          .addStoreWrite(computation, tableBytes)
+          .addRequest(cluster.store.bytes, readBytes + tableBytes);
       machine.addDiskAccess(computation, cost.outputBytes() - tableBytes + cacheBytes, 0);
       Operation operation = computation;
       prefetches.forEach(

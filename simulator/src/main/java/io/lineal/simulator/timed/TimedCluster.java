@@ -62,6 +62,7 @@ public final class TimedCluster {
   private long batchCount;
   private long deliveryCount;
   private boolean ended;
+  private boolean partitioned;
 
   public TimedCluster(Workload workload, Hardware hardware, SchedulerConfig config, long seed) {
     this.workload = workload;
@@ -100,6 +101,24 @@ public final class TimedCluster {
       long timeMillis, int workerCount, long noticeMillis, long replacementMillis) {
     loop.scheduleAction(
         timeMillis, () -> removeWorkers(workerCount, noticeMillis, replacementMillis));
+    return this;
+  }
+
+  /** Cuts random workers off for the rest of the coming run. They are never killed. */
+  TimedCluster addPartition(long timeMillis, Partition partition, int workerCount) {
+    loop.scheduleAction(
+        timeMillis,
+        () -> {
+          for (int index = 0; index < workerCount; index++) {
+            TimedWorker worker = liveWorkers.remove(random.nextInt(liveWorkers.size()));
+            worker.machine.injectPartition(partition);
+          }
+          if (partition == Partition.FROM_OTHER_WORKERS) {
+            partitioned = true;
+            // Each source then has a transfer of its own, since none is reachable for all readers.
+            workersByConnection.forEach(worker -> segmentLists.markImpaired(worker.getId()));
+          }
+        });
     return this;
   }
 
@@ -160,6 +179,10 @@ public final class TimedCluster {
     return !hasLookups || hardware.disk().bytesPerSecond() < 2 * storeBytesPerSecond
         ? 0
         : Math.max(0, 1 - (double) killCount / hardware.workerCount());
+  }
+
+  boolean hasPartitionedWorkers() {
+    return partitioned;
   }
 
   TimedWorker getWorker(String workerId) {

@@ -36,7 +36,7 @@ final class TimedCopies {
       double byteCount = getSegmentBytes(segment);
       machine.addDiskAccess(operation, byteCount, 0);
       if (request.source() == null) {
-        cluster.store.addRestore(operation.addRequest(machine.ingress, byteCount), byteCount);
+        cluster.store.addRestore(machine.addStoreRead(operation, byteCount), byteCount);
       } else {
         cluster
             .getWorker(request.source().workerId())
@@ -109,7 +109,7 @@ final class TimedCopies {
               reportResult(new WorkerMessage.CheckpointSucceeded(segment));
             });
     machine.addDiskAccess(operation, byteCount, 0);
-    cluster.store.addUpload(operation.addRequest(machine.egress, byteCount), byteCount);
+    cluster.store.addUpload(machine.addStoreWrite(operation, byteCount), byteCount);
   }
 
   private void reportResult(WorkerMessage result) {

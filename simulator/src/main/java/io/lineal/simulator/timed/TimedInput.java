@@ -5,6 +5,7 @@ import io.lineal.core.message.StageAttempt;
 import io.lineal.simulator.timed.SharedSegmentLists.Part;
 import io.lineal.simulator.timed.SharedSegmentLists.Sources;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -67,6 +68,10 @@ final class TimedInput {
         reader.processor,
         cost.requestCount() * cluster.hardware.overheads().secondsPerPeerRequest());
     sources.impaired().forEach(this::startTransfer);
+    if (cluster.hasPartitionedWorkers()) {
+      // A real reader starts in random order, so the waits that it reports are a sample.
+      Collections.shuffle(transfers, cluster.random);
+    }
   }
 
   boolean isComplete() {
@@ -138,7 +143,7 @@ final class TimedInput {
     Operation operation = transfer.operation;
     reader.addTransferFromPeers(
         operation, cost.hopCount() * byteCount * fromPeers.share(), countDiskReads(fromPeers));
-    operation.addRequest(reader.ingress, byteCount * fromStore.share());
+    reader.addStoreRead(operation, byteCount * fromStore.share());
     cluster.store.addSliceReads(operation, byteCount * fromStore.share(), fromStore.segmentCount());
     return transfer;
   }
@@ -195,7 +200,7 @@ final class TimedInput {
                         attempt.stageId(),
                         source.getId(),
                         sourceCount,
-                        source.machine.isSilent() || !reader.canReachPeers())));
+                        source.machine.isSilent(reader))));
   }
 
   private Stream<TimedWorker> listAwaitedWorkers(Transfer transfer) {

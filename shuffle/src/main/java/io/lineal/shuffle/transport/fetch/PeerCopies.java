@@ -25,7 +25,10 @@ public final class PeerCopies {
 
   private final ShuffleClient client;
   private final LocalSegments segments;
-  private final Semaphore permits = new Semaphore(MAX_DOWNLOAD_COUNT, true);
+  private final Semaphore peerPermits = new Semaphore(MAX_DOWNLOAD_COUNT, true);
+
+  /** Separate, so that neither an unreachable store nor an unreachable peer blocks the other. */
+  private final Semaphore storePermits = new Semaphore(MAX_DOWNLOAD_COUNT, true);
 
   public PeerCopies(ShuffleClient client, LocalSegments segments) {
     this.client = client;
@@ -42,6 +45,7 @@ public final class PeerCopies {
       Checkpoints checkpoints,
       BooleanSupplier isCancelled,
       Listener listener) {
+    Semaphore permits = command.source() == null ? storePermits : peerPermits;
     Thread.ofVirtual()
         .name("peer-copy")
         .start(

@@ -1,0 +1,48 @@
+package io.lineal.simulator;
+
+import static io.lineal.core.plan.Determinism.DETERMINISTIC;
+import static io.lineal.core.plan.Determinism.RANDOM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.lineal.core.message.WorkerMessage;
+import io.lineal.simulator.plan.PlanBuilder;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Allocated bytes stand for the leader's work, because the machine's load does not change them. */
+class ManyJobsTest {
+  /** Every job has random segments, so the second stage of every job starts with a trial. */
+  private static long measureHeartbeatBytes(int jobCount) {
+    ManualCluster cluster = new ManualCluster(1);
+    PlanBuilder plan = new PlanBuilder(4);
+    plan.addStage(RANDOM);
+    plan.addStage(DETERMINISTIC, 1).writeResult(0);
+    for (int index = 0; index < jobCount; index++) {
+      cluster.submitJob("job" + index, plan);
+    }
+    // Each success is followed by that of its copy, and the batches of stage 2 never end.
+    for (int index = 0; index < 4 * jobCount; index++) {
+      ManualCluster.Assignment batch = cluster.assignments.getFirst();
+      if (batch.getStageId() == 1) {
+        cluster.reportSuccess(batch);
+        cluster.sendMessage(1, new WorkerMessage.CheckpointSucceeded(batch.getBatch()));
+      } else {
+        break;
+      }
+    }
+
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    cluster.sendMessage(1, new WorkerMessage.Heartbeat(0, Long.MAX_VALUE, 0, List.of()));
+    return threads.getCurrentThreadAllocatedBytes() - startBytes;
+  }
+
+  @Test
+  void anEventDoesNotVisitTheSegmentsOfAllJobsForEachJob() {
+    long small = measureHeartbeatBytes(20);
+    long large = measureHeartbeatBytes(400);
+    assertThat(large).isLessThan(2 * 20 * small);
+  }
+}

@@ -1,0 +1,146 @@
+package io.lineal.simulator;
+
+import static io.lineal.core.plan.Determinism.DETERMINISTIC;
+import static io.lineal.core.plan.Determinism.RANDOM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.message.BatchId;
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.plan.Determinism;
+import io.lineal.scheduler.api.Command;
+import io.lineal.simulator.ManualCluster.Assignment;
+import io.lineal.simulator.plan.PlanBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Some workers get no answer from the store, or the leader does not yet know the holders. */
+class StoreOutageTest {
+  private record Restore(long workerId, BatchId segment) {}
+
+  private final ManualCluster cluster = new ManualCluster(12);
+
+  private void submitTwoStages(Determinism producerClass) {
+    PlanBuilder plan = new PlanBuilder(960).setSetting("checkpoint", "always");
+    plan.addStage(producerClass);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    cluster.submitJob(plan);
+  }
+
+  private void completeCheckpointedProducer() {
+    submitTwoStages(DETERMINISTIC);
+    cluster.completeStagesBelow(2);
+    cluster.completeCheckpoints();
+  }
+
+  private List<Restore> listRestores() {
+    List<Restore> restores = new ArrayList<>();
+    for (Command.SendMessage send : cluster.getCommands(Command.SendMessage.class)) {
+      if (send.message() instanceof CoordinatorMessage.CopySegment copy && copy.source() == null) {
+        restores.add(new Restore(send.connectionIds().getFirst(), copy.segment()));
+      }
+    }
+    return restores;
+  }
+
+  private void finishRestore(Restore restore) {
+    cluster.sendMessage(
+        restore.workerId(), new WorkerMessage.CopyFinished(restore.segment(), true));
+  }
+
+  /** The workers above {@code lastCutWorkerId} answer every batch, upload and restore. */
+  private void runHealthyWorkers(long lastCutWorkerId, long durationMillis) {
+    for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 250) {
+      cluster.answerCancellations();
+      cluster.completeBatches(
+          batch -> batch.workerId() > lastCutWorkerId || batch.getStageId() == 1);
+      for (Command.SendMessage send : cluster.getCommands(Command.SendMessage.class)) {
+        long workerId = send.connectionIds().getFirst();
+        if (workerId > lastCutWorkerId
+            && send.message() instanceof CoordinatorMessage.CheckpointSegments request) {
+          request
+              .segments()
+              .forEach(
+                  id -> cluster.sendMessage(workerId, new WorkerMessage.CheckpointSucceeded(id)));
+        }
+      }
+      listRestores().stream()
+          .filter(restore -> restore.workerId() > lastCutWorkerId)
+          .forEach(this::finishRestore);
+      cluster.advanceTime(250);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2, 4, 6, 9})
+  void healthyWorkersFinishTheUploadsAndWritesOfAnyShareOfTheWorkers(long cutWorkerCount) {
+    submitTwoStages(RANDOM);
+
+    runHealthyWorkers(cutWorkerCount, 30_000);
+
+    assertThat(cluster.getStage(2).completedTaskCount()).isEqualTo(960);
+  }
+
+  @Test
+  void anotherWorkerRepeatsALateRestore() {
+    completeCheckpointedProducer();
+    LongStream.rangeClosed(7, 12).forEach(cluster::pauseWorker);
+
+    for (int heartbeat = 0; heartbeat < 16; heartbeat++) {
+      cluster.advanceTime(250);
+      listRestores().stream()
+          .filter(restore -> restore.workerId() != 1)
+          .forEach(this::finishRestore);
+    }
+
+    Map<Boolean, List<BatchId>> segmentsByCut =
+        listRestores().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    restore -> restore.workerId() == 1,
+                    Collectors.mapping(Restore::segment, Collectors.toList())));
+    assertThat(segmentsByCut.get(true)).isNotEmpty().isSubsetOf(segmentsByCut.get(false));
+    assertThat(segmentsByCut.get(false)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aUniformlySlowStoreGetsNoSecondRestore() {
+    completeCheckpointedProducer();
+    LongStream.rangeClosed(7, 12).forEach(cluster::pauseWorker);
+
+    cluster.advanceTime(30_000);
+
+    assertThat(listRestores()).extracting(Restore::segment).isNotEmpty().doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aNewLeaderRunsNoReaderOfManyCheckpointsWithoutAHolder() {
+    completeCheckpointedProducer();
+    Assignment fetching = cluster.getAssignmentOn(1);
+    Assignment computing = cluster.getAssignmentOn(2);
+    Assignment finished = cluster.getAssignmentOn(3);
+    cluster.replaceLeader();
+    LongStream.rangeClosed(1, 6).forEach(cluster::registerWorker);
+    int batchCount = cluster.getMessages(CoordinatorMessage.RunBatch.class).size();
+
+    cluster.advanceTime(500);
+    cluster.reportProgress(fetching, 0, 0);
+    cluster.reportProgress(computing, 0, 1);
+    cluster.reportSuccess(finished);
+    cluster.advanceTime(250);
+
+    assertThat(cluster.getMessages(CoordinatorMessage.RunBatch.class)).hasSize(batchCount);
+    assertThat(cluster.getMessages(CoordinatorMessage.CancelBatch.class))
+        .containsExactly(new CoordinatorMessage.CancelBatch(fetching.getBatch()));
+
+    cluster.assignments.removeIf(batch -> batch.workerId() > 6);
+    runHealthyWorkers(0, 5000);
+    assertThat(cluster.getStage(2).completedTaskCount()).isEqualTo(960);
+  }
+}
