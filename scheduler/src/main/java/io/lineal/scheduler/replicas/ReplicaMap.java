@@ -203,6 +203,10 @@ public final class ReplicaMap {
           Worker survivor = stage.findHolder(segment);
           if (survivor != null && CheckpointScopes.isRequiredBeforeAcceptance(run)) {
             requireUpload(run, segment, survivor);
+            WorkerReplicas.Upload upload = getWorker(survivor).uploads.get(segment.id());
+            if (upload != null) {
+              upload.needsPeerCopy = stage.getHolders(segment).size() == 1;
+            }
           }
         });
   }

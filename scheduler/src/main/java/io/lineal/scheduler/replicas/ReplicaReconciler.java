@@ -188,6 +188,13 @@ public final class ReplicaReconciler {
         upload.inFlight = true;
         sendUpload(run, id, source);
       }
+      // The store that was too slow for the stage may need minutes for a lost worker's share.
+      if (upload != null && upload.needsPeerCopy && !peerCopies.isInFlight(id)) {
+        upload.needsPeerCopy = false;
+        var _ =
+            CheckpointTargets.mayUsePeers(run)
+                && peerCopies.tryStartCopy(run, id, source, stage.getHolders(segment));
+      }
     }
     // Old segments wait for each other, which would make the store look slow.
     if (justAccepted && replicas.getPendingUploads(holder).contains(id)) {

@@ -16,6 +16,12 @@ final class WorkerReplicas {
    */
   static final class Upload {
     boolean inFlight;
+
+    /**
+     * Whether a loss has left this holder as the only one, and no peer was asked for a copy yet.
+     */
+    boolean needsPeerCopy;
+
     @Nullable String lastError;
   }
 
