@@ -26,6 +26,6 @@ The log, the exports and a REST catalog change all the time. They are read last 
 
 **Cost.** Three listings of all files, and two more per further attempt, with 16 threads. Every manifest is read once more. The listings are in the heap, where 0.4.0 held 20,000 files at a time.
 An idle local warehouse of 8,000 files took 5.7 to 7.9 s, against 5.7 to 7.5 s in 0.4.0 (three runs each). Beside transactions, drops, exports and expiry without a pause, 4 of 4 backups succeeded.
-A table with a lost file fails the backup. Stores whose clocks differ by more than the time between two dependent commits can still get the later without the earlier; a table's files are checked without any clock.
+A table with a lost file fails the backup. Stores whose clocks differ by more than the time between two dependent commits can still get the later without the earlier; a table's files are checked without any clock. `BackupCutTest` has that as an expected failure: equal listings, which need no clock, are never seen under load.
 
 Not done: incremental backups. Use the bucket's versioning or replication for a large warehouse.

@@ -8,4 +8,4 @@ Script: `operator-25`, and row R17. Found by a model tester.
 - **Rejected.** Running the job again: another of its tables may still have its commit.
 - **Cost.** A repeated key reads two objects per transaction, and loads its tables. It is also refused after someone has deleted the directory of its first table. If they are unreachable, it reports the success.
 - **Remaining.** A job of 0.3.0 has no transaction, and neither has one that changes only views or names. A table that a catalog's own restore has removed looks like a dropped one.
-- **Tests.** `BackupCutTest.keyDoesNotReportACommitThatARestoreHasUndone` and `keyDoesNotReportACommitThatItsCatalogHasLost`.
+- **Tests.** `BackupCutTest.keyDoesNotReportACommitThatARestoreHasUndone` and `keyDoesNotReportACommitThatItsCatalogHasLost`. That class has expected failures for the view and for the removed table. A drop by another engine leaves no evidence, so refusing each key of a missing table would break ordinary retries.

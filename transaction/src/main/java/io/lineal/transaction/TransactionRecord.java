@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param updates in script order
  * @param inputs the job's scans
  * @param earlierCommits those of the job's earlier transactions
+ * @param runningJobs null in the records of releases up to 0.4.0
  */
 public record TransactionRecord(
     JobIdentity job,
@@ -26,7 +27,20 @@ public record TransactionRecord(
     String outputDigest,
     List<TableUpdate> updates,
     List<TableScan> inputs,
-    List<TableCommit> earlierCommits) {
+    List<TableCommit> earlierCommits,
+    @Nullable RunningJobs runningJobs) {
+  /** Describes a transaction that tells nothing about other jobs. */
+  public TransactionRecord(
+      JobIdentity job,
+      int index,
+      long startTimeMillis,
+      String outputDigest,
+      List<TableUpdate> updates,
+      List<TableScan> inputs,
+      List<TableCommit> earlierCommits) {
+    this(job, index, startTimeMillis, outputDigest, updates, inputs, earlierCommits, null);
+  }
+
   public static String formatId(String jobId, int index) {
     return jobId + "-" + index;
   }
@@ -61,7 +75,8 @@ public record TransactionRecord(
         outputDigest,
         updates,
         inputs.stream().map(scan -> scan.withSchema(scan.schema(), scan.columns(), null)).toList(),
-        earlierCommits);
+        earlierCommits,
+        runningJobs);
   }
 
   /** New tables go first: they have no marker, so another job can still take their names. */

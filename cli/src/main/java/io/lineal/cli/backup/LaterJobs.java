@@ -6,7 +6,6 @@ import io.lineal.coordinator.history.JobRecord;
 import io.lineal.coordinator.history.RecoveredJobs;
 import io.lineal.coordinator.standalone.OpenCommits;
 import io.lineal.core.table.JobLayout;
-import io.lineal.core.table.TableTarget;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.state.DurableJob;
 import io.lineal.storage.Store;
@@ -16,53 +15,56 @@ import io.lineal.transaction.TransactionDirectory;
 import io.lineal.transaction.TransactionRecord;
 import java.util.Collection;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.HashSet;
+import java.util.Map;
+import com.google.common.collect.Maps;
+import io.lineal.transaction.RunningJobs;
 import java.util.Set;
 
 /** Tells a state directory that is restored without its tables what has happened there since. */
 final class LaterJobs {
   private final Store store;
 
-  /** The objects in the tables' directories that the backup lacks. */
-  private final NavigableMap<String, Store.ObjectInfo> laterObjects;
+  /** The records of the transactions that the backup lacks. */
+  private final List<String> recordUris;
 
   LaterJobs(Store store, Collection<String> directoryUris, Set<String> copiedUris) {
     this.store = store;
-    this.laterObjects =
-        new Listing().addTrees(store, directoryUris, uri -> uri.endsWith("/lost+found")).objects();
-    laterObjects.keySet().removeIf(copiedUris::contains);
+    this.recordUris =
+        new Listing().addTrees(store, directoryUris, uri -> uri.endsWith("/lost+found")).objects().keySet().stream()
+        .filter(uri -> JobLayout.isTransactionObject(uri) && uri.endsWith("/record.json"))
+        .filter(uri -> !copiedUris.contains(uri)).toList();
   }
 
   void updateState(String stateUri) {
-    List<DurableJob> pendingJobs = List.copyOf(OpenCommits.readRunningJobs(store, stateUri));
-    pendingJobs.stream()
-        .map(DurableJob::getSubmission)
-        .filter(job -> job.listTargets().stream().anyMatch(target -> hasOtherJob(target, job)))
-        .forEach(this::preventCommits);
-    List<String> pendingIds = pendingJobs.stream().map(DurableJob::getId).toList();
+    Map<String, DurableJob> pendingJobs =
+        Maps.uniqueIndex(OpenCommits.readRunningJobs(store, stateUri), DurableJob::getId);
+    Set<String> endedJobIds = new HashSet<>();
     JobHistory history = new JobHistory(store, new StateLayout(stateUri));
-    for (String uri : laterObjects.keySet()) {
-      if (JobLayout.isTransactionObject(uri) && uri.endsWith("/record.json")) {
-        TransactionRecord record =
-            new TransactionDirectory(store, Volumes.getParentUri(uri)).findRecord();
-        if (record != null
-            && record.index() == 0
-            && record.job().stateUri().equals(stateUri)
-            && !pendingIds.contains(record.job().jobId())) {
-          addKey(history, record.job());
-        }
+    for (String uri : recordUris) {
+      TransactionRecord record =
+          new TransactionDirectory(store, Volumes.getParentUri(uri)).findRecord();
+      if (record == null || !record.job().stateUri().equals(stateUri)) {
+        continue;
+      }
+      DurableJob owner = pendingJobs.get(record.job().jobId());
+      if (owner == null && record.index() == 0) {
+        addKey(history, record.job());
+      }
+      // A transaction that began before the backup may precede the submit of a pending job.
+      RunningJobs runningJobs = record.runningJobs();
+      if (runningJobs != null && (owner == null || !owner.isPublishing())) {
+        pendingJobs.keySet().stream().filter(runningJobs::provesEnd).forEach(endedJobIds::add);
       }
     }
-  }
-
-  private boolean hasOtherJob(TableTarget target, JobSubmission job) {
-    return Listing.selectTree(laterObjects, target.location() + "/metadata").keySet().stream()
-        .anyMatch(uri -> FileKinds.isInJobDirectory(uri) && !uri.contains(job.jobId()));
+    pendingJobs.values().stream()
+        .filter(job -> endedJobIds.contains(job.getId()))
+        .forEach(job -> preventCommits(job.getSubmission()));
   }
 
   /**
-   * A job that was cancelled or has failed since has left no trace. Running it now could replace
-   * the rows of the later job, or append those of its own rerun again.
+   * A job that has ended without one of its commits was cancelled or has failed. Running it now
+   * could replace the rows of a later job, or append those of its own rerun again.
    */
   private void preventCommits(JobSubmission job) {
     for (String uri : job.listTransactionUris().values()) {

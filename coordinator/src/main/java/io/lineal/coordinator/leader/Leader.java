@@ -16,6 +16,7 @@ import io.lineal.storage.log.ReservedRecord;
 import io.lineal.table.iceberg.VendedCredentials;
 import io.lineal.table.manifest.ManifestPrefetcher;
 import io.lineal.transaction.JobIdentity;
+import io.lineal.transaction.RunningJobs;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -113,7 +114,7 @@ public final class Leader implements AutoCloseable {
     // Shared, so that stopping a job whose volume has timed out does not wait again.
     CommitTimeouts timeouts = new CommitTimeouts();
     TransactionTasks transactionTasks =
-        new TransactionTasks(context, this::isOwnerAlive, timeouts, manifestPrefetcher);
+        new TransactionTasks(context, this::isOwnerAlive, timeouts, manifestPrefetcher, () -> RunningJobs.collectJobIds(scheduler.getRunningSubmissions().stream().map(JobSubmission::jobId)));
     this.commitExecutor =
         new CommitExecutor(
             term, events, context, transactionTasks, timeouts, this::checkLeadership);

@@ -22,6 +22,7 @@ import io.lineal.table.commit.LegacyIntents;
 import io.lineal.table.manifest.ManifestPrefetcher;
 import io.lineal.transaction.JobIdentity;
 import io.lineal.transaction.StepResult;
+import io.lineal.transaction.RunningJobs;
 import io.lineal.transaction.TransactionContext;
 import io.lineal.transaction.TransactionErrors;
 import io.lineal.transaction.TransactionOwner;
@@ -42,6 +43,10 @@ final class TransactionTasks {
   private final Predicate<JobIdentity> isOwnerAlive;
   private final CommitTimeouts timeouts;
   private final ManifestPrefetcher manifestPrefetcher;
+
+  /** Only the event thread may call it. */
+  private final Supplier<RunningJobs> runningJobs;
+
   private final WriteSkewGuard writeSkewGuard = new WriteSkewGuard();
   private final Map<String, OpenTransaction> transactionsByJobId = new ConcurrentHashMap<>();
 
@@ -49,7 +54,9 @@ final class TransactionTasks {
       LeaderContext context,
       Predicate<JobIdentity> isOwnerAlive,
       CommitTimeouts timeouts,
-      ManifestPrefetcher manifestPrefetcher) {
+      ManifestPrefetcher manifestPrefetcher,
+      Supplier<RunningJobs> runningJobs) {
+    this.runningJobs = runningJobs;
     this.manifestPrefetcher = manifestPrefetcher;
     this.context = context;
     this.isOwnerAlive = isOwnerAlive;
@@ -122,8 +129,9 @@ final class TransactionTasks {
             command.getUri(),
             TransactionOwner.History.describeLog(command.isResumed(), command.isInherited()),
             failure -> timeouts.recordFailure(jobId, failure.getCode(), earlierTime));
+    RunningJobs jobs = runningJobs.get();
     return new OpenTransaction(
-        command.getUri(), owner, Suppliers.memoize(() -> createRecord(command)));
+        command.getUri(), owner, Suppliers.memoize(() -> createRecord(command, jobs)));
   }
 
   private StepResult runStep(Command.RunTransaction command, OpenTransaction open) {
@@ -133,7 +141,7 @@ final class TransactionTasks {
         : open.owner().commitTransaction(digestOutputs(command), open.record());
   }
 
-  private TransactionRecord createRecord(Command.RunTransaction command) {
+  private TransactionRecord createRecord(Command.RunTransaction command, RunningJobs jobs) {
     JobSubmission job = command.job();
     List<TableScan> scans = PlanScans.listScans(job.plan());
     writeSkewGuard.admitTransaction(
@@ -157,7 +165,8 @@ final class TransactionTasks {
                         getJobStore(job), job.jobId(), update, manifestPrefetcher))
             .toList(),
         scans,
-        command.earlierCommits());
+        command.earlierCommits(),
+        jobs);
   }
 
   private static String digestOutputs(Command.RunTransaction command) {

@@ -11,6 +11,10 @@ import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
+import io.lineal.fixtures.RestCatalogServer;
+import io.lineal.testsupport.KnownIssue;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.lineal.table.iceberg.RestClient;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -202,6 +206,82 @@ class BackupCutTest {
 
     assertThatThrownBy(() -> fixture.submitJob("INSERT INTO a SELECT 2", "key"))
         .hasMessageContaining("lacks its commit");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "Only the warehouse is restored, to a time before a job with a submission key that changed only views or names",
+      effect = "The key still reports success. Repeat the job with a new key")
+  @ExpectedToFail(value = "The job has no transaction", withExceptions = AssertionError.class)
+  void keyDoesNotReportAViewThatARestoreHasRemoved() throws Exception {
+    String backupUri = createBackup();
+    String sql = "CREATE VIEW v AS SELECT 1 AS id";
+    fixture.waitForSuccess(fixture.submitJob(sql, "key"));
+
+    fixture.restoreBackup(backupUri, Backup.WAREHOUSE);
+    fixture.startCluster();
+
+    assertThatThrownBy(() -> fixture.submitJob(sql, "key")).hasMessageContaining("was restored");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "A REST catalog is restored by its own tools, to a time before a job with a submission key created a table",
+      effect = "The key still reports success. Repeat the job with a new key")
+  @ExpectedToFail(
+      value = "The table looks like one that another engine has dropped",
+      withExceptions = AssertionError.class)
+  void keyDoesNotReportATableThatItsCatalogHasLost() throws Exception {
+    try (RestCatalogServer catalog = new RestCatalogServer(getUri("tables"))) {
+      JobRequest request =
+          new JobRequest("CREATE TABLE analytics.n AS SELECT 1 AS id", Map.of(), catalog.getUrl())
+              .withSubmissionKey("key");
+      fixture.waitForSuccess(fixture.getService().submitJob(request));
+
+      RestClient.deleteResource(
+          Uris.resolveUri(catalog.getUrl(), "v1/namespaces/analytics/tables/n"));
+
+      assertThatThrownBy(() -> fixture.getService().submitJob(request))
+          .hasMessageContaining("lacks its commit");
+    }
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "Jobs commit during a backup to stores whose clocks differ by more than the time between two commits",
+      effect =
+          "The backup can have a commit without an earlier one to the other store. Synchronize the clocks")
+  @ExpectedToFail(value = "The cut is a modification time", withExceptions = AssertionError.class)
+  void storeWithASlowClockGetsNoLaterCommit() throws Exception {
+    runOnExternalTable("CREATE TABLE e AS SELECT 1 AS id", "");
+    fixture.roots.put(Backup.INCLUDE_PREFIX + 1, getUri("external"));
+    AtomicInteger listingCount = new AtomicInteger();
+
+    String backupUri =
+        fixture.createBackup(
+            (_, uri) -> {
+              int listingNumber =
+                  uri.equals(getUri("warehouse")) ? listingCount.incrementAndGet() : 0;
+              if (listingNumber == LISTING_AFTER_CUT - 1) {
+                fixture.runJob("INSERT INTO b SELECT 2");
+              } else if (listingNumber == LISTING_AFTER_CUT) {
+                fixture.runJob("INSERT INTO a SELECT 2");
+                runOnExternalTable("INSERT INTO e SELECT 2", "");
+                for (String fileUri : listUris("external", file -> !file.endsWith(".tmp"))) {
+                  Files.setLastModifiedTime(Uris.convertToPath(fileUri), FileTime.fromMillis(1));
+                }
+              }
+            });
+
+    restartFromBackup(backupUri);
+    String sql = "SELECT max(a.id), max(e.id) FROM a, iceberg.`%s` e";
+    assertThat(fixture.queryRows(sql.formatted(getUri("external/e")))).isNotEqualTo("[[1, 2]]");
   }
 
   @Test

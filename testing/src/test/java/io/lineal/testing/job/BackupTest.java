@@ -68,16 +68,7 @@ class BackupTest {
     }
     assertThat(queryRowCounts(warehouse)).isEqualTo("20,20,10");
 
-    try (ProcessCluster cluster = startCluster()) {
-      JobService service = cluster.createClient();
-      for (String table : TABLES) {
-        JobStatus status = service.submitJob(createAppend(table));
-        assertThat(status.attached()).as("attached for key " + table).isTrue();
-        waitForSuccess(service, status.jobId());
-      }
-    }
-    assertThat(queryRowCounts(warehouse)).isEqualTo("20,20,20");
-    runOnWarehouse(warehouse, "verify", "resumed").getCheckedOutput();
+    checkKeysAppendOnce();
 
     // The metadata of the moved tables names files in a directory that no longer exists.
     Files.move(warehouse, directory.resolve("restored-warehouse"));
@@ -86,6 +77,12 @@ class BackupTest {
     LinealCommand.Result write = runOnWarehouse(movedWarehouse, "run", script.toString());
     assertThat(write.exitCode()).isEqualTo(2);
     assertThat(write.errorOutput()).contains(warehouse.resolve("ended").toString());
+
+    // The original table has the commit that the job of the backup's log must now adopt.
+    Files.move(movedWarehouse, warehouse);
+    Files.move(state, directory.resolve("restored-state"));
+    restoreBackup("--only=state").getCheckedOutput();
+    checkKeysAppendOnce();
   }
 
   @Test
@@ -179,17 +176,19 @@ class BackupTest {
   @Test
   void growingLogIsCopiedWithoutAGap() throws IOException {
     createVersionFile();
-    // The first listing has entry 3, but has missed entry 2. Later entries keep coming.
-    writeFile(state.resolve("log/entries/3"), "");
+    Path entries = state.resolve("log/entries");
     AtomicInteger listingCount = new AtomicInteger();
 
+    // The listing before the cut has entry 3, but has missed entry 2. Later entries keep coming.
     backUpWithListener(
         uri -> {
           if (uri.endsWith("/state/log") && listingCount.incrementAndGet() > 1) {
-            writeFile(
-                state.resolve(
-                    "log/entries/" + (listingCount.get() == 2 ? 2 : listingCount.get() + 1)),
-                "");
+            writeFile(entries.resolve(String.valueOf(listingCount.get() + 1)), "");
+            if (listingCount.get() == 3) {
+              Files.setLastModifiedTime(
+                  writeFile(entries.resolve("2"), ""),
+                  Files.getLastModifiedTime(entries.resolve("3")));
+            }
           }
         });
 
@@ -338,6 +337,19 @@ class BackupTest {
           });
       assertThat(listingCount).hasValue(4);
     }
+  }
+
+  private void checkKeysAppendOnce() throws Exception {
+    try (ProcessCluster cluster = startCluster()) {
+      JobService service = cluster.createClient();
+      for (String table : TABLES) {
+        JobStatus status = service.submitJob(createAppend(table));
+        assertThat(status.attached()).as("attached for key " + table).isTrue();
+        waitForSuccess(service, status.jobId());
+      }
+    }
+    assertThat(queryRowCounts(warehouse)).isEqualTo("20,20,20");
+    runOnWarehouse(warehouse, "verify", "resumed").getCheckedOutput();
   }
 
   private ProcessCluster startCluster() {

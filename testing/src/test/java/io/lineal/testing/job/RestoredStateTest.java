@@ -8,6 +8,13 @@ import io.lineal.client.JobStatus;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
 import io.lineal.testsupport.KnownIssue;
+import io.lineal.client.JobRequest;
+import io.lineal.testing.faults.CrashFunctions;
+import io.lineal.testing.faults.workload.FunctionJars;
+import java.nio.file.Files;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -69,6 +76,37 @@ class RestoredStateTest {
     assertThat(fixture.queryRows("SELECT sum(id) FROM t")).isEqualTo("[[3]]");
   }
 
+  @ParameterizedTest
+  @CsvSource({"INTO, [[13]]", "OVERWRITE, [[10]]"})
+  void slowJobContinuesAfterAnotherJobHasWrittenItsTable(String mode, String expectedRows)
+      throws Exception {
+    Path releaseFile = directory.resolve("release");
+    Path jar =
+        Files.write(directory.resolve("a.jar"), FunctionJars.createJar(CrashFunctions.class));
+    String sql =
+        "INSERT %s t SELECT wait_for_file(id, '%s') FROM range(10, 11)".formatted(mode, releaseFile);
+    JobStatus job =
+        fixture
+            .getService()
+            .submitJob(
+                new JobRequest(
+                    sql, Map.of(), null, Map.of(), Map.of(), List.of(Uris.convertToUri(jar)), null));
+    String backupUri = fixture.createBackup((_, _) -> {});
+    fixture.startWorker();
+    fixture.runJob(APPEND);
+
+    restoreState(backupUri);
+    Files.createFile(releaseFile);
+
+    fixture.waitForSuccess(job);
+    assertThat(fixture.queryRows("SELECT sum(id) FROM t")).isEqualTo(expectedRows);
+  }
+
+  @Test
+  void cancelledOverwriteStaysCancelledAfterACommitToAnotherTable() throws Exception {
+    assertThat(restoreCancelledOverwrite("CREATE TABLE u AS SELECT 1 AS id")).isEqualTo("[[1]]");
+  }
+
   @Test
   void cancelledOverwriteKeepsTheRowsOfALaterJob() throws Exception {
     assertThat(restoreCancelledOverwrite(APPEND)).isEqualTo("[[3]]");
@@ -78,7 +116,7 @@ class RestoredStateTest {
   @KnownIssue(
       category = KnownIssue.Category.LOST_DATA,
       trigger =
-          "A job is pending during a backup and is then cancelled, no other job writes its tables, and only `--state` is restored",
+          "A job is pending during a backup and is then cancelled, its cluster commits nothing afterwards, and only `--state` is restored",
       effect = "The job runs after all. Cancel it again before you start the workers")
   @ExpectedToFail(value = "A cancelled job leaves no file", withExceptions = AssertionError.class)
   void cancelledOverwriteOfAnUnchangedTableStaysCancelled() throws Exception {
