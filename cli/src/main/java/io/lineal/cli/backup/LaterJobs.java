@@ -1,5 +1,6 @@
 package io.lineal.cli.backup;
 
+import com.google.common.collect.Maps;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.history.JobHistory;
 import io.lineal.coordinator.history.JobRecord;
@@ -11,14 +12,13 @@ import io.lineal.scheduler.state.DurableJob;
 import io.lineal.storage.Store;
 import io.lineal.storage.Volumes;
 import io.lineal.transaction.JobIdentity;
+import io.lineal.transaction.RunningJobs;
 import io.lineal.transaction.TransactionDirectory;
 import io.lineal.transaction.TransactionRecord;
 import java.util.Collection;
-import java.util.List;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import com.google.common.collect.Maps;
-import io.lineal.transaction.RunningJobs;
 import java.util.Set;
 
 /** Tells a state directory that is restored without its tables what has happened there since. */
@@ -31,9 +31,14 @@ final class LaterJobs {
   LaterJobs(Store store, Collection<String> directoryUris, Set<String> copiedUris) {
     this.store = store;
     this.recordUris =
-        new Listing().addTrees(store, directoryUris, uri -> uri.endsWith("/lost+found")).objects().keySet().stream()
-        .filter(uri -> JobLayout.isTransactionObject(uri) && uri.endsWith("/record.json"))
-        .filter(uri -> !copiedUris.contains(uri)).toList();
+        new Listing()
+                .addTrees(store, directoryUris, uri -> uri.endsWith("/lost+found"))
+                .objects()
+                .keySet()
+                .stream()
+                .filter(uri -> JobLayout.isTransactionObject(uri) && uri.endsWith("/record.json"))
+                .filter(uri -> !copiedUris.contains(uri))
+                .toList();
   }
 
   void updateState(String stateUri) {

@@ -114,7 +114,14 @@ public final class Leader implements AutoCloseable {
     // Shared, so that stopping a job whose volume has timed out does not wait again.
     CommitTimeouts timeouts = new CommitTimeouts();
     TransactionTasks transactionTasks =
-        new TransactionTasks(context, this::isOwnerAlive, timeouts, manifestPrefetcher, () -> RunningJobs.collectJobIds(scheduler.getRunningSubmissions().stream().map(JobSubmission::jobId)));
+        new TransactionTasks(
+            context,
+            this::isOwnerAlive,
+            timeouts,
+            manifestPrefetcher,
+            () ->
+                RunningJobs.collectJobIds(
+                    scheduler.getRunningSubmissions().stream().map(JobSubmission::jobId)));
     this.commitExecutor =
         new CommitExecutor(
             term, events, context, transactionTasks, timeouts, this::checkLeadership);

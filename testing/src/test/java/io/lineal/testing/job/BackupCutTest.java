@@ -7,14 +7,13 @@ import io.lineal.cli.backup.Backup;
 import io.lineal.cli.backup.Restore;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobStatus;
+import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
-import io.lineal.fixtures.RestCatalogServer;
-import io.lineal.testsupport.KnownIssue;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import io.lineal.table.iceberg.RestClient;
+import io.lineal.testsupport.KnownIssue;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs one kind of job at one step of a backup, or damages what a backup or restore finds. */
 @Timeout(120)

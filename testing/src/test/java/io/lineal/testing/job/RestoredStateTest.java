@@ -3,25 +3,25 @@ package io.lineal.testing.job;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.cli.backup.Backup;
+import io.lineal.client.JobRequest;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
-import io.lineal.testsupport.KnownIssue;
-import io.lineal.client.JobRequest;
 import io.lineal.testing.faults.CrashFunctions;
 import io.lineal.testing.faults.workload.FunctionJars;
+import io.lineal.testsupport.KnownIssue;
 import java.nio.file.Files;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Gives a cluster a state directory that is older than its tables. */
@@ -84,13 +84,20 @@ class RestoredStateTest {
     Path jar =
         Files.write(directory.resolve("a.jar"), FunctionJars.createJar(CrashFunctions.class));
     String sql =
-        "INSERT %s t SELECT wait_for_file(id, '%s') FROM range(10, 11)".formatted(mode, releaseFile);
+        "INSERT %s t SELECT wait_for_file(id, '%s') FROM range(10, 11)"
+            .formatted(mode, releaseFile);
     JobStatus job =
         fixture
             .getService()
             .submitJob(
                 new JobRequest(
-                    sql, Map.of(), null, Map.of(), Map.of(), List.of(Uris.convertToUri(jar)), null));
+                    sql,
+                    Map.of(),
+                    null,
+                    Map.of(),
+                    Map.of(),
+                    List.of(Uris.convertToUri(jar)),
+                    null));
     String backupUri = fixture.createBackup((_, _) -> {});
     fixture.startWorker();
     fixture.runJob(APPEND);
