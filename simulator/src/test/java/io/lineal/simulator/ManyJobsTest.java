@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 /** Allocated bytes stand for the leader's work, because the machine's load does not change them. */
 class ManyJobsTest {
-  /** Every job has random segments, so the second stage of every job starts with a trial. */
+  /** The first jobs have random segments, so each of as many later jobs starts with a trial. */
   private static long measureHeartbeatBytes(int jobCount) {
     ManualCluster cluster = new ManualCluster(1);
     PlanBuilder plan = new PlanBuilder(4);
@@ -33,6 +33,12 @@ class ManyJobsTest {
       }
     }
 
+    for (int index = 0; index < jobCount; index++) {
+      cluster.submitJob("later" + index, plan);
+    }
+    // The first heartbeat loads classes.
+    cluster.sendMessage(1, new WorkerMessage.Heartbeat(0, Long.MAX_VALUE, 0, List.of()));
+
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
     cluster.sendMessage(1, new WorkerMessage.Heartbeat(0, Long.MAX_VALUE, 0, List.of()));
@@ -42,7 +48,7 @@ class ManyJobsTest {
   @Test
   void anEventDoesNotVisitTheSegmentsOfAllJobsForEachJob() {
     long small = measureHeartbeatBytes(20);
-    long large = measureHeartbeatBytes(400);
-    assertThat(large).isLessThan(2 * 20 * small);
+    long large = measureHeartbeatBytes(200);
+    assertThat(large).isLessThan(2 * 10 * small);
   }
 }
