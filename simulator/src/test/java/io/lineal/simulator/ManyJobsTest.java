@@ -18,18 +18,16 @@ class ManyJobsTest {
     ManualCluster cluster = new ManualCluster(1);
     PlanBuilder plan = new PlanBuilder(4);
     plan.addStage(RANDOM);
-    plan.addStage(DETERMINISTIC, 1).writeResult(0);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
     for (int index = 0; index < jobCount; index++) {
       cluster.submitJob("job" + index, plan);
     }
-    // Each success is followed by that of its copy, and the batches of stage 2 never end.
-    for (int index = 0; index < 4 * jobCount; index++) {
+    // No commit ends, so the worker keeps all segments.
+    while (!cluster.assignments.isEmpty()) {
       ManualCluster.Assignment batch = cluster.assignments.getFirst();
+      cluster.reportSuccess(batch);
       if (batch.getStageId() == 1) {
-        cluster.reportSuccess(batch);
         cluster.sendMessage(1, new WorkerMessage.CheckpointSucceeded(batch.getBatch()));
-      } else {
-        break;
       }
     }
 
