@@ -202,7 +202,7 @@ final class PlannedSnapshots {
       // After a write, only the planner's rows of the main branch follow a change of the columns.
       return given instanceof TableVersion.Reference(String refName)
               && (version == null || readable.ref(refName).isBranch())
-          ? new PinnedSnapshot(stored.snapshot(), getDefinition().schema())
+          ? new PinnedSnapshot(stored.snapshot(), getDefinition().schema(), stored.branch())
           : stored;
     }
     checkSchemaUnchanged(name);

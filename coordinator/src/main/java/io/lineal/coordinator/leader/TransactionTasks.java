@@ -144,8 +144,7 @@ final class TransactionTasks {
   private TransactionRecord createRecord(Command.RunTransaction command, RunningJobs jobs) {
     JobSubmission job = command.job();
     List<TableScan> scans = PlanScans.listScans(job.plan());
-    writeSkewGuard.admitTransaction(
-        getJobStore(job), job, scans, command.updates().stream().map(TableUpdate::target).toList());
+    writeSkewGuard.admitTransaction(getJobStore(job), command, scans);
     if (!transactionsByJobId.containsKey(job.jobId())) {
       // A stop has overtaken this step, and other jobs must not wait for it.
       writeSkewGuard.endTransaction(job.jobId(), List.of());

@@ -3,18 +3,25 @@ package io.lineal.coordinator.leader;
 import com.google.common.collect.EvictingQueue;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.table.BranchWrite;
+import io.lineal.core.table.FileList;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableUpdate;
+import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.Store;
+import io.lineal.table.CommitRequest;
 import io.lineal.table.commit.ReadValidator;
-import java.util.Collections;
+import java.lang.ref.SoftReference;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,12 +33,25 @@ import org.jspecify.annotations.Nullable;
 final class WriteSkewGuard {
   private static final int MAX_TRANSACTION_COUNT = 10_000;
 
-  /** A transaction that has read a table. Tables are identified by their locations. */
+  private record Branch(String tableLocation, String name) {
+    Branch(TableScan scan) {
+      this(scan.location(), scan.getBranch());
+    }
+
+    Branch(TableTarget target) {
+      this(target.location(), target.branch().name());
+    }
+  }
+
+  /** A transaction that has read a table. */
   private static final class Entry {
     final String jobId;
     final long submitTimeMillis;
-    final Set<String> readLocations;
+    final Set<Branch> readBranches;
     final List<TableTarget> targets;
+
+    /** Without their files. Once the heap is short, the reads count as those of whole tables. */
+    final SoftReference<List<TableScan>> scans;
 
     /** Null until the transaction has ended. */
     @Nullable List<TableCommit> commits;
@@ -41,59 +61,114 @@ final class WriteSkewGuard {
     Entry(JobSubmission job, List<TableScan> scans, List<TableTarget> targets) {
       this.jobId = job.jobId();
       this.submitTimeMillis = job.submitTimeMillis();
-      this.readLocations = scans.stream().map(TableScan::location).collect(Collectors.toSet());
+      this.readBranches = scans.stream().map(Branch::new).collect(Collectors.toSet());
       this.targets = targets;
+      FileList noFiles = FileList.encodeFiles(List.of());
+      this.scans =
+          new SoftReference<>(
+              scans.stream().map(scan -> scan.withSplits(noFiles).withDeletes(null)).toList());
     }
 
     /** A read of the transaction's own target is checked by the commit to that table. */
     List<TableTarget> listChangedInputs(Entry writer) {
-      return writer.jobId.equals(jobId) || writer.endTimeMillis < submitTimeMillis
+      return writer.endTimeMillis < submitTimeMillis || writer.jobId.equals(jobId)
           ? List.of()
           : writer.targets.stream()
-              .filter(target -> readLocations.contains(target.location()))
-              .filter(target -> !listWrittenLocations().contains(target.location()))
+              .filter(this::hasRead)
+              .filter(
+                  target ->
+                      targets.stream().noneMatch(own -> own.location().equals(target.location())))
               .toList();
     }
 
-    List<String> listWrittenLocations() {
-      return targets.stream().map(TableTarget::location).toList();
+    boolean hasRead(TableTarget target) {
+      return readBranches.contains(new Branch(target));
+    }
+
+    boolean hasScan(TableTarget target, Predicate<TableScan> condition) {
+      List<TableScan> retainedScans = scans.get();
+      return retainedScans == null
+          ? hasRead(target)
+          : retainedScans.stream()
+              .filter(scan -> new Branch(scan).equals(new Branch(target)))
+              .anyMatch(condition);
     }
   }
 
   private final Queue<Entry> entries = EvictingQueue.create(MAX_TRANSACTION_COUNT);
 
   /**
-   * Must precede the transaction's decision, and be followed by {@link #endTransaction}.
+   * Must precede the transaction's decision, and be followed by {@link #endTransaction}. The two
+   * steps of a cycle that this transaction is part of are checked by their files.
    *
    * @throws LinealException COMMIT_CONFLICT, or STORE_UNAVAILABLE while the other job commits
    */
-  void admitTransaction(
-      Store store, JobSubmission job, List<TableScan> allScans, List<TableTarget> allTargets) {
+  void admitTransaction(Store store, Command.RunTransaction command, List<TableScan> allScans) {
     List<TableScan> scans =
         allScans.stream().filter(scan -> !scan.fieldIds().isEmpty() && !scan.isCopy()).toList();
-    List<TableTarget> targets =
-        allTargets.stream()
-            .filter(target -> target.branch().name().equals(BranchWrite.MAIN.name()))
-            .filter(target -> target.mode() != TableTarget.WriteMode.ALTER)
+    List<TableUpdate> updates =
+        command.updates().stream()
+            .filter(update -> !update.target().branch().isStaged())
+            .filter(update -> update.target().mode() != TableTarget.WriteMode.ALTER)
             .toList();
-    if (scans.isEmpty() || targets.isEmpty()) {
+    if (scans.isEmpty() || updates.isEmpty()) {
       return;
     }
-    Entry entry = new Entry(job, scans, targets);
-    for (Entry writer : addEntry(entry)) {
-      for (TableTarget input : entry.listChangedInputs(writer)) {
-        if (writer.commits != null
-            && writer.commits.stream()
-                .filter(commit -> commit.isTo(input))
-                .anyMatch(commit -> ReadValidator.hasMissedCommit(store, input, commit, scans))) {
-          throw new LinealException(
-              ErrorCode.COMMIT_CONFLICT,
-              "Cannot commit to the tables %s: job %s has changed table %s since this job read it, and its result depends on their earlier rows"
-                  .formatted(
-                      targets.stream().map(TableTarget::name).toList(),
-                      writer.jobId,
-                      input.name()));
-        }
+    Entry entry =
+        new Entry(command.job(), scans, updates.stream().map(TableUpdate::target).toList());
+    Map<TableUpdate, Predicate<TableScan>> previews = new HashMap<>();
+    Predicate<Entry> hasMissedUpdate =
+        reader ->
+            updates.stream()
+                .anyMatch(
+                    update ->
+                        reader.hasScan(
+                            update.target(),
+                            scan ->
+                                previews
+                                    .computeIfAbsent(
+                                        update,
+                                        _ -> previewUpdate(store, command, update, allScans))
+                                    .test(scan)));
+    addEntry(entry)
+        .forEach(
+            (writer, readers) -> {
+              if (readers.stream().anyMatch(hasMissedUpdate)) {
+                checkInputs(store, entry, scans, writer);
+              }
+            });
+  }
+
+  private static Predicate<TableScan> previewUpdate(
+      Store store, Command.RunTransaction command, TableUpdate update, List<TableScan> scans) {
+    return update instanceof TableUpdate.DataChange change
+        ? ReadValidator.previewCommit(
+            store,
+            new CommitRequest(
+                command.job().jobId(),
+                change.target(),
+                change.files(),
+                scans,
+                change.stageAttemptIds(),
+                command.earlierCommits(),
+                false,
+                false))
+        : _ -> true;
+  }
+
+  private static void checkInputs(Store store, Entry entry, List<TableScan> scans, Entry writer) {
+    for (TableTarget input : entry.listChangedInputs(writer)) {
+      if (writer.commits != null
+          && writer.commits.stream()
+              .filter(commit -> commit.isTo(input))
+              .anyMatch(commit -> ReadValidator.hasMissedCommit(store, input, commit, scans))) {
+        throw new LinealException(
+            ErrorCode.COMMIT_CONFLICT,
+            "Cannot commit to the tables %s: job %s has changed table %s since this job read it, and its result depends on their earlier rows"
+                .formatted(
+                    entry.targets.stream().map(TableTarget::name).toList(),
+                    writer.jobId,
+                    input.name()));
       }
     }
   }
@@ -109,35 +184,44 @@ final class WriteSkewGuard {
     entries.removeIf(entry -> entry.commits != null && entry.commits.isEmpty());
   }
 
-  /** Returns the writers of the inputs of {@code entry} from which a cycle leads back to it. */
-  private synchronized List<Entry> addEntry(Entry entry) {
+  /**
+   * Returns the writers of the inputs of {@code entry} from which a cycle leads back to it, each
+   * with the last jobs of those cycles, which have read a target of {@code entry}.
+   */
+  private synchronized Map<Entry, List<Entry>> addEntry(Entry entry) {
     endTransaction(entry.jobId, List.of());
-    List<Entry> writers =
-        entries.stream()
-            .filter(writer -> !entry.listChangedInputs(writer).isEmpty())
-            .filter(writer -> precedesEntry(writer, entry, new HashSet<>()))
-            .toList();
-    for (Entry writer : writers) {
-      if (writer.commits == null) {
+    Predicate<Entry> hasReadTarget = reader -> entry.targets.stream().anyMatch(reader::hasRead);
+    Map<Entry, List<Entry>> readersByWriter = new LinkedHashMap<>();
+    // The search is quadratic, and most targets have no reader.
+    for (Entry writer : entries.stream().anyMatch(hasReadTarget) ? entries : List.<Entry>of()) {
+      if (entry.listChangedInputs(writer).isEmpty()) {
+        continue;
+      }
+      Set<Entry> successors = new HashSet<>();
+      collectSuccessors(writer, entry.jobId, successors);
+      List<Entry> readers = successors.stream().filter(hasReadTarget).toList();
+      if (!readers.isEmpty() && writer.commits == null) {
         throw new LinealException(
             ErrorCode.STORE_UNAVAILABLE,
             "Job %s is committing to a table that this job has read".formatted(writer.jobId));
       }
+      readersByWriter.put(writer, readers);
     }
     entries.add(entry);
-    return writers;
+    return readersByWriter;
   }
 
-  /** Returns whether {@code reader} must precede {@code entry} in a serial order. */
-  private boolean precedesEntry(Entry reader, Entry entry, Set<Entry> visited) {
-    return visited.add(reader)
-        && (!Collections.disjoint(reader.readLocations, entry.listWrittenLocations())
-            || entries.stream()
-                .filter(writer -> !writer.jobId.equals(entry.jobId))
-                .filter(writer -> !reader.listChangedInputs(writer).isEmpty())
-                // Only the first step of a cycle is checked by its files, so the others must
-                // overlap.
-                .filter(writer -> writer.submitTimeMillis <= reader.endTimeMillis)
-                .anyMatch(writer -> precedesEntry(writer, entry, visited)));
+  /** Adds {@code reader}, and the transactions that must follow it in a serial order. */
+  private void collectSuccessors(Entry reader, String excludedJobId, Set<Entry> successors) {
+    if (successors.add(reader)) {
+      for (Entry writer : entries) {
+        // These steps of a cycle are not checked by their files, so they must overlap.
+        if (writer.submitTimeMillis <= reader.endTimeMillis
+            && !reader.listChangedInputs(writer).isEmpty()
+            && !writer.jobId.equals(excludedJobId)) {
+          collectSuccessors(writer, excludedJobId, successors);
+        }
+      }
+    }
   }
 }

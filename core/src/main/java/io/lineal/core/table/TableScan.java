@@ -49,6 +49,9 @@ public record TableScan(
   /** Likewise, the ids of the fields whose name in a file without ids is that of another field. */
   public static final String UNMAPPED_FIELD_IDS = "unmapped_field_ids";
 
+  /** An Iceberg scan's option, absent for the main branch: the value of {@link #getBranch}. */
+  public static final String BRANCH = "scanned_branch";
+
   /** The option of a scan that only copies the remaining rows of files that other scans chose. */
   private static final String COPIES_FILES = "copies_files";
 
@@ -211,6 +214,11 @@ public record TableScan(
 
   public boolean appliesDeletes() {
     return deletes != null && !options.containsKey(SKIPS_DELETES);
+  }
+
+  /** Returns the empty string for a snapshot that was chosen by id, time or tag. */
+  public String getBranch() {
+    return options.getOrDefault(BRANCH, BranchWrite.MAIN.name());
   }
 
   public TableScan markAsChangeTarget() {

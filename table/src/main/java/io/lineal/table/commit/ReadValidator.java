@@ -1,5 +1,7 @@
 package io.lineal.table.commit;
 
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.DeleteFile;
 import io.lineal.core.table.FileDeletes;
@@ -11,21 +13,24 @@ import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
 import io.lineal.table.CommitRequest;
+import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.IcebergTable;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.PinnedSnapshot;
 import io.lineal.table.iceberg.TableLocations;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.types.Types;
@@ -113,7 +118,7 @@ public final class ReadValidator {
    */
   public static boolean hasMissedCommit(
       Store store, TableTarget input, TableCommit commit, List<TableScan> scans) {
-    Long writtenId = commit.getChangedRefs().get(SnapshotRef.MAIN_BRANCH);
+    Long writtenId = commit.getChangedRefs().get(input.branch().name());
     TableMetadata table = MetadataCatalog.openForTarget(store, input).loadMetadata();
     if (writtenId == null
         || table == null
@@ -124,6 +129,7 @@ public final class ReadValidator {
     Snapshot written = table.snapshot(writtenId);
     return scans.stream()
         .filter(scan -> scan.location().equals(input.location()))
+        .filter(scan -> scan.getBranch().equals(input.branch().name()))
         .anyMatch(
             scan -> {
               Snapshot read = scan.snapshotId() == null ? null : table.snapshot(scan.snapshotId());
@@ -135,6 +141,47 @@ public final class ReadValidator {
                   || (read == null && scan.snapshotId() != null)
                   || !new ReadValidator(store, table, read, written).hasSameFiles(scan);
             });
+  }
+
+  /**
+   * Stages {@code request} without committing it, and returns whether a scan of its branch would
+   * read other files afterwards. The job's cleanup deletes the staged files, as after a lost race.
+   */
+  public static Predicate<TableScan> previewCommit(Store store, CommitRequest request) {
+    TableTarget target = request.target();
+    MetadataCatalog catalog = MetadataCatalog.openForTarget(store, target);
+    TableMetadata base = catalog.loadMetadata();
+    if (base == null || target.mode().definesTable() || target.change() != null) {
+      return _ -> true;
+    }
+    TableMetadata staged;
+    try {
+      staged =
+          IcebergErrors.translateErrors(
+              catalog.getAddress(),
+              () ->
+                  new SnapshotWriter(store, request, null)
+                      .writeSnapshot(catalog, base, request.jobId())
+                      .table());
+    } catch (LinealException e) {
+      if (e.getCode().getCategory() == ErrorCode.Category.TRANSIENT) {
+        throw e;
+      }
+      // The commit itself reports this failure, unless it is refused first.
+      return _ -> true;
+    }
+    ReadValidator validator =
+        new ReadValidator(
+            store,
+            staged,
+            TableChanges.findLatestSnapshot(base, target),
+            TableChanges.findLatestSnapshot(staged, target));
+    // Each run of a frequent job has another snapshot, but usually the same filter.
+    Map<List<?>, Boolean> resultsByFilter = new HashMap<>();
+    return scan ->
+        resultsByFilter.computeIfAbsent(
+            Arrays.asList(scan.schema(), scan.pruningPredicate(), scan.isChangeTarget()),
+            _ -> !validator.hasSameFiles(scan));
   }
 
   private boolean hasSameFiles(TableScan scan) {

@@ -34,6 +34,7 @@ import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +92,8 @@ public final class IcebergTable implements Catalog.Table {
     this.schema = IcebergSchemas.convertSchema(name, visibleSchema);
     this.fieldIds = IcebergSchemas.getFieldIds(visibleSchema);
     this.scanOptions =
-        VendedCredentials.addScanOptions(createScanOptions(metadata, visibleSchema), metadata);
+        VendedCredentials.addScanOptions(
+            createScanOptions(metadata, visibleSchema, pinned.branch()), metadata);
     this.manifests = new Manifests(store, metadata, fullSchema, true);
     this.liveManifests = manifests.listLiveManifests(snapshot, ManifestContent.DATA);
     this.deleteManifests = manifests.listLiveManifests(snapshot, ManifestContent.DELETES);
@@ -228,7 +230,8 @@ public final class IcebergTable implements Catalog.Table {
     return files.withDeleteGroups(deleteIndex.selectGroups(files));
   }
 
-  private static Map<String, String> createScanOptions(TableMetadata table, Schema schema) {
+  private static Map<String, String> createScanOptions(
+      TableMetadata table, Schema schema, String branch) {
     String requiredIds =
         IcebergSchemas.indexFields(schema).values().stream()
             .filter(Types.NestedField::isRequired)
@@ -242,6 +245,9 @@ public final class IcebergTable implements Catalog.Table {
             .map(String::valueOf)
             .collect(Collectors.joining(",")));
     options.values().removeIf(String::isEmpty);
+    if (!branch.equals(SnapshotRef.MAIN_BRANCH)) {
+      options.put(TableScan.BRANCH, branch);
+    }
     return options;
   }
 

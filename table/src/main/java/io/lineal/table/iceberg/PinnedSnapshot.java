@@ -17,8 +17,13 @@ import org.jspecify.annotations.Nullable;
  * A snapshot and the schema to read it with.
  *
  * @param snapshot null for a table without one
+ * @param branch whose head the snapshot is; empty if it was chosen by id, time or tag
  */
-public record PinnedSnapshot(@Nullable Snapshot snapshot, Schema schema) {
+public record PinnedSnapshot(@Nullable Snapshot snapshot, Schema schema, String branch) {
+  public PinnedSnapshot(@Nullable Snapshot snapshot, Schema schema) {
+    this(snapshot, schema, SnapshotRef.MAIN_BRANCH);
+  }
+
   /** A branch has the table's current schema; any other version has that of its snapshot. */
   public static PinnedSnapshot resolveVersion(
       String name, TableMetadata table, @Nullable TableVersion version) {
@@ -35,7 +40,7 @@ public record PinnedSnapshot(@Nullable Snapshot snapshot, Schema schema) {
                   .formatted(name, refName, new TreeSet<>(table.refs().keySet())));
         }
         yield ref.isBranch()
-            ? new PinnedSnapshot(table.snapshot(ref.snapshotId()), table.schema())
+            ? new PinnedSnapshot(table.snapshot(ref.snapshotId()), table.schema(), refName)
             : resolveId(name, table, ref.snapshotId());
       }
     };
@@ -47,7 +52,8 @@ public record PinnedSnapshot(@Nullable Snapshot snapshot, Schema schema) {
         snapshot,
         snapshot.schemaId() == null
             ? table.schema()
-            : Objects.requireNonNull(table.schemasById().get(snapshot.schemaId())));
+            : Objects.requireNonNull(table.schemasById().get(snapshot.schemaId())),
+        "");
   }
 
   /** The log, unlike the ancestry, includes rollbacks. */

@@ -3,6 +3,7 @@ package io.lineal.testing.ddl;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,6 +62,54 @@ class WriteSkewTest extends CatalogFixture {
     runAroundAction(sql, () -> runJob(otherSql));
 
     assertThat(readRows("TABLE a")).containsExactly("2");
+  }
+
+  /** The other job reads one of the job's targets, but none of the files that the job changes. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      INSERT INTO p TABLE q | INSERT INTO q SELECT id + 4, 2 FROM p WHERE day = 1
+      INSERT OVERWRITE p PARTITION (day = 2) SELECT id FROM q | INSERT INTO q SELECT id + 4, 2 FROM p WHERE day = 1
+      INSERT INTO e SELECT id FROM q; INSERT INTO a SELECT 7 | INSERT INTO q SELECT id + 4, 2 FROM a WHERE id = 1
+      DELETE FROM b WHERE id NOT IN (SELECT id FROM q) | INSERT INTO q SELECT id + 3, 2 FROM b
+      INSERT INTO p TABLE q | INSERT INTO q SELECT id + 4, 2 FROM p VERSION AS OF 'fixed'
+      INSERT INTO p TABLE q | INSERT INTO q SELECT id + 4, 2 FROM p.branch_side
+      INSERT INTO p SELECT * FROM q VERSION AS OF 'fixed' | INSERT INTO q SELECT id + 4, 2 FROM p
+      """)
+  void jobCommitsIfTheOtherJobWouldHaveReadTheSameFiles(String sql, String otherSql) {
+    createTablesWithReferences();
+
+    runAroundAction(sql, () -> runJob(otherSql));
+
+    assertThat(readRows("SELECT id FROM q ORDER BY id")).containsExactly("2", "5");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      INSERT INTO p SELECT id, 1 FROM q | INSERT INTO q SELECT * FROM p WHERE day = 1
+      INSERT OVERWRITE p TABLE q | INSERT INTO q SELECT * FROM p WHERE day = 1
+      DELETE FROM p.branch_side WHERE EXISTS (TABLE q.branch_side) | DELETE FROM q.branch_side WHERE EXISTS (TABLE p.branch_side)
+      """)
+  void jobConflictsIfItChangesTheFilesOfAFilteredScanOrABranch(String sql, String otherSql) {
+    createTablesWithReferences();
+
+    assertThatThrownBy(() -> runAroundAction(sql, () -> runJob(otherSql)))
+        .hasMessageContaining("since this job read it");
+  }
+
+  private void createTablesWithReferences() {
+    runJob(
+        SETUP
+            + "; CREATE TABLE p PARTITIONED BY (day) AS SELECT 1 id, 1 day; CREATE TABLE q AS SELECT 2 id, 2 day");
+    for (String table : List.of("p", "q")) {
+      runJob(
+          "ALTER TABLE %1$s CREATE TAG fixed; ALTER TABLE %1$s CREATE BRANCH side".formatted(table));
+    }
   }
 
   @Test
