@@ -86,6 +86,21 @@ class DroppedDirectoryTest {
     assertThat(listTables()).containsExactly("t");
   }
 
+  /** A hadoop catalog deletes the hint before it writes the next, and can die between the two. */
+  @Test
+  void commitToAnotherEnginesTableWithoutAHintKeepsTheTable() throws IOException {
+    warehouse.commitRow(CREATE, "a", 1);
+    Files.writeString(
+        getPath("v1.metadata.json"), Files.readString(getPath("v1.metadata.json")).strip());
+    Files.createFile(getPath("_dropped-v5"));
+    Files.delete(getPath("version-hint.text"));
+
+    warehouse.commitRow(APPEND, "b", 2);
+
+    assertThat(listTables()).containsExactly("t");
+    assertThat(warehouse.readIds()).containsExactly(1L, 2L);
+  }
+
   @Test
   void pausedCreationDoesNotFollowTheDropOfItsTable() {
     TableTarget target = warehouse.planWrite(CREATE);

@@ -57,13 +57,15 @@ public record VersionListing(
     }
 
     // A delayed request can create a version again after DROP TABLE has deleted it. Such low
-    // numbers are valid only in a restored table, which has a hint, or in another engine's.
+    // numbers are valid only in a restored table, which has a hint, or in another engine's, to
+    // which Lineal may have added the last version.
     long lastDroppedVersion = DroppedTables.findLastVersion(listing);
     boolean isStale =
         !hasHint
             && !urisByVersion.isEmpty()
             && urisByVersion.lastKey() <= lastDroppedVersion
-            && !isForeignFile(store, urisByVersion.lastEntry().getValue());
+            && !isForeignFile(store, urisByVersion.lastEntry().getValue())
+            && !isForeignFile(store, urisByVersion.firstEntry().getValue());
     return new VersionListing(
         isStale ? new TreeMap<>() : urisByVersion,
         foreignUris.stream().sorted().toList(),
