@@ -30,6 +30,10 @@ Rounds take one or two round trips, and a commit about ten, so two equal rounds 
 
 `LoadedVersionsTest` runs random transactions before every load, and `ConsistentReadTest` a real one during every load. What remains is a reader whose every round overlaps two independent streams of transactions: it fails after 5 minutes.
 
+The second rule weakens no promise. Those of 0.4.0 cover one table (B15, T106), one transaction (T101, T102) and inputs that are pinned at the submit (C111), and 0.4.0 loaded its tables at different instants.
+Every round follows the submit, so the result has each write that was confirmed before it, and the groups of a script with `COMMIT` set the property, so they keep their order. What a reader can miss is the order
+of two separate jobs with one commit each, both concurrent with its submit. A strict instant would instead starve a slow reader of two busy tables. Write a parent and its children in one script if a job deletes orphans.
+
 ## Cost
 
 Requests to an S3 warehouse, counted by `s3_proxy.py` for the second and third run of each statement:

@@ -8,11 +8,12 @@ Scripts: `history-23`, `history-41`, `history-42`, `history-48`, `history-49`, `
 | After one 503, a dropped view returned | A retry began with the first change | Each applied change gets an object among the job's checkpoints |
 | A restored log repeated the changes of a finished job | The same | They are skipped if the last transaction has `catalog.json`. A job without a table commit has no such evidence |
 | A swap or `DROP VIEW` succeeded without effect | Another job's change was taken for an earlier attempt | The first attempt of a job's first leader conflicts instead |
-| A new table hid a concurrent view in a directory | Only planning compared them | Each staging of a new table does. A view that arrives between that and the commit still passes |
+| A new table hid a concurrent view in a directory | Only planning compared them | Each staging of a new table does, after it has written its marker. A new view looks for tables and markers before and after its write, and is dropped again if it finds one (`TransactionRaceTest`) |
 | A rerun with the key swapped two tables back | Only tables counted as published | A job whose error lists applied changes keeps its key |
 | Two delayed requests of a `DROP TABLE` renamed a later table | The delayed deletion removed the placeholder that refused the delayed rename | After an unanswered rename, the table moves on to a further transit name. Only the last name, which needs no placeholder, is ever freed |
 
-A view as the placeholder was rejected, because not every catalog has views. A leader that dies between a change and its record still repeats that one change.
+A view as the placeholder was rejected, because not every catalog has views. A leader that dies between a change and its record still repeats that one change (`RestoredCatalogUpdateTest`):
+a record before the request would turn every failover during a change into `OUTCOME_UNKNOWN`, against the promise that a new leader repeats it.
 
 The cost is one HEAD and one PUT per change, and one more rename after an unanswered one. The tests are `DelayedCatalogRequestTest`, `ConcurrentNameTest` and `StaleRequestSweepTest`.
 

@@ -21,7 +21,7 @@ class RestoredCatalogUpdateTest {
 
   @Test
   void jobWithATableCommitDoesNotRepeatItsChanges() throws Exception {
-    checkViewStaysDropped("INSERT INTO a SELECT 4; " + VIEW_SQL, "/catalog.json");
+    checkViewStaysDropped("INSERT INTO a SELECT 4; " + VIEW_SQL, "/catalog.json", true);
   }
 
   @Test
@@ -34,10 +34,24 @@ class RestoredCatalogUpdateTest {
       value = "Only a transaction's directory records the end of a catalog update",
       withExceptions = AssertionError.class)
   void jobWithoutATableCommitDoesNotRepeatItsChanges() throws Exception {
-    checkViewStaysDropped(VIEW_SQL, "/catalog/0");
+    checkViewStaysDropped(VIEW_SQL, "/catalog/0", true);
   }
 
-  private void checkViewStaysDropped(String sql, String lastUriPart) throws Exception {
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "A leader dies between a change of a view or namespace and its record, and another cluster, run or engine undoes the change before the next leader resumes the job",
+      effect = "The job applies that one change again")
+  @ExpectedToFail(
+      value = "A view that was created and dropped looks like one that was never created",
+      withExceptions = AssertionError.class)
+  void nextLeaderDoesNotRepeatAChangeThatHasNoRecord() throws Exception {
+    checkViewStaysDropped(VIEW_SQL, "/_view-v.v1.json", false);
+  }
+
+  private void checkViewStaysDropped(String sql, String lastUriPart, boolean isRestored)
+      throws Exception {
     try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
       FaultyStore store = fixture.cluster.createStore();
       store.crashAfterWriteTo(lastUriPart);
@@ -46,8 +60,10 @@ class RestoredCatalogUpdateTest {
       String jobId = first.getJobService().submitJob(fixture.createRequest(sql, null)).jobId();
       TestCluster.waitUntil("the leader has crashed", store::hasCrashed);
       first.close();
-      fixture.deleteDirectory("state/checkpoints");
-      fixture.runScript("DROP VIEW v", null);
+      if (isRestored) {
+        fixture.deleteDirectory("state/checkpoints");
+      }
+      assertThat(fixture.runScript("DROP VIEW v", null)).isEqualTo("SUCCEEDED");
 
       Coordinator second = fixture.cluster.startLeader(fixture.cluster.createStore());
       fixture.cluster.startWorker(fixture.cluster.createStore(), second);

@@ -49,6 +49,7 @@ final class TransactionFixture implements AutoCloseable {
   private final RestCatalogServer server;
   private final String warehouse;
   private volatile FaultyStore currentStore;
+  volatile boolean isCatalogReadOnly;
 
   TransactionFixture(Path directory, CatalogKind kind) throws Exception {
     cluster = new TestCluster(directory);
@@ -169,6 +170,9 @@ final class TransactionFixture implements AutoCloseable {
   private int admitRequest(RestCatalogServer.Request request, CatalogKind kind) {
     if (currentStore.hasCrashed()) {
       return 500;
+    }
+    if (isCatalogReadOnly && request.method().equals("POST")) {
+      return 403;
     }
     if (request.path().endsWith("/transactions/commit")) {
       endpointRequestCount.incrementAndGet();

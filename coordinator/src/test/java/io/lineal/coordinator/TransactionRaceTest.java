@@ -15,9 +15,11 @@ import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
@@ -25,6 +27,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests whose tables, or whose estimate of an owner's liveness, hide a transaction. */
@@ -183,6 +187,62 @@ class TransactionRaceTest {
 
       assertThat(rest.readRows(rest.cluster.createStore(), "n")).isEqualTo("n1");
     }
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "A transaction that creates several REST tables is interrupted between two of them, and a query whose token may only read names an unpublished one",
+      effect =
+          "`TABLE_NOT_FOUND`, although the other tables exist. A job with write access that names one of them publishes the rest")
+  @ExpectedToFail(
+      value = "Only a staged creation tells the location of a missing table's markers",
+      withExceptions = AssertionError.class)
+  void readOnlyQueryDoesNotReportATableOfADecidedTransactionAsMissing() throws Exception {
+    try (TransactionFixture rest =
+        new TransactionFixture(directory.resolve("rest"), CatalogKind.REST)) {
+      rest.killRun("INSERT INTO m SELECT 2 id; " + CREATION_SQL, null, "/start.json");
+      rest.isCatalogReadOnly = true;
+
+      assertThat(rest.runScript("TABLE n", null)).isNotEqualTo("TABLE_NOT_FOUND");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"n", "N"})
+  void newViewConflictsWithAStagedTable(String viewName) throws Exception {
+    FaultyStore store = fixture.cluster.createStore();
+    store.blockWritesTo("/n/metadata/v1.metadata.json");
+    Future<String> table = startBlockedRun(store, CREATION_SQL);
+
+    String viewResult = fixture.runScript("CREATE VIEW " + viewName + " AS SELECT 2 id", null);
+    store.releaseWrites();
+
+    assertThat(List.of(table.get(), viewResult)).containsExactly("SUCCEEDED", "COMMIT_CONFLICT");
+    assertThat(fixture.readRows(fixture.cluster.createStore(), "n")).isEqualTo("n1");
+  }
+
+  @Test
+  void newViewIsWithdrawnIfATableWasCreatedDuringItsWrite() throws Exception {
+    FaultyStore store = fixture.cluster.createStore();
+    store.blockWritesTo("/_view-n.v1.json");
+    Future<String> view = startBlockedRun(store, "CREATE VIEW n AS SELECT 2 id");
+
+    String tableResult = fixture.runScript(CREATION_SQL, null);
+    store.releaseWrites();
+
+    assertThat(List.of(tableResult, view.get())).containsExactly("SUCCEEDED", "COMMIT_CONFLICT");
+    assertThat(fixture.runScript("DROP TABLE n", null)).isEqualTo("SUCCEEDED");
+    assertThat(fixture.runScript("TABLE n", null)).isEqualTo("TABLE_NOT_FOUND");
+  }
+
+  private Future<String> startBlockedRun(FaultyStore store, String sql) throws Exception {
+    FutureTask<String> run =
+        new FutureTask<>(() -> fixture.runRequest(store, fixture.createRequest(sql, null)));
+    Thread.startVirtualThread(run);
+    store.awaitBlockedWrite();
+    return run;
   }
 
   @Test

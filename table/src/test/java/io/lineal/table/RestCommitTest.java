@@ -755,16 +755,23 @@ class RestCommitTest extends TransactionContract {
 
   /** Unlike an update, a creation applies again once another engine has freed the name. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void cleanupKeepsARenamedTableWhoseCreationHasAppliedTwice(boolean isResolved) throws Exception {
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void cleanupKeepsARenamedTableWhoseCreationHasAppliedTwice(
+      boolean isResolved, boolean hasMetadataFiles) throws Exception {
     TableTarget target = warehouse.planWrite(CREATE);
     DataFile file = warehouse.stageFile(target, "a", 1);
     var record = warehouse.createRecord("a", List.of(), warehouse.createUpdate(target, file));
     PendingCommit first = new PendingCommit(warehouse.store, record);
     PendingCommit second = new PendingCommit(warehouse.store, record);
     assertThat(first.trySend()).isTrue();
+    if (hasMetadataFiles) {
+      writeMetadataFile(target);
+    }
     renameTable("t", "old");
     assertThat(second.trySend()).isTrue();
+    if (hasMetadataFiles) {
+      writeMetadataFile(target);
+    }
 
     warehouse.cleanJob("a", List.of(target), isResolved ? second.resolve().commits() : List.of());
 

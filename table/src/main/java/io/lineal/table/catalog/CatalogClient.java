@@ -69,6 +69,14 @@ public interface CatalogClient {
       ViewMetadata updated,
       ChangeContext context);
 
+  /**
+   * Returns whether a table has or is taking the name of {@code view}, in any letter case. Always
+   * false if the catalog itself refuses a table and a view of one name.
+   */
+  default boolean hasClashingTable(TableIdentifier view) {
+    return false;
+  }
+
   /** Makes the catalog refuse delayed requests of a change that has applied or failed. */
   default void revokeViewRequests(CatalogChange.SetView change, ChangeContext context) {}
 

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CatalogUpdater {
   private static final System.Logger LOGGER = System.getLogger(CatalogUpdater.class.getName());
+  private static final String CLASHING_TABLE_CAUSE =
+      "another job is creating a table with that name. If that job was killed, a query of the name ends its transaction";
 
   private final CatalogClient client;
   private final Store store;
@@ -202,9 +204,27 @@ public final class CatalogUpdater {
       if (!IcebergViews.hasVersionOfJob(client.loadView(identifier), jobId)) {
         throw e;
       }
+      withdrawClashingView(identifier, change, context);
       return;
     }
     client.revokeViewRequests(change, context);
+    withdrawClashingView(identifier, change, context);
+  }
+
+  /**
+   * A new table writes its marker and then looks for a view, and a new view does the converse, so
+   * at least one finds the other.
+   */
+  private void withdrawClashingView(
+      TableIdentifier identifier, CatalogChange.SetView change, ChangeContext context) {
+    if (change.base() == null && client.hasClashingTable(identifier)) {
+      ViewMetadata view = client.loadView(identifier);
+      if (IcebergViews.hasVersionOfJob(view, jobId)) {
+        client.dropView(
+            identifier, Objects.requireNonNull(IcebergViews.findVersion(view)), context);
+      }
+      throw createConflict(CLASHING_TABLE_CAUSE);
+    }
   }
 
   private void commitView(
@@ -218,6 +238,9 @@ public final class CatalogUpdater {
     }
     if (current == null && client.openTable(identifier).loadMetadata() != null) {
       throw createConflict("another writer has created a table with that name");
+    }
+    if (current == null && client.hasClashingTable(identifier)) {
+      throw createConflict(CLASHING_TABLE_CAUSE);
     }
     client.commitView(
         identifier, current, IcebergViews.addVersion(current, change.definition(), jobId), context);

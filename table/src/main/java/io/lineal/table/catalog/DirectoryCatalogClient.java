@@ -9,6 +9,7 @@ import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.PropertyChange;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.table.commit.PendingCreations;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.DroppedTables;
 import io.lineal.table.iceberg.IcebergErrors;
@@ -159,6 +160,18 @@ public final class DirectoryCatalogClient implements CatalogClient {
     ViewMetadata located =
         ViewMetadata.buildFrom(updated).setLocation(openView(identifier).prefixUri()).build();
     replaceView(identifier, base, ViewMetadataParser.toJson(located), context);
+  }
+
+  /** A creation's marker counts until its table exists, so the markers are read first. */
+  @Override
+  public boolean hasClashingTable(TableIdentifier view) {
+    return listChildNames(view.namespace()).stream()
+        .filter(view.name()::equalsIgnoreCase)
+        .map(name -> formatUri(CatalogNames.appendLevel(view.namespace(), name)))
+        .anyMatch(
+            uri ->
+                PendingCreations.isPending(store, uri)
+                    || VersionListing.listVersions(store, uri + "/metadata").hasTable());
   }
 
   @Override

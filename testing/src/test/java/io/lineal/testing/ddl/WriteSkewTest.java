@@ -3,10 +3,12 @@ package io.lineal.testing.ddl;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.testsupport.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Other jobs commit between a job's planning and its commit. */
 class WriteSkewTest extends CatalogFixture {
@@ -102,13 +104,32 @@ class WriteSkewTest extends CatalogFixture {
         .hasMessageContaining("since this job read it");
   }
 
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "Two overlapping jobs each read the other's target, and one changes its target only by `DROP TABLE` or a procedure",
+      effect = "Both commit, with a result that no serial order gives")
+  @ExpectedToFail(value = "Only writes of rows are compared", withExceptions = AssertionError.class)
+  void dropConflictsWithAJobThatHasReadTheTableAndChangedItsAudit() {
+    runJob(SETUP);
+
+    assertThatThrownBy(
+            () ->
+                runAroundAction(
+                    "SELECT assert_true(count(*) > 0) FROM b; DROP TABLE a",
+                    () -> runJob("DELETE FROM b WHERE EXISTS (TABLE a)")))
+        .hasMessageContaining("since this job read it");
+  }
+
   private void createTablesWithReferences() {
     runJob(
         SETUP
             + "; CREATE TABLE p PARTITIONED BY (day) AS SELECT 1 id, 1 day; CREATE TABLE q AS SELECT 2 id, 2 day");
     for (String table : List.of("p", "q")) {
       runJob(
-          "ALTER TABLE %1$s CREATE TAG fixed; ALTER TABLE %1$s CREATE BRANCH side".formatted(table));
+          "ALTER TABLE %1$s CREATE TAG fixed; ALTER TABLE %1$s CREATE BRANCH side"
+              .formatted(table));
     }
   }
 
