@@ -12,6 +12,8 @@ Found by a model tester. `row_number().over(Window.orderBy(lit(1))) > 1` dropped
 | A position that the stage planner adds where the input is not shuffled | A view with two readers is shuffled, so the result would depend on the plan |
 | The same for Iceberg tables | A compaction would change the result, which value order does not |
 
+A second tester found the order lost after a `LIMIT`, and with the constant keys `(SELECT NULL)` and a column of a literal. These are fixed. It is still lost through a cache, a subquery's filter and a Python map, whose rows would have to carry the keys; that is a known issue.
+
 **Cost.** `coalesce(1)` of plain files sorts its rows by one or two integers.
 
 **Test.** `RowOrderTest.keepsTheOrderOfFilesWithoutASort`.

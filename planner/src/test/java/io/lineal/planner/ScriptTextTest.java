@@ -97,6 +97,9 @@ class ScriptTextTest {
           SELECT ${p} FROM t                    | *
           SELECT ${p} FROM t                    | 1e3
           SELECT a FROM t ORDER BY ${p}         | a DESC
+          SELECT a FROM t ${p} JOIN u USING (a) | LEFT
+          SELECT a FROM t ${p} JOIN u USING (a) | anti
+          SELECT a FROM t ${p} LEFT JOIN u      | NATURAL
           """)
   void refusesAValueThatSparkWouldReadAsSql(String sql, String value) {
     assertThatThrownBy(() -> ScriptParser.parseScript(sql, Map.of("p", value)))
@@ -116,6 +119,7 @@ class ScriptTextTest {
           '${p}' | O'Brien
           '${p}' | a,b
           :p     | 'DE','FR'
+          INTERVAL ${p} | 7 days
           """)
   void keepsOtherValuesAsStrings(String reference, String value) {
     assertThat(

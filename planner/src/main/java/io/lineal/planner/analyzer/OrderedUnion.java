@@ -20,12 +20,11 @@ import java.util.Objects;
 
 /**
  * A UNION ALL that keeps the order of sorted inputs, as {@code report.orderBy("day").union(total)}
- * does in Spark. It sorts by the index of a row's input, and then by that input's keys. The
- * optimizer removes an ORDER BY that nothing observes.
+ * does in Spark. It sorts by the index of a row's input, and then by that input's keys, which for
+ * an unsorted input are those of its {@link SourceOrder}. The optimizer removes an ORDER BY that
+ * nothing observes.
  */
 final class OrderedUnion {
-  private static final String INDEX_NAME = "(input index)";
-
   private final ColumnRegistry registry;
 
   /** The type and direction of each sort key. The index comes first, so inputs can share them. */
@@ -45,14 +44,20 @@ final class OrderedUnion {
     OrderedUnion builder = new OrderedUnion(context.registry());
     List<Assignment> indexes = new ArrayList<>();
     List<Map<Integer, Expression>> keysBySlot = new ArrayList<>();
-    for (RowOrder order : orders) {
-      List<Ordering> keys = new ArrayList<>(order.keys());
+    List<Relation> orderedInputs = new ArrayList<>(inputs);
+    for (int i = 0; i < inputs.size(); i++) {
+      List<Ordering> keys = new ArrayList<>(orders.get(i).keys());
+      if (keys.isEmpty()) {
+        SourceOrder.KeyedRows source = SourceOrder.addKeys(inputs.get(i).plan(), context);
+        orderedInputs.set(i, inputs.get(i).withPlan(source.plan()));
+        keys.addAll(source.getOrderings());
+      }
       indexes.add(builder.takeIndex(keys));
       keysBySlot.add(builder.assignSlots(keys));
     }
     List<Relation> keyedInputs = new ArrayList<>();
     for (int i = 0; i < inputs.size(); i++) {
-      keyedInputs.add(builder.appendKeys(inputs.get(i), indexes.get(i), keysBySlot.get(i)));
+      keyedInputs.add(builder.appendKeys(orderedInputs.get(i), indexes.get(i), keysBySlot.get(i)));
     }
     Relation union = SetOperations.createUnion(keyedInputs, context);
     List<String> names = inputs.getFirst().getNames();
@@ -78,13 +83,13 @@ final class OrderedUnion {
   private Assignment takeIndex(List<Ordering> keys) {
     if (nextInputIndex == 0
         && !keys.isEmpty()
-        && registry.getName(keys.getFirst().column()).equals(INDEX_NAME)) {
+        && registry.getName(keys.getFirst().column()).equals(RowOrder.UNION_INDEX_NAME)) {
       ColumnReference column = keys.removeFirst().column();
       nextInputIndex = findLastIndex(column) + 1;
       return new Assignment(column, column);
     }
     Expression index = Expressions.createInt(nextInputIndex++);
-    return new Assignment(registry.createColumn(INDEX_NAME, index), index);
+    return new Assignment(registry.createColumn(RowOrder.UNION_INDEX_NAME, index), index);
   }
 
   private int findLastIndex(Expression index) {
@@ -124,7 +129,8 @@ final class OrderedUnion {
     return Relation.create(
         Plans.addColumns(input.plan(), assignments),
         Lists.concat(
-            Lists.append(input.getNames(), INDEX_NAME), Collections.nCopies(slots.size(), "")),
+            Lists.append(input.getNames(), RowOrder.UNION_INDEX_NAME),
+            Collections.nCopies(slots.size(), "")),
         Lists.concat(input.getColumns(), keys));
   }
 }

@@ -352,14 +352,11 @@ final class PlanBuilder {
       }
     }
     isReordered = true;
-    List<ColumnReference> constants =
-        Lists.map(
-            Lists.filter(operands, Expression.Literal.class::isInstance), operandColumns::get);
     Predicate<WindowOperators.BoundCall> isUnordered =
         call ->
             inputOrder.isEmpty()
                 && call.function().dependsOnTieOrder()
-                && constants.containsAll(Ordering.getColumns(call.orderings()));
+                && Ordering.getColumns(call.orderings()).stream().allMatch(this::isConstant);
     SourceOrder.KeyedRows source =
         calls.stream().anyMatch(isUnordered)
             ? SourceOrder.addKeys(plan, context)
@@ -371,6 +368,17 @@ final class PlanBuilder {
                 calls,
                 call ->
                     call.breakTies(isUnordered.test(call) ? source.getOrderings() : inputOrder)));
+  }
+
+  /** Follows aliases, as in {@code withColumn("one", lit(1))}. */
+  private boolean isConstant(Expression value) {
+    Expression source = value;
+    while (source instanceof ColumnReference column
+        && !context.registry().isCallResult(column)
+        && context.registry().getSources(column).size() == 1) {
+      source = context.registry().getSources(column).getFirst();
+    }
+    return source instanceof Expression.Literal;
   }
 
   void addWindowCall(WindowOperators.BoundCall call) {

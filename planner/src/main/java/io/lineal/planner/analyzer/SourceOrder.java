@@ -12,6 +12,7 @@ import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.BroadcastHint;
 import io.lineal.planner.logical.LogicalNode.Explode;
 import io.lineal.planner.logical.LogicalNode.Filter;
+import io.lineal.planner.logical.LogicalNode.Limit;
 import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.Range;
 import io.lineal.planner.logical.LogicalNode.Repartition;
@@ -83,7 +84,7 @@ final class SourceOrder {
               range.step() > 0 ? range.column() : factory.createCall("~", range.column()));
       case SharedRead read -> addToSharedRead(read);
       case Union union -> addToUnion(union);
-      case Project _, Filter _, Window _, BroadcastHint _, Explode _ -> addToUnary(plan);
+      case Project _, Filter _, Limit _, Window _, BroadcastHint _, Explode _ -> addToUnary(plan);
       default -> new KeyedRows(plan, List.of());
     };
   }

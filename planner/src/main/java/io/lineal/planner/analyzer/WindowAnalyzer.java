@@ -19,7 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWindow;
 
 /** Analyzes a function call with an OVER clause. */
@@ -100,7 +102,7 @@ final class WindowAnalyzer {
         Lists.map(window.getPartitionList(), analyzer::analyzeExpression);
     List<SortItem> sortItems = Lists.map(window.getOrderList(), SortItem::parse);
     List<Expression> sortKeys =
-        Lists.map(sortItems, item -> analyzer.analyzeExpression(item.key()));
+        Lists.map(sortItems, item -> analyzer.analyzeExpression(unwrapLiteral(item.key())));
     if (sortKeys.isEmpty() && isWindowFunction(call.name())) {
       throw SqlErrors.createInvalid(
           node, "Window function " + call.name() + " needs ORDER BY in its window");
@@ -275,5 +277,24 @@ final class WindowAnalyzer {
         false,
         signature.determinism(),
         OrderDependence.NONE);
+  }
+
+  /** {@code ORDER BY (SELECT NULL)} asks for the source's order, which a subquery's join loses. */
+  private static SqlNode unwrapLiteral(SqlNode key) {
+    return key instanceof SqlSelect select
+            && select.getSelectList().size() == 1
+            && Syntax.unwrap(select.getSelectList().getFirst()) instanceof Syntax.SelectItem item
+            && Syntax.unwrap(item.expression()) instanceof Syntax.Constant
+            && Stream.of(
+                    select.getFrom(),
+                    select.getWhere(),
+                    select.getGroup(),
+                    select.getHaving(),
+                    select.getQualify(),
+                    select.getOffset(),
+                    select.getFetch())
+                .allMatch(Objects::isNull)
+        ? item.expression()
+        : key;
   }
 }

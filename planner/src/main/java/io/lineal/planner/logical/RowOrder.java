@@ -40,6 +40,9 @@ public record RowOrder(List<Ordering> keys, Scope scope, boolean isExact) {
   private static final RowOrder NONE = new RowOrder(List.of(), Scope.NONE, false);
   public static final String POSITION_FUNCTION = "monotonically_increasing_id";
 
+  /** The name of the first key by which a UNION ALL with a sorted input is sorted. */
+  public static final String UNION_INDEX_NAME = "(input index)";
+
   /** Returns whether the operator emits the results of its input's rows in their order. */
   public static boolean keepsOrder(LogicalNode node) {
     return switch (node) {

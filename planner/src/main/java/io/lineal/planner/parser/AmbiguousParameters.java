@@ -4,7 +4,9 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.task.Cancellation;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
@@ -16,6 +18,11 @@ import java.util.regex.Pattern;
 final class AmbiguousParameters {
   /** Spark computes 2013 from 2026-12-01, which no script intends. */
   private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
+
+  private static final Pattern JOIN_KEYWORD =
+      Pattern.compile("(?i)LEFT|RIGHT|FULL|SEMI|ANTI|NATURAL");
+  private static final Set<String> JOIN_CONTINUATIONS =
+      Set.of("join", "inner", "outer", "left", "right", "full", "semi", "anti");
 
   private record Substitution(Token token, String image, String sparkText) {}
 
@@ -32,6 +39,24 @@ final class AmbiguousParameters {
   void addUnquoted(Token token, String value) {
     if (!DATE.matcher(value).matches()) {
       addSubstitution(token, value);
+    }
+  }
+
+  /**
+   * Refuses the name {@code value} where Spark reads a join type. In {@code a ${type} JOIN b USING
+   * (id)} it would be an alias of {@code a}, and the join an inner one.
+   */
+  void checkName(Token token, String value) {
+    if (JOIN_KEYWORD.matcher(value).matches()
+        && SqlToken.listTokens(sql.substring(positions.getEndOffset(token))).stream()
+            .limit(1)
+            .map(next -> next.text().toLowerCase(Locale.ROOT))
+            .anyMatch(JOIN_CONTINUATIONS::contains)) {
+      throw ScriptParser.createError(
+          ErrorCode.SQL_UNSUPPORTED,
+          token,
+          "Spark would read the value in %s as a join type, but a parameter is data. Write the keyword in the statement"
+              .formatted(token.image));
     }
   }
 

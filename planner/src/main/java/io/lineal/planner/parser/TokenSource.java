@@ -191,10 +191,14 @@ final class TokenSource extends SparkGrammarTokenManager {
       token.kind = Boolean.parseBoolean(value) ? TRUE : FALSE;
       token.image = value;
     } else if (NAME.matcher(value).matches()) {
+      ambiguousParameters.checkName(token, value);
       token.kind = BACK_QUOTED_IDENTIFIER;
       token.image = "`" + value + "`";
     } else if (wholeToken) {
-      ambiguousParameters.addUnquoted(token, value);
+      // INTERVAL 7 days means the same as INTERVAL '7 days'.
+      if (tokens.isEmpty() || tokens.getLast().kind != INTERVAL) {
+        ambiguousParameters.addUnquoted(token, value);
+      }
       setString(token, value);
     } else {
       throw ScriptParser.createSyntaxError(

@@ -17,6 +17,7 @@ import io.lineal.planner.logical.LogicalNode.Sort;
 import io.lineal.planner.logical.LogicalNode.TopN;
 import io.lineal.planner.logical.Ordering;
 import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.RowOrder;
 import io.lineal.planner.statistics.Estimate;
 import java.util.List;
 
@@ -48,10 +49,30 @@ record SortPlanner(StageContext context) {
     if (sort.global() && !context.graph().tryPinSingleTask(input)) {
       input =
           needsSeveralTasks(size)
-              ? partitionByRange(input, sort)
+              ? partitionForSort(input, sort)
               : context.graph().shuffleByHash(input, List.of(), size);
     }
     return addSort(input, sort.orderings());
+  }
+
+  /**
+   * All rows of a union's input without keys, such as an Iceberg table, are ties, which one task
+   * would receive. A hash of each row divides their range.
+   */
+  private Fragment partitionForSort(Fragment input, Sort sort) {
+    String firstKeyName = context.registry().getName(sort.orderings().getFirst().column());
+    if (!firstKeyName.equals(RowOrder.UNION_INDEX_NAME)) {
+      return partitionByRange(input, sort);
+    }
+    Expression hash =
+        context.factory().createInternalCall("xxhash64", List.copyOf(input.columns()));
+    Assignment key = new Assignment(context.registry().createColumn("", hash), hash);
+    Sort divided =
+        new Sort(
+            Plans.addColumns(sort.input(), List.of(key)),
+            Lists.append(sort.orderings(), Ordering.createAscending(key.column())),
+            true);
+    return partitionByRange(input.addColumns(List.of(key)), divided).selectColumns(input.columns());
   }
 
   boolean needsSeveralTasks(Estimate size) {

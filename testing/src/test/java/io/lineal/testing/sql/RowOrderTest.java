@@ -3,6 +3,7 @@ package io.lineal.testing.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.plan.JobPlan;
+import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sort's order reaches its consumer, although each shuffle permutes the rows. */
 class RowOrderTest {
@@ -87,6 +89,12 @@ class RowOrderTest {
           WITH v AS (TABLE t) SELECT /*+ COALESCE(1) */ n FROM (TABLE v UNION ALL TABLE v) WHERE n < 4 AND rand(1) < 1 | 3 1 2 3 1 2
           SELECT n FROM t QUALIFY row_number() OVER (ORDER BY 1) > 3 ORDER BY n               | 1 2 8
           SELECT n FROM t QUALIFY row_number() OVER (PARTITION BY n % 2 ORDER BY NULL) = 1 ORDER BY n | 8 9
+          SELECT n FROM t QUALIFY row_number() OVER (ORDER BY (SELECT NULL)) > 3 ORDER BY n   | 1 2 8
+          SELECT n FROM (SELECT n, 1 c FROM t) QUALIFY row_number() OVER (ORDER BY c) > 3 ORDER BY n | 1 2 8
+          SELECT n FROM (SELECT n FROM t LIMIT 4) QUALIFY row_number() OVER (ORDER BY 1) > 2 ORDER BY n | 1 7
+          TABLE t UNION ALL (TABLE t ORDER BY n LIMIT 2)                                      | 9 3 7 1 8 2 1 2
+          SELECT * FROM ((TABLE t ORDER BY n LIMIT 1) UNION ALL TABLE t) LIMIT 3              | 1 9 3
+          SELECT listagg(n) FROM (VALUES (6L), (5L) UNION ALL (TABLE t ORDER BY n)) v(n)      | 65123789
           SELECT last(n, true) OVER (ROWS UNBOUNDED PRECEDING) f FROM VALUES (7), (NULL), (3), (NULL) v(n) ORDER BY f | 3 3 7 7
           """)
   void keepsTheOrderOfFilesWithoutASort(String query, String expected) throws IOException {
@@ -99,12 +107,42 @@ class RowOrderTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "A window without a sort key, or with a constant one, reads a plain file through a cache, a subquery's filter or `mapInPandas`",
+      effect =
+          "The rows are in the order of their values, where Spark keeps that of the file. Apply the window first")
+  @ExpectedToFail(
+      value = "Source keys pass no join, stored table or Python map",
+      withExceptions = AssertionError.class)
+  void keepsTheOrderOfAFileThroughASubqueryFilter() throws IOException {
+    keepsTheOrderOfFilesWithoutASort(
+        "SELECT n FROM t WHERE n IN (SELECT id FROM range(10)) QUALIFY row_number() OVER (ORDER BY 1) = 1",
+        "9");
+  }
+
+  @Test
   void limitReadsEveryPartitionOfALongChain() {
     String sql =
         createChain("SELECT id v, id n FROM range(0, 3000, 1, 3)")
             + "SELECT v, n FROM (SELECT *, rank() OVER (ORDER BY v) FROM c) LIMIT 2000";
 
     assertThat(readValues(sql)).hasSize(2000).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void severalTasksSortTheUnsortedInputOfAUnion() {
+    String union = "TABLE s UNION ALL SELECT DISTINCT id FROM range(4, 3000)";
+
+    assertThat(readValues(SORTED + union)).startsWith(3L, 2L, 1L, 0L).hasSize(3000);
+    assertThat(
+            readValues(
+                SORTED
+                    + "SELECT count(DISTINCT id) FROM (SELECT id, spark_partition_id() p FROM (%s)) GROUP BY p"
+                        .formatted(union)))
+        .hasSize(3)
+        .allSatisfy(rowCount -> assertThat((Long) rowCount).isGreaterThan(500));
   }
 
   @Test
