@@ -14,8 +14,8 @@ Where the manual of 0.4.0 promised more than Spark gives (doubled quotes, JSON k
 
 ## Keys outside the sample
 
-`select([c for c in df.columns if ...])` looks like any projection, so a plan cannot always show whether a missing column matters. `* EXCEPT`, `drop` and `withColumn` over all columns of any sampled table now count as reading them all. A DataFrame of inferred JSON therefore fails on such a key in every job.
-That also fails `select("id")`, which was right. Tables of up to 256 files and 4 MiB are now sampled completely, so it concerns only larger ones, for which `check_columns=false` restores the old rule.
+`select([c for c in df.columns if ...])` looks like any projection, so a plan cannot always show whether a missing column matters. A column that `* EXCEPT`, `drop` or `withColumn` omits from a sampled table now counts as read. A DataFrame of inferred JSON fails on such a key in every job, once the client has [received its columns](bugs/formats/unsampled-json-key-failed-every-job.md).
+Tables of up to 256 files and 4 MiB are now sampled completely, so it concerns only larger ones, for which `check_columns=false` disables the check.
 Inference by a job over all files, as in Spark, was not built: the server keeps no schema between actions, so each action would read the input twice.
 
 ## Check

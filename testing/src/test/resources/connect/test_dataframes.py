@@ -208,6 +208,33 @@ class ReaderTest(SessionTest):
         self.assertRaisesRegex(errors.PySparkException, "rare", self.spark.sql(f"TABLE json.`{root}?sample_files=16`").drop("z").collect)
         self.assertEqual(len(sampled.option("check_columns", False).json(root).collect()), 40)
 
+    def test_a_json_key_outside_the_sample_fails_only_jobs_that_can_depend_on_it(self):
+        for index in range(300):
+            self.write_file(f"t/day={index % 2}/{index:03}.json", '{"id": 1, "ip": 2, "tags": [3]%s}\n' % (', "rare": 4' if index == 3 else ""))
+        root = str(self.directory / "t")
+        frame = self.spark.read.json(root)
+        frame.createOrReplaceTempView("events")
+        selections = [frame.select("id"), frame.withColumn("ip", F.lit(0)).select("id"), self.spark.sql("SELECT id FROM events")]
+        self.assertEqual(frame.select("id").where("id > 0").columns, ["id"])
+        self.assertEqual([len(selection.collect()) for selection in selections], [300] * 3)
+        for open_selection in [
+            frame,
+            frame.drop("ip").drop("id").where("day = 1"),
+            frame.withColumnRenamed("ip", "address").drop("address"),
+            frame.withColumn("ip", F.lit(0)),
+            frame.select(frame.colRegex("`(id|r.*)`")),
+            frame.describe(),
+        ]:
+            self.assertRaisesRegex(errors.PySparkException, "'rare'", open_selection.collect)
+        self.assertNotIn("rare", self.spark.table("events").columns)
+        for selection in [*selections, self.spark.read.json(root).select("id")]:
+            self.assertRaisesRegex(errors.PySparkException, "'rare'", selection.collect)
+
+    def test_a_recursive_lookup_reads_a_file_of_two_paths_once(self):
+        self.write_file("t/a/1.csv", "1\n")
+        paths = [str(self.directory / "t"), str(self.directory / "t/a")]
+        self.assertEqual(read_rows(self.spark.read.csv(paths, recursiveFileLookup=True)), [("1",)])
+
     def test_an_object_that_is_empty_in_the_sample_is_not_dropped(self):
         for index in range(40):
             self.write_file(f"t/{index:02}.json", '{"a": 1, "tags": {%s}}\n' % ('"k": 2' if index == 1 else ""))

@@ -11,6 +11,7 @@ import io.lineal.core.table.InputFile;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableVersion;
 import io.lineal.core.type.Field;
+import io.lineal.format.scan.ReadOptions;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.files.FileLister.ListedFile;
@@ -71,6 +72,12 @@ final class PlainTables {
       @Nullable TableVersion version) {
     Map<String, String> options = new TreeMap<>(definition.options());
     boolean hasReader = options.remove(SharedInputs.READER_OPTION) != null;
+    if ("json".equals(options.get("format"))
+        && new ReadOptions(options).infersSparkTypes()
+        && inputs.registerSampledPath(definition.path())) {
+      // A program can act on df.columns, so any of its results may depend on a missing key.
+      options.putIfAbsent("check_columns", "true");
+    }
     TableDefinition plain = new TableDefinition(definition.path(), options);
     TableListing files =
         resolver.isDeclared(name)

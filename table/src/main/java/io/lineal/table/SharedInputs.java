@@ -7,6 +7,8 @@ import io.lineal.table.files.TableListing;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +17,17 @@ import org.jspecify.annotations.Nullable;
  * their tables, and their listings of files. See journal/dataframe-identity.md.
  */
 public final class SharedInputs {
-  /** Keeps listings beyond one action. */
+  /** Keeps listings, and what the client knows of their tables, beyond one action. */
   public interface ListingStore {
     /**
      * Returns the listing under {@code readerKey}, which {@code lister} supplies the first time.
      */
     byte[] loadListing(String readerKey, List<String> patterns, Supplier<byte[]> lister);
+
+    /** Records that the client has received columns that were inferred from {@code path}. */
+    void markDescribed(String path);
+
+    boolean isDescribed(String path);
   }
 
   /** The earlier jobs have read versions that do not fit the next job's other tables. */
@@ -37,6 +44,7 @@ public final class SharedInputs {
 
   private final @Nullable ListingStore listingStore;
   private final SharedLoads<TableListing> listings = new SharedLoads<>();
+  private final Set<String> sampledPaths = ConcurrentHashMap.newKeySet();
   private LoadedVersions versions = LoadedVersions.NONE;
   private @Nullable Instant time;
 
@@ -68,6 +76,22 @@ public final class SharedInputs {
       versions = versions.loadConsistentVersions();
       throw new OutdatedException();
     }
+  }
+
+  /** Call this before the client receives the columns of a query that the action has analyzed. */
+  public void markSampledPathsDescribed() {
+    if (listingStore != null) {
+      sampledPaths.forEach(listingStore::markDescribed);
+    }
+  }
+
+  /**
+   * Notes that the action infers columns from {@code path}, and returns whether the client has
+   * already received them.
+   */
+  boolean registerSampledPath(String path) {
+    sampledPaths.add(path);
+    return listingStore != null && listingStore.isDescribed(path);
   }
 
   TableListing listFiles(TableDefinition definition, Supplier<TableListing> lister) {

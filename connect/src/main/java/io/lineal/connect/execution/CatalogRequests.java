@@ -164,7 +164,7 @@ record CatalogRequests(Operation operation) {
 
   /** Returns the result of SHOW or DESCRIBE. */
   ArrowRows inspectCatalog(String sql) {
-    ScriptAnalysis analysis = operation.analyzeScript(sql);
+    ScriptAnalysis analysis = operation.analyzeForClient(sql);
     return new ArrowRows(
         analysis.columns().stream().map(column -> new Field(column.name(), column.type())).toList(),
         analysis.inspectionRows());

@@ -38,12 +38,12 @@ final class Operation implements QueryRunner {
   final Session session;
   final String key;
   final OperationLog log;
+  private final SharedInputs inputs;
   private volatile boolean isInterrupted;
 
   Operation(SessionJobService jobs, Session session, String key) {
-    this.jobs =
-        jobs.restrictToCaller(session.caller())
-            .shareInputs(new SharedInputs(new Listings(session)));
+    this.inputs = new SharedInputs(new Listings(session));
+    this.jobs = jobs.restrictToCaller(session.caller()).shareInputs(inputs);
     this.session = session;
     this.key = key;
     this.log = new OperationLog(session, key);
@@ -173,6 +173,13 @@ final class Operation implements QueryRunner {
   @Override
   public List<ColumnDescription> describeQuery(String sql) {
     return analyzeScript(sql).columns();
+  }
+
+  /** Like {@link #analyzeScript}, for columns that the client receives and can act on. */
+  ScriptAnalysis analyzeForClient(String sql) {
+    ScriptAnalysis analysis = analyzeScript(sql);
+    inputs.markSampledPathsDescribed();
+    return analysis;
   }
 
   @Override

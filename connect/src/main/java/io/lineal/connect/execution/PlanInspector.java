@@ -82,9 +82,36 @@ record PlanInspector(Operation operation) {
 
   private List<ColumnDescription> describeRelation(Relation relation) {
     ArrowRows rows = PlanExecutor.findLocalRows(relation);
-    return rows != null
-        ? ProtoTypes.describeFields(rows.fields())
-        : operation.describeQuery(translateRelation(relation));
+    if (rows != null) {
+      return ProtoTypes.describeFields(rows.fields());
+    }
+    String sql = translateRelation(relation);
+    return namesAllColumns(relation)
+        ? operation.describeQuery(sql)
+        : operation.analyzeForClient(sql).columns();
+  }
+
+  /**
+   * Returns true only if the program has named each column, so that none shows what a file table's
+   * sample lacks.
+   */
+  private static boolean namesAllColumns(Relation relation) {
+    return switch (relation.getRelTypeCase()) {
+      case PROJECT ->
+          relation.getProject().getExpressionsList().stream()
+              .noneMatch(
+                  item ->
+                      item.hasUnresolvedStar()
+                          || item.hasUnresolvedRegex()
+                          || item.getExpressionString().getExpression().contains("*"));
+      case AGGREGATE -> true;
+      case FILTER -> namesAllColumns(relation.getFilter().getInput());
+      case SORT -> namesAllColumns(relation.getSort().getInput());
+      case LIMIT -> namesAllColumns(relation.getLimit().getInput());
+      case DEDUPLICATE -> namesAllColumns(relation.getDeduplicate().getInput());
+      case WITH_COLUMNS -> namesAllColumns(relation.getWithColumns().getInput());
+      default -> false;
+    };
   }
 
   /** A line at depth {@code n} has its marker after {@code n - 1} indents of five characters. */

@@ -7,6 +7,7 @@ import io.lineal.coordinator.common.Threads;
 import io.lineal.core.Digests;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,18 @@ final class FrameFiles {
       scopes.put(session.serverId() + uri, stored);
     }
     return stored == null ? null : stored.scope();
+  }
+
+  /** Stores {@code text} under its digest for the rest of the session. */
+  void writeMarker(Session session, String text) {
+    String uri = sessions.getArtifactUri(session, Digests.computeDigest(text));
+    var _ =
+        sessions.callLocked(
+            session.key(), () -> store.putIfAbsent(uri, text.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  boolean hasMarker(Session session, String text) {
+    return sessions.hasArtifact(session, Digests.computeDigest(text));
   }
 
   void writeListing(Session session, String id, byte[] content) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Listings(Session session) implements SharedInputs.ListingStore {
   private static final int MAX_LISTING_COUNT = 256;
+  private static final String DESCRIBED_PREFIX = "described:";
 
   @Override
   public byte[] loadListing(String readerKey, List<String> patterns, Supplier<byte[]> lister) {
@@ -45,6 +46,16 @@ public record Listings(Session session) implements SharedInputs.ListingStore {
               .formatted(patterns));
     }
     return content;
+  }
+
+  @Override
+  public void markDescribed(String path) {
+    session.store().getFrameFiles().writeMarker(session, DESCRIBED_PREFIX + path);
+  }
+
+  @Override
+  public boolean isDescribed(String path) {
+    return session.store().getFrameFiles().hasMarker(session, DESCRIBED_PREFIX + path);
   }
 
   /**

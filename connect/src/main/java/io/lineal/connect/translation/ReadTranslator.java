@@ -123,8 +123,6 @@ final class ReadTranslator {
     if (tableOptions.containsKey("schema")) {
       return createStep(tableOptions);
     } else if (format.equals("json")) {
-      // A program can act on df.columns, so any of its results may depend on a missing key.
-      tableOptions.putIfAbsent("check_columns", "true");
       tableOptions.put("infer_types", "spark");
     } else if (format.equals("csv") && Boolean.parseBoolean(tableOptions.get("infer_types"))) {
       // Spark also infers the types from the rows that it then drops.

@@ -68,10 +68,19 @@ record StatisticsTranslator(RelationTranslator relations) {
   private Step summarizeColumns(String input, List<String> statistics) {
     List<ColumnDescription> columns = relations.describeStep(input);
     List<String> uniqueNames = IntStream.range(0, columns.size()).mapToObj(i -> "c" + i).toList();
-    String renamed = relations.addStep(new Step("rename_all", input).addStrings(uniqueNames));
     List<Integer> indexes =
         Lists.findIndexes(
             columns, column -> column.type().isNumeric() || column.type().equals(DataType.STRING));
+    List<String> omittedNames = new ArrayList<>(uniqueNames);
+    omittedNames.removeAll(Lists.map(indexes, uniqueNames::get));
+    // After a drop of the other columns, a column outside a file table's sample fails the job.
+    String renamed =
+        relations.addStep(
+            new Step(
+                    "drop",
+                    relations.addStep(new Step("rename_all", input).addStrings(uniqueNames)))
+                .addStrings(omittedNames)
+                .addList());
     List<String> rows = new ArrayList<>();
     for (String statistic : statistics) {
       List<String> values =

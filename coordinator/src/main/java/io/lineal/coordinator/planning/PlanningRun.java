@@ -238,8 +238,8 @@ final class PlanningRun {
     }
 
     @Override
-    public void requireAllColumns() {
-      table.requireAllColumns();
+    public void omitColumn(int column) {
+      table.omitColumn(column);
     }
 
     @Override

@@ -41,9 +41,10 @@ public interface Catalog {
     default void confirmColumnName(int column) {}
 
     /**
-     * Notes that the script selects all columns but some, so one outside a sample would be lost.
+     * Notes that the script omits or replaces {@code column} by name, as in {@code * EXCEPT}. A
+     * scan of all other columns would then lose one that is outside a sample.
      */
-    default void requireAllColumns() {}
+    default void omitColumn(int column) {}
 
     default SchemaGuesses getGuesses() {
       return SchemaGuesses.NONE;

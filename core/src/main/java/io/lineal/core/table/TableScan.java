@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -288,14 +289,15 @@ public record TableScan(
     return pairedColumns != null && !pairedColumns.isEmpty();
   }
 
-  /** Returns whether this scan and its pair together read every column. */
-  public boolean coversSchema() {
+  /** Returns whether this scan and its pair together read every column but the omitted ones. */
+  public boolean coversSchema(Predicate<Field> isOmitted) {
     Set<Integer> readColumns = new HashSet<>(columns);
     readColumns.addAll(Objects.requireNonNullElse(pairedColumns, List.of()));
     return IntStream.range(0, schema.size())
         .allMatch(
             i ->
                 readColumns.contains(i)
+                    || isOmitted.test(schema.get(i))
                     || schema.get(i).equals(InputFile.NAME_COLUMN)
                     || schema.get(i).equals(InputFile.POSITION_COLUMN)
                     || schema.get(i).equals(InputFile.ROW_KEY_COLUMN));

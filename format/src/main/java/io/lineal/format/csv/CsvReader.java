@@ -30,15 +30,24 @@ public final class CsvReader {
   private final int[] unknownFields;
 
   private final List<String> names;
+  private final boolean followsSpark;
 
   private CsvReader(FileRequest request, TextInput input) {
     ReadOptions options = new ReadOptions(request.scan().options());
     CsvLayout tableLayout = Objects.requireNonNull(request.scan().csvLayout());
     FileLayout layout =
         options.followsSpark()
-            ? new SparkLayout(input, tableLayout, options).readHeader()
+            ? new SparkLayout(input, tableLayout, options)
+                .readHeader(
+                    request
+                        .scan()
+                        .coversSchema(
+                            field ->
+                                options.isPartitionField(field)
+                                    || options.isCorruptRecordField(field)))
             : new LayoutValidator(input, tableLayout, options).readHeader();
     this.input = input;
+    followsSpark = options.followsSpark();
     records = new CsvRecords(input, layout, options);
     checker = new RowChecker(input, layout, records, options);
     fields = request.columns().stream().map(request.scan().schema()::get).toList();
@@ -100,8 +109,8 @@ public final class CsvReader {
             ranges.getStart(index),
             names.get(field).equals(ColumnMatcher.NO_COLUMN)
                 ? "the row has more values than the option schema has columns for this file; name each column in the header, or set header=false&skip_rows=1"
-                : "column '%s' is not in the schema, which was inferred from a sample. Declare the option schema, or set sample_files=all"
-                    .formatted(names.get(field)));
+                : "column '%s' is not in the schema, which was inferred from a sample. Declare the option schema, or set %ssample_files=all"
+                    .formatted(names.get(field), followsSpark ? "conventions=lineal and " : ""));
       }
     }
   }

@@ -131,7 +131,7 @@ public final class CsvSampler {
   private static FileLayout readHeader(
       TextInput input, CsvLayout tableLayout, ReadOptions options) {
     if (options.followsSpark()) {
-      return new SparkLayout(input, tableLayout, options).readHeader();
+      return new SparkLayout(input, tableLayout, options).readHeader(false);
     }
     LayoutValidator validator = new LayoutValidator(input, tableLayout, options);
     FileLayout layout = validator.readHeader();

@@ -72,18 +72,32 @@ final class SparkLayout {
     }
   }
 
-  /** Leaves the input at the first row of data. The result has the table's names for the fields. */
-  FileLayout readHeader() {
+  /**
+   * Leaves the input at the first row of data. The result has the table's names for the fields.
+   *
+   * @param readsAllColumns in Spark, only then is a row with another number of fields malformed
+   */
+  FileLayout readHeader(boolean readsAllColumns) {
     List<String> names = Objects.requireNonNull(layout.positionalHeader());
+    List<String> headerNames = names;
     if (layout.hasHeader()) {
       Row header = peekRow();
       if (!options.hasDeclaredSchema()) {
-        checkOrder(createNames(header.cells()), names);
+        headerNames = createNames(header.cells());
+        checkOrder(headerNames, names);
       }
       input.consumeText(header.end());
     }
     long dataOffset = input.getOffset();
-    if (!input.toleratesMalformedRows() && !layout.hasTrailingDelimiter()) {
+    if (headerNames.size() != names.size()
+        && !(input.toleratesMalformedRows() && readsAllColumns)
+        && peekRow().cells().size() == headerNames.size()) {
+      // The file is from before or after a column was appended.
+      names =
+          Stream.concat(names.stream(), headerNames.stream().skip(names.size()))
+              .limit(headerNames.size())
+              .toList();
+    } else if (!input.toleratesMalformedRows() && !layout.hasTrailingDelimiter()) {
       names = selectNames(names, peekRow().cells().size());
     }
     return new FileLayout(

@@ -42,7 +42,11 @@ final class JsonDecoder {
   /** Spark reads an integer in a TIMESTAMP as the seconds since 1970. */
   private final boolean readsEpochSeconds;
 
+  /** Spark keeps every entry of a map, and a lookup finds the first. FAILFAST refuses that. */
+  private final boolean keepsDuplicateKeys;
+
   JsonDecoder(String path, DataType type, ReadOptions options) {
+    keepsDuplicateKeys = options.followsSpark() && options.toleratesMalformedRows();
     readsEpochSeconds = type.kind() == TypeKind.TIMESTAMP && options.followsSpark();
     this.path = path;
     this.type = type;
@@ -180,7 +184,7 @@ final class JsonDecoder {
       if (keyParser == null
           || !keyParser.appendValue(
               scanner.getText(), scanner.getTextStart(), scanner.getTextEnd(), keys)
-          || !keyRows.add(keys.getRowCount() - 1)) {
+          || !(keepsDuplicateKeys || keyRows.add(keys.getRowCount() - 1))) {
         throw scanner.createError(
             start,
             "the key '%s' of '%s' is a duplicate or not a valid %s"

@@ -35,6 +35,7 @@ public record FileRequest(
    */
   public boolean requiresAllValues() {
     ReadOptions options = new ReadOptions(scan.options());
-    return !options.hasDeclaredSchema() && options.getFlag("check_columns", scan.coversSchema());
+    return !options.hasDeclaredSchema()
+        && options.getFlag("check_columns", scan.coversSchema(options::isOmittedField));
   }
 }

@@ -44,6 +44,9 @@ public record ReadOptions(Map<String, String> values) {
   /** Set by the sampler for a column whose values come from the names of directories. */
   public static final String PARTITION_PREFIX = "sample.partition.";
 
+  /** Set by the planner for a column that the script omits from a selection of all columns. */
+  public static final String OMITTED_PREFIX = "sample.omitted.";
+
   public static final byte NO_CHARACTER = (byte) 0xFF;
 
   private static final List<String> COMMON_NAMES =
@@ -149,6 +152,10 @@ public record ReadOptions(Map<String, String> values) {
 
   public boolean infersSparkTypes() {
     return "spark".equals(values.get("infer_types"));
+  }
+
+  public boolean isOmittedField(Field field) {
+    return values.containsKey(OMITTED_PREFIX + field.name());
   }
 
   public boolean isPartitionField(Field field) {

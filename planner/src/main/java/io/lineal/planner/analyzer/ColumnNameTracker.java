@@ -4,14 +4,15 @@ import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.table.Catalog;
 import io.lineal.planner.logical.ColumnRegistry;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Tells each table which of its column names the script uses, also through views and subqueries.
@@ -21,6 +22,7 @@ final class ColumnNameTracker {
 
   private final Map<ColumnReference, TableColumn> scannedColumns = new HashMap<>();
   private final Set<ColumnReference> visitedColumns = new HashSet<>();
+  private final Set<ColumnReference> omittedColumns = new HashSet<>();
 
   /** {@code columns} has one entry per field of the table's schema. */
   void addScan(Catalog.Table table, List<ColumnReference> columns) {
@@ -29,42 +31,32 @@ final class ColumnNameTracker {
     }
   }
 
-  /** Notes that the script takes all of {@code columns} but some, as in {@code * EXCEPT}. */
-  void addOpenSelection(List<ColumnReference> columns, ColumnRegistry registry) {
-    IdentityHashMap<Catalog.Table, Set<Integer>> indexesByTable = new IdentityHashMap<>();
-    Set<ColumnReference> visited = new HashSet<>();
-    for (ColumnReference column : columns) {
+  /** Notes that the script takes all columns but {@code omitted}, as in {@code * EXCEPT}. */
+  void addOmissions(Collection<ColumnReference> omitted, ColumnRegistry registry) {
+    for (ColumnReference column : omitted) {
+      // A renamed column has another name than its source.
       visitSources(
-          registry.getName(column),
+          _ -> true,
           column,
           registry,
-          visited,
-          scanned ->
-              indexesByTable
-                  .computeIfAbsent(scanned.table(), _ -> new HashSet<>())
-                  .add(scanned.index()));
+          omittedColumns,
+          scanned -> scanned.table().omitColumn(scanned.index()));
     }
-    indexesByTable.forEach(
-        (table, indexes) -> {
-          if (indexes.size() == table.getSchema().size()) {
-            table.requireAllColumns();
-          }
-        });
   }
 
   /** Notes that {@code name} in the script has resolved to {@code column}. */
   void addReference(String name, ColumnReference column, ColumnRegistry registry) {
     visitSources(
-        name,
+        name::equalsIgnoreCase,
         column,
         registry,
         visitedColumns,
         scanned -> scanned.table().confirmColumnName(scanned.index()));
   }
 
-  /** Visits the tables' columns from which {@code column} derives under the same {@code name}. */
+  /** Visits the tables' columns from which {@code column} derives under matching names. */
   private void visitSources(
-      String name,
+      Predicate<String> nameFilter,
       ColumnReference column,
       ColumnRegistry registry,
       Set<ColumnReference> visited,
@@ -72,7 +64,7 @@ final class ColumnNameTracker {
     Deque<ColumnReference> pending = new ArrayDeque<>(List.of(column));
     while (!pending.isEmpty()) {
       ColumnReference current = pending.pop();
-      if (registry.getName(current).equalsIgnoreCase(name) && visited.add(current)) {
+      if (nameFilter.test(registry.getName(current)) && visited.add(current)) {
         TableColumn scanned = scannedColumns.get(current);
         if (scanned != null) {
           visitor.accept(scanned);

@@ -329,9 +329,6 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
     List<String> prefix = star.names.subList(0, star.names.size() - 1);
     String qualifier = prefix.isEmpty() ? null : String.join(".", prefix);
     List<NamedColumn> columns = scope.expandStar(qualifier, star);
-    if (!excluded.isEmpty()) {
-      context.addOpenSelection(columns);
-    }
     List<NamedValue> values =
         Lists.map(columns, column -> new NamedValue(column.name(), column.column()));
     if (values.isEmpty() && qualifier != null) {
@@ -351,6 +348,10 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
     }
     if (values.isEmpty()) {
       throw SqlErrors.createInvalid(star, "The star selects no column");
+    }
+    if (!excluded.isEmpty()) {
+      Set<Expression> selected = Set.copyOf(Lists.map(values, NamedValue::expression));
+      context.addOmissions(Lists.filter(columns, column -> !selected.contains(column.column())));
     }
     return values;
   }

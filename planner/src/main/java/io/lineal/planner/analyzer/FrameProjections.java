@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -55,9 +56,9 @@ final class FrameProjections {
         throw SqlErrors.createInvalid(item, "Column '" + step.getAlias(item) + "' is set twice");
       }
     }
-    if (input.getColumns().stream().anyMatch(column -> itemsByName.containsKey(column.name()))) {
-      step.context().addOpenSelection(input.getColumns());
-    }
+    step.context()
+        .addOmissions(
+            Lists.filter(input.getColumns(), column -> itemsByName.containsKey(column.name())));
     List<Item> items = new ArrayList<>();
     Set<SqlNode> appended = new LinkedHashSet<>(step.getItems(1));
     for (NamedColumn column : input.getColumns()) {
@@ -74,7 +75,6 @@ final class FrameProjections {
   static FrameRows dropColumns(FrameStep step) {
     FrameRows input = step.readInput();
     Scope scope = step.context().createScope(input.relation());
-    step.context().addOpenSelection(input.getColumns());
     Set<NamedColumn> removed = new HashSet<>();
     step.getStrings(1)
         .forEach(
@@ -93,6 +93,7 @@ final class FrameProjections {
                         && other.name().equalsIgnoreCase(column.name())));
       }
     }
+    step.context().addOmissions(List.copyOf(removed));
     return input.project(
         input.getPlan(), Lists.filter(input.getColumns(), column -> !removed.contains(column)));
   }
@@ -188,9 +189,11 @@ final class FrameProjections {
                   .evaluateConstant(call.arguments().getFirst(), DataType.STRING, REGEX_FUNCTION);
       try {
         Pattern pattern = Pattern.compile(regex, Pattern.CASE_INSENSITIVE);
-        return Lists.filter(
-            scope.columns(),
-            column -> !column.qualifiedOnly() && pattern.matcher(column.name()).matches());
+        Predicate<NamedColumn> isMatch = column -> pattern.matcher(column.name()).matches();
+        List<NamedColumn> columns =
+            Lists.filter(scope.columns(), column -> !column.qualifiedOnly());
+        step.context().addOmissions(Lists.filter(columns, isMatch.negate()));
+        return Lists.filter(columns, isMatch);
       } catch (PatternSyntaxException e) {
         throw SqlErrors.createInvalid(node, "The column pattern is invalid: " + e.getMessage());
       }

@@ -53,9 +53,9 @@ record QueryContext(
     return new QueryContext(source, registry, factory, namespace, tables, outer, frame);
   }
 
-  /** Notes that the script takes all of {@code columns} but some. */
-  void addOpenSelection(List<NamedColumn> columns) {
-    namespace.getColumnNames().addOpenSelection(Lists.map(columns, NamedColumn::column), registry);
+  /** Notes that the script takes all columns but {@code omitted}. */
+  void addOmissions(List<NamedColumn> omitted) {
+    namespace.getColumnNames().addOmissions(Lists.map(omitted, NamedColumn::column), registry);
   }
 
   /** Searches {@code scope} for a name that the script has written. */

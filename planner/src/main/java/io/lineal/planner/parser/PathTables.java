@@ -69,7 +69,14 @@ public final class PathTables {
       throw ScriptParser.createError(
           ErrorCode.SQL_UNSUPPORTED, formatToken, "The format " + format + " is not supported");
     }
-    Map<String, String> options = SparkReadOptions.translateOptions(format, sparkOptions);
+    Map<String, String> given = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    given.putAll(sparkOptions);
+    if (format.equals("json")
+        && given.getOrDefault("mode", "FAILFAST").equalsIgnoreCase("FAILFAST")) {
+      // In this mode, a JSON value can always span lines.
+      given.remove("multiLine");
+    }
+    Map<String, String> options = SparkReadOptions.translateOptions(format, given);
     String path = options.remove("path");
     if (path == null || !path.contains("/")) {
       throw ScriptParser.createError(

@@ -220,10 +220,10 @@ public final class FileTable implements Catalog.Table {
 
   /** Spark also takes the columns of other formats from a sample, and ignores the rest. */
   @Override
-  public void requireAllColumns() {
+  public void omitColumn(int column) {
     if (format == FileFormat.JSON_LINES || !new ReadOptions(scanOptions).followsSpark()) {
       scanOptions = new TreeMap<>(scanOptions);
-      scanOptions.putIfAbsent("check_columns", "true");
+      scanOptions.put(ReadOptions.OMITTED_PREFIX + schema.get(column).name(), "true");
     }
   }
 

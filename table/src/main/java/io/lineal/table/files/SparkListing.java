@@ -47,13 +47,22 @@ final class SparkListing {
           "In Spark, the ** of %s matches one level, but there are files at other levels. Write *, or name the directory and set the option partitions=ignore, which is Spark's recursiveFileLookup"
               .formatted(pattern));
     }
-    return files.stream()
-        .map(
-            file -> {
-              String[] parts = file.relativePath().split("/+", globSegments.size() + 1);
-              return new ListedFile(file.object(), parts[parts.length - 1]);
-            })
-        .toList();
+    List<ListedFile> belowMatches =
+        files.stream()
+            .map(
+                file -> {
+                  String[] parts = file.relativePath().split("/+", globSegments.size() + 1);
+                  return new ListedFile(file.object(), parts[parts.length - 1]);
+                })
+            .toList();
+    // Spark refuses several partitioned roots. Without the year of /year=*, their months would mix.
+    long partitionedRootCount =
+        belowMatches.stream()
+            .filter(file -> file.getDirectoryPath().contains("="))
+            .map(SparkListing::getRootUri)
+            .distinct()
+            .count();
+    return partitionedRootCount > 1 ? files : belowMatches;
   }
 
   /** Returns the files to read among the results of {@link #listMatches} for all patterns. */
@@ -67,7 +76,7 @@ final class SparkListing {
     for (ListedFile file : files) {
       if (!isRecursive && !file.getDirectoryPath().isEmpty()) {
         continue;
-      } else if (!uris.add(file.object().uri())) {
+      } else if (!isRecursive && !uris.add(file.object().uri())) {
         throw new LinealException(
             ErrorCode.INVALID_ARGUMENT,
             "Two paths include %s, which Spark would read twice. Remove one path, or use a union"
@@ -92,6 +101,11 @@ final class SparkListing {
       throw createSubdirectoryError(TableListing.describeGroups(groups).getFirst());
     }
     return selected;
+  }
+
+  private static String getRootUri(ListedFile file) {
+    String uri = file.object().uri();
+    return uri.substring(0, uri.length() - file.relativePath().length());
   }
 
   private ListedFile rebaseFile(ListedFile file) {

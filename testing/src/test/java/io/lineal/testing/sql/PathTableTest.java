@@ -39,6 +39,13 @@ class PathTableTest {
     writeFile("versions/version=1.10/a.csv", "2\n");
     writeFile("swapped/a.csv", "id,name\n1,longer\n");
     writeFile("swapped/b.csv", "name,id\ny,2\n");
+    writeFile("appended/a.csv", "id,name\n1,the largest file\n");
+    writeFile("appended/b.csv", "id,name,extra\n2,b,x\n");
+    writeFile("appended/c.csv", "id\n3\n");
+    writeFile("years/year=1/month=1/a.csv", "1\n");
+    writeFile("years/year=2/month=1/a.csv", "2\n");
+    writeFile("indented.json", "{\n  \"id\": 1\n}\n");
+    writeFile("map.json", "{\"m\":{\"k\":1,\"k\":2}}\n");
     writeFile("quotes.csv", "1,\"Best deal\n2,plain\n3,TV 55\"\n");
     writeFile("serial.csv", "46053\n");
     writeFile("commas.csv", "1;12,500\n");
@@ -78,6 +85,14 @@ class PathTableTest {
       TABLE csv.`$D/inbox/*` ==> [1, 2, 4]
       SELECT sum(id) FROM json.`$D/keys?sample_files=2` ==> [3]
       SELECT * EXCEPT (id) FROM (SELECT id, count(*) FROM json.`$D/keys?sample_files=2` GROUP BY id) ==> [3]
+      SELECT count(*) FROM (SELECT * EXCEPT (ip) FROM json.`$D/keys?sample_files=2`) ==> [3]
+      SELECT id FROM csv.`$D/appended?header=true` ==> [1, 2, 3]
+      SELECT id FROM csv.`$D/appended?header=true&mode=DROPMALFORMED` ==> [1, 2, 3]
+      TABLE csv.`$D/appended?header=true&mode=DROPMALFORMED` ==> [1|the largest file]
+      TABLE csv.`$D/years/*` ==> [1|1|1, 2|2|1]
+      TABLE csv.`$D/years/year=2*` ==> [2|1]
+      CREATE TEMP VIEW v USING json OPTIONS (path '$D/indented.json', multiLine true); TABLE v ==> [1]
+      CREATE TEMP VIEW v (m MAP<STRING, INT>) USING json OPTIONS (path '$D/map.json', mode 'DROPMALFORMED'); SELECT m.k, size(m) FROM v ==> [1|2]
       TABLE csv.`$D/days/day=*` ==> [1|x, 2|y]
       TABLE csv.`$D/days/day=*?base_path=$D/days` ==> [1|x|1, 2|y|2]
       TABLE csv.`$D/versions` ==> [1|1.1, 2|1.10]
@@ -103,6 +118,8 @@ class PathTableTest {
       TABLE json.`input/bad.json` ==> is relative
       TABLE orc.`$D/export` ==> unsupported format
       SELECT * EXCEPT (ip) FROM (TABLE json.`$D/keys?sample_files=2`) ==> 'rare' is not in the schema
+      TABLE csv.`$D/appended?header=true` ==> set conventions=lineal
+      TABLE json.`$D/map.json?schema=m MAP<STRING, INT>` ==> is a duplicate
       TABLE csv.`$D/serial.csv?schema=day DATE` ==> not a valid DATE
       TABLE csv.`$D/nested` ==> subdirectories that are no partitions
       TABLE csv.`$D/inbox/**/*.csv` ==> matches one level
