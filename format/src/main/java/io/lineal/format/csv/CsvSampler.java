@@ -13,6 +13,7 @@ import io.lineal.core.table.SchemaGuesses.MixedText;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.Layout;
+import io.lineal.core.type.TypeKind;
 import io.lineal.format.csv.TypeDetector.Spelling;
 import io.lineal.format.scan.PinnedFile;
 import io.lineal.format.scan.ReadOptions;
@@ -164,8 +165,10 @@ public final class CsvSampler {
       }
       TypeDetector detector =
           new TypeDetector(name, collectValues(name), layout.dialect().delimiter(), options);
-      if (declared != null && options.followsSpark() && detector.fitsColumnParser(field.type())) {
-        // Detection applies only where Spark would fail.
+      if (declared != null
+          && options.followsSpark()
+          && (field.type().kind() == TypeKind.DECIMAL || detector.fitsColumnParser(field.type()))) {
+        // Detection applies only where Spark would fail, and Spark reads 2,5 as the DECIMAL 25.
         schema.add(field);
         continue;
       }

@@ -9,7 +9,6 @@ import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,15 +27,20 @@ final class LineEncoder {
 
     emptyLine = encodeText(csv == null ? "" : Character.toString(csv.quote()).repeat(2));
     nullValue = csv == null ? emptyLine : encodeMarker(csv, csv.nullValue());
-    emptyValue =
-        csv == null || Arrays.equals(encodeText(csv.emptyValue()), emptyLine)
-            ? emptyLine
-            : encodeMarker(csv, csv.emptyValue());
+    emptyValue = csv == null ? emptyLine : encodeMarker(csv, csv.emptyValue());
   }
 
-  /** The text for NULL or for an empty string is trimmed and quoted like any value. */
+  /**
+   * The text for NULL or for an empty string is trimmed and quoted like any value, unless it is
+   * already in quotes.
+   */
   private byte[] encodeMarker(ExportFormat.Csv options, String marker) {
     byte[] bytes = encodeText(marker);
+    if (bytes.length > 1
+        && bytes[0] == options.quote()
+        && bytes[bytes.length - 1] == options.quote()) {
+      return bytes;
+    }
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     if (!writeValue(options, bytes, 0, bytes.length, false, output) && options.quotesAll()) {
       output.writeBytes(emptyLine);

@@ -40,6 +40,14 @@ public final class PathTables {
     }
     Map<String, String> defaults = new TreeMap<>(given);
     SparkReadOptions.addDefaults(format, defaults);
+    boolean detectsSpellings =
+        defaults.containsKey("schema")
+            ? "lineal".equals(defaults.get("conventions"))
+            : Boolean.parseBoolean(defaults.get("infer_types"));
+    if (format.equals("csv") && detectsSpellings) {
+      // Spark has no decimal comma, so 1.234 has one reading, and 1,5 is text.
+      defaults.putIfAbsent("decimal_separator", ".");
+    }
     defaults.keySet().removeAll(given.keySet());
     defaults.forEach((key, value) -> options.add(key + "=" + value));
     return translatePattern(parts[0]) + (options.isEmpty() ? "" : "?" + String.join("&", options));

@@ -81,6 +81,15 @@ class ExportTest extends CatalogFixture {
             "2011-12-30,2011-12-30T02:30:00.000,1850-01-01T00:00:00.000+12:33:04,\"n,a\"");
   }
 
+  @Test
+  void quotedNullValueIsNotEscaped() throws IOException {
+    runJob(
+        "INSERT OVERWRITE DIRECTORY '%s' USING csv OPTIONS (nullValue '\"\"') SELECT 1 a, int(NULL) b"
+            .formatted(destination));
+
+    assertThat(readLines()).containsExactly("1,\"\"");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"parquet", "json"})
   void propertiesOfSparkDecideTheFiles(String format) throws IOException {

@@ -46,6 +46,7 @@ class PathTableTest {
     writeFile("years/year=2/month=1/a.csv", "2\n");
     writeFile("indented.json", "{\n  \"id\": 1\n}\n");
     writeFile("map.json", "{\"m\":{\"k\":1,\"k\":2}}\n");
+    writeFile("separators.csv", "a;b\n1.234;2,5\n");
     writeFile("quotes.csv", "1,\"Best deal\n2,plain\n3,TV 55\"\n");
     writeFile("serial.csv", "46053\n");
     writeFile("commas.csv", "1;12,500\n");
@@ -89,6 +90,9 @@ class PathTableTest {
       SELECT id FROM csv.`$D/appended?header=true` ==> [1, 2, 3]
       SELECT id FROM csv.`$D/appended?header=true&mode=DROPMALFORMED` ==> [1, 2, 3]
       TABLE csv.`$D/appended?header=true&mode=DROPMALFORMED` ==> [1|the largest file]
+      CREATE TEMP VIEW v USING csv OPTIONS (path '$D/separators.csv', header true, sep ';', inferSchema true); TABLE v ==> [1.234|2,5]
+      TABLE csv.`$D/separators.csv?header=true&delimiter=;&schema=b STRING, a DOUBLE` ==> [2,5|1.234]
+      TABLE csv.`$D/commas.csv?delimiter=;&decimal_separator=,&schema=a INT, b DECIMAL(5,2)` ==> [1|12.50]
       TABLE csv.`$D/years/*` ==> [1|1|1, 2|2|1]
       TABLE csv.`$D/years/year=2*` ==> [2|1]
       CREATE TEMP VIEW v USING json OPTIONS (path '$D/indented.json', multiLine true); TABLE v ==> [1]
@@ -120,6 +124,7 @@ class PathTableTest {
       SELECT * EXCEPT (ip) FROM (TABLE json.`$D/keys?sample_files=2`) ==> 'rare' is not in the schema
       TABLE csv.`$D/appended?header=true` ==> set conventions=lineal
       TABLE json.`$D/map.json?schema=m MAP<STRING, INT>` ==> is a duplicate
+      CREATE TEMP VIEW v (a DOUBLE, b DECIMAL(5,2)) USING csv OPTIONS (path '$D/separators.csv', header true, sep ';'); TABLE v ==> not a valid DECIMAL
       TABLE csv.`$D/serial.csv?schema=day DATE` ==> not a valid DATE
       TABLE csv.`$D/nested` ==> subdirectories that are no partitions
       TABLE csv.`$D/inbox/**/*.csv` ==> matches one level
