@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import gc
+import itertools
 import os
 import pathlib
 import shutil
@@ -190,6 +191,15 @@ class ListingTest(SessionTest):
         self.write_file("b/2.json", '{"id": 2}\n')
         self.assertEqual([frame.count() for frame in frames + [self.spark.sql(paths)]], [2, 3, 3])
 
+    def test_a_filter_skips_the_replaced_partitions(self):
+        path = str(self.directory / "days")
+        self.spark.range(3).withColumn("day", F.col("id")).write.partitionBy("day").parquet(path)
+        days = self.spark.read.parquet(path)
+        for day in range(3):
+            self.assertEqual(read_rows(days.where(days.day == day)), [(day, day)])
+            self.spark.range(5).write.mode("overwrite").parquet(f"{path}/day={day}")
+            self.assertRaisesRegex(errors.PySparkException, "INPUT_CHANGED", days.count)
+
     def test_only_cached_rows_outlast_their_files(self):
         self.write_rows("source", 1)
         self.write_rows("other", 2)
@@ -292,7 +302,24 @@ class RandomTest(SessionTest):
             pairs = rows.join(self.spark.range(2).toDF("other"), draw < 0.5, how)
             self.assertEqual(read_rows(pairs), read_rows(pairs))
         self.assertAlmostEqual(pairs.count(), 1500, delta=150)
-        self.assert_refused("cannot repeat", rows.select(F.zip_with(values, values, lambda x, y: draw)).collect)
+
+    def test_equal_elements_draw_independently_in_every_lambda(self):
+        rows, draw = self.spark.range(500), F.rand()
+        values, empty = F.array_repeat(F.lit(0), 3), F.array().cast("array<double>")
+        for column, value_count in [
+            (F.zip_with(values, F.array(F.lit(1)), lambda x, y: x + F.coalesce(y, F.lit(0)) + draw), 3),
+            (F.aggregate(values, empty, lambda drawn, x: F.array_append(drawn, x + draw)), 3),
+            (F.aggregate(values, empty, lambda drawn, x: F.array_append(drawn, draw), lambda drawn: F.array_append(drawn, draw)), 4),
+            (F.flatten(F.transform(values, lambda x: F.zip_with(values, values, lambda y, z: x + y + z + draw))), 9),
+            (F.aggregate(values, empty, lambda drawn, x: F.concat(drawn, F.transform(values, lambda y: x + y + draw))), 9),
+        ]:
+            drawn = rows.select("id", F.explode(column).alias("x"))
+            first = read_rows(drawn)
+            self.assertEqual(read_rows(drawn.where("id % 2 = 0").union(drawn.where("id % 2 = 1"))), first)
+            self.assertEqual(len({row[1] for row in first}), 500 * value_count)
+        shuffled = rows.select(F.array_sort(F.sequence(F.lit(1), F.lit(3)), lambda x, y: F.when(draw < 0.5, -1).otherwise(1)))
+        self.assertEqual(read_rows(shuffled), read_rows(shuffled))
+        self.assertEqual({tuple(row[0]) for row in shuffled.collect()}, set(itertools.permutations([1, 2, 3])))
 
     def test_all_parts_of_a_split_precede_a_write(self):
         self.spark.sql("CREATE TABLE source AS SELECT id FROM range(100)")

@@ -21,6 +21,7 @@ import io.lineal.table.iceberg.VersionListing;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -107,18 +108,22 @@ final class PlainTables {
     }
     ZoneId zone = settings.getValue(SqlSettings.TIME_ZONE);
     try {
-      return new FileTable(store, name, plain, files, zone);
+      return new FileTable(store, name, plain, files, zone, _ -> true);
     } catch (LinealException e) {
       if (!hasReader || e.getCode() != ErrorCode.INPUT_CHANGED) {
         throw e;
       }
-      // A cached DataFrame needs only the columns of its source.
-      return new OutdatedFiles(new FileTable(store, name, plain, listFiles(name, plain), zone), e);
+      // A filter may skip the changed files, and a cached DataFrame needs only the columns.
+      TableListing current = listFiles(name, plain);
+      Set<InputFile> unchanged = files.findCommonFiles(current);
+      return unchanged.isEmpty()
+          ? new OutdatedFiles(new FileTable(store, name, plain, current, zone, _ -> true), e)
+          : new FileTable(store, name, plain, files, zone, unchanged::contains);
     }
   }
 
   /**
-   * Has the schema of the current files, but cannot be scanned, because listed ones have changed.
+   * Has the schema of the current files, but cannot be scanned, because all listed ones have changed.
    */
   private record OutdatedFiles(FileTable current, LinealException cause) implements Catalog.Table {
     @Override

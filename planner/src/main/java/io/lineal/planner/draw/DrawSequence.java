@@ -86,11 +86,55 @@ record DrawSequence(String function, long seed, boolean isGenerated) {
                     : bindCalls(argument, key, indexId));
     return isGenerated
             && bound instanceof Call call
-            && call.arguments().size() == 2
-            && Lambdas.isLambda(call.arguments().getLast())
-            && !findCalls(call.arguments().subList(1, 2)).isEmpty()
-        ? bindElements(call, key, indexId)
+            && !findCalls(Lists.filter(call.arguments(), Lambdas::isLambda)).isEmpty()
+        ? bindLambdas(call, key, indexId)
         : bound;
+  }
+
+  private Expression bindLambdas(Call call, Expression key, int indexId) {
+    List<Expression> arguments = new ArrayList<>(call.arguments());
+    IndexedElements indexed = new IndexedElements(indexId);
+    switch (call.function()) {
+      case "zip_with" -> {
+        return bindElements(indexed.convertZip(call), key, indexId - 2);
+      }
+      case "aggregate", "reduce" -> {
+        if (arguments.size() == 4) {
+          arguments.set(3, bindBody(arguments.get(3), key, indexId));
+        }
+        arguments.set(0, indexed.addIndexes(arguments.getFirst()));
+        arguments.set(2, bindIndexed(arguments.get(2), 1, key, indexId));
+        return call.withArguments(arguments);
+      }
+      case "array_sort" -> {
+        Expression input = indexed.addIndexes(arguments.getFirst());
+        Expression comparator = bindIndexed(arguments.getLast(), 0, key, indexId);
+        return indexed.removeIndexes(
+            new Call(call.function(), List.of(input, comparator), input.type(), null, call.site()));
+      }
+      default -> {
+        return bindElements(call, key, indexId);
+      }
+    }
+  }
+
+  /** The parameters of {@code lambda} from {@code firstElement} on become indexed elements. */
+  private Expression bindIndexed(Expression lambda, int firstElement, Expression key, int indexId) {
+    Expression adapted = new IndexedElements(indexId).adaptLambda(lambda, firstElement);
+    List<Expression> values = new ArrayList<>(List.of(key));
+    Lambdas.getParameters(adapted).stream()
+        .skip(firstElement)
+        .map(IndexedElements::getIndex)
+        .forEach(values::add);
+    return bindBody(
+        adapted,
+        Expressions.createCall("xxhash64", DataType.BIGINT, values.toArray(Expression[]::new)),
+        indexId - 2);
+  }
+
+  private Expression bindBody(Expression lambda, Expression key, int indexId) {
+    return Lambdas.createLambda(
+        Lambdas.getParameters(lambda), bindCalls(Lambdas.getBody(lambda), key, indexId));
   }
 
   /** Each element of an array draws by its index, and each entry of a map by its key. */

@@ -81,7 +81,7 @@ public final class SeededDraws {
       throw DrawSequence.createError(
           unboundCalls.getFirst(),
           generatedSeeds.isGenerated(SeededCalls.getSeed(unboundCalls.getFirst()))
-              ? "has a seed from its client, and cannot repeat its values in VALUES, or in the lambda of aggregate, zip_with or array_sort. For other values in each action, use expr(\"rand()\")"
+              ? "has a seed from its client, and cannot repeat its values in VALUES. For other values in each action, use expr(\"rand()\")"
               : "cannot repeat its values in a lambda, a join condition or VALUES. Move the call to a select list or WHERE clause, or remove the seed");
     }
     result = CommonTieColumns.addSortKeys(result, registry);

@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,9 +59,14 @@ public final class FileTable implements Catalog.Table {
   private SchemaGuesses guesses;
   private Map<String, String> scanOptions;
 
-  /** Infers the schema of {@code listing}, which must not be empty. */
+  /** Infers the schema of {@code listing} from the files that {@code isReadable} accepts. */
   public FileTable(
-      Store store, String name, TableDefinition definition, TableListing listing, ZoneId timeZone) {
+      Store store,
+      String name,
+      TableDefinition definition,
+      TableListing listing,
+      ZoneId timeZone,
+      Predicate<InputFile> isReadable) {
     this.name = name;
     this.patterns = definition.getUris();
     Map<String, String> options = new TreeMap<>(definition.options());
@@ -78,7 +84,7 @@ public final class FileTable implements Catalog.Table {
     HivePartitions sampledPartitions =
         new HivePartitions(TableListing.describeGroups(sampled.groups()), mode, partitionZone);
     List<InputFile> candidates =
-        selectCandidates(sampled.groups(), Math.max(sampleCount, MAX_CANDIDATE_COUNT));
+        selectCandidates(sampled.groups(), Math.max(sampleCount, MAX_CANDIDATE_COUNT), isReadable);
     FileFormat detected = detector.detectFormat(store, candidates.getFirst());
     ReadableSample readable =
         ReadableSample.readSample(
@@ -114,14 +120,14 @@ public final class FileTable implements Catalog.Table {
   }
 
   /** Checks the names of all files, and returns evenly spaced ones that include the last. */
-  private List<InputFile> selectCandidates(List<DirectoryFiles> groups, int minCount) {
+  private List<InputFile> selectCandidates(List<DirectoryFiles> groups, int minCount, Predicate<InputFile> isReadable) {
     int remainingCount = groups.stream().mapToInt(group -> group.files().fileCount()).sum();
     int step = Math.max(1, remainingCount / minCount);
     List<InputFile> candidates = new ArrayList<>();
     for (DirectoryFiles group : groups) {
       for (InputFile file : group.files().decodeFiles()) {
         detector.addName(file.uri());
-        if (--remainingCount % step == 0 || candidates.isEmpty()) {
+        if ((--remainingCount % step == 0 || candidates.isEmpty()) && isReadable.test(file)) {
           candidates.add(file);
         }
       }

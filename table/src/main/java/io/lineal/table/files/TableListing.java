@@ -10,6 +10,8 @@ import io.lineal.table.TableDefinition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import io.lineal.core.table.InputFile;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -97,6 +99,20 @@ public final class TableListing {
           "A DataFrame's list of files is damaged; create the DataFrame again",
           e);
     }
+  }
+
+  /** Returns the files that have data, and that {@code other} has in the same version. */
+  public Set<InputFile> findCommonFiles(TableListing other) {
+    Set<InputFile> files = decodeAllFiles();
+    files.retainAll(other.decodeAllFiles());
+    files.removeIf(file -> file.size() == 0);
+    return files;
+  }
+
+  private Set<InputFile> decodeAllFiles() {
+    Set<InputFile> files = new HashSet<>();
+    loadFiles(_ -> true).forEach(group -> files.addAll(group.files().decodeFiles()));
+    return files;
   }
 
   /** Lets {@code fileCheck} refuse each file before it is read, also one that is listed later. */
