@@ -229,6 +229,16 @@ class ResultTest(SessionTest):
         self.assert_rows(left.cogroup(right).applyInPandas(describe, "k long, x string, n long"), [(1, "ab", 1), (2, "", 1), (None, "c", 0)])
         self.assert_rows(left.cogroup(right).applyInArrow(lambda a, b: b, "k long, y double"), [(1, 0.5), (2, None)])
 
+    def test_cogroups_convert_only_integer_keys(self):
+        def count_rows(left_type, right_type):
+            left, right = (self.spark.range(2).select(F.col("id").cast(name).alias("k")).groupBy("k") for name in (left_type, right_type))
+            return left.cogroup(right).applyInPandas(lambda a, b: pd.DataFrame([[len(a), len(b)]]), "a long, b long")
+
+        for types in [("int", "long"), ("decimal(5,2)", "decimal(9,2)")]:
+            self.assert_rows(count_rows(*types), [(1, 1), (1, 1)])
+        for types in [("string", "long"), ("long", "double"), ("decimal(5,2)", "decimal(9,4)")]:
+            self.assertRaisesRegex(errors.AnalysisException, "cast both to one type", count_rows(*types).collect)
+
     def test_aggregates(self):
         @F.pandas_udf("double")
         def sum_products(a: pd.Series, b: pd.Series) -> float:

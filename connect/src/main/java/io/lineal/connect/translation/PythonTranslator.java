@@ -3,6 +3,10 @@ package io.lineal.connect.translation;
 import io.lineal.connect.session.SparkProperties;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.PythonFunction;
+import io.lineal.core.table.ColumnDescription;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import io.lineal.core.type.TypeKind;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.SqlText;
 import java.util.ArrayList;
@@ -133,14 +137,38 @@ final class PythonTranslator {
               .formatted(keyCount, map.getOtherGroupingExpressionsCount()));
     }
     List<String> keys = IntStream.range(0, keyCount).mapToObj(i -> "key_" + i).toList();
-    Step union =
-        new Step(
-                "set_operation",
-                addSide(map.getInput(), map.getInputGroupingExpressionsList(), "left_row"),
-                addSide(map.getOther(), map.getOtherGroupingExpressionsList(), "right_row"))
-            .addList("'union'", true, true, true);
+    String left = addSide(map.getInput(), map.getInputGroupingExpressionsList(), "left_row");
+    String right = addSide(map.getOther(), map.getOtherGroupingExpressionsList(), "right_row");
+    List<ColumnDescription> leftColumns = relations.describeStep(left);
+    List<ColumnDescription> rightColumns = relations.describeStep(right);
+    for (int i = 0; i < keyCount; i++) {
+      DataType leftType = leftColumns.get(i).type();
+      DataType rightType = rightColumns.get(i).type();
+      if (!canMatchKeys(leftType, rightType)) {
+        throw Refusals.createInvalid(
+            "Key %d of a cogroup is %s on one side and %s on the other; cast both to one type"
+                .formatted(i + 1, leftType, rightType));
+      }
+    }
+    Step union = new Step("set_operation", left, right).addList("'union'", true, true, true);
     return createStep(relations.addStep(union), map.getFunc(), keys)
         .addList("left_row", "right_row");
+  }
+
+  /** Spark converts no key, whereas the union would merge the groups '1' and '01' as BIGINT. */
+  private static boolean canMatchKeys(DataType left, DataType right) {
+    List<Field> leftFields = left.children();
+    List<Field> rightFields = right.children();
+    if (left.kind() == right.kind() && !leftFields.isEmpty()) {
+      return leftFields.size() == rightFields.size()
+          && IntStream.range(0, leftFields.size())
+              .allMatch(i -> canMatchKeys(leftFields.get(i).type(), rightFields.get(i).type()));
+    }
+    return left.equals(right)
+        || left.equals(DataType.NULL)
+        || right.equals(DataType.NULL)
+        || (left.isIntegral() && right.isIntegral())
+        || (left.kind() == TypeKind.DECIMAL && right.kind() == TypeKind.DECIMAL && left.scale() == right.scale());
   }
 
   private String addSide(Relation input, List<Expression> keys, String rowName) {
