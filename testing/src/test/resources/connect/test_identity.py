@@ -321,6 +321,27 @@ class RandomTest(SessionTest):
         self.assertEqual(read_rows(shuffled), read_rows(shuffled))
         self.assertEqual({tuple(row[0]) for row in shuffled.collect()}, set(itertools.permutations([1, 2, 3])))
 
+    def test_a_cache_does_not_change_the_draws_above_it(self):
+        self.spark.sql("CREATE TABLE source AS SELECT id, id % 7 AS k FROM range(100)")
+        source = self.spark.table("source")
+        totals = source.groupBy("k").agg(F.sum("id").alias("id"))
+        for rows in [self.spark.range(50).withColumn("k", F.col("id")), totals, source.union(source).sample(0.5, 3)]:
+            # The keys of a join depend on whether its inputs are unique, and share a source.
+            readers = [rows.withColumn("draw", F.rand(7)), source.join(rows, "k", "left").sample(0.5)]
+            expected = [read_rows(reader) for reader in readers]
+            rows.cache()
+            self.assertEqual([read_rows(reader) for reader in readers], expected)
+
+    def test_one_seed_samples_a_cache_and_its_source_independently(self):
+        source = self.spark.range(4000)
+        half = source.sample(0.5, 42).cache()
+        self.assertAlmostEqual(half.sample(0.5, 42).count(), 1000, delta=150)
+        # Another seed in the same job reads the stored keys.
+        drawn = half.select(F.rand(1).alias("other"), F.rand(42).alias("same"))
+        self.assertAlmostEqual(drawn.where("other < 2 AND same < 0.5").count(), 1000, delta=150)
+        groups = source.groupBy("id").count().cache()
+        self.assertAlmostEqual(groups.sample(0.5, 42).join(source.sample(0.5, 42), "id").count(), 1000, delta=150)
+
     def test_all_parts_of_a_split_precede_a_write(self):
         self.spark.sql("CREATE TABLE source AS SELECT id FROM range(100)")
         source = self.spark.table("source")

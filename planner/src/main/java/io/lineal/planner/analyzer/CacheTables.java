@@ -11,15 +11,19 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.TypeKind;
+import io.lineal.planner.draw.CachedTable;
+import io.lineal.planner.draw.StoredKeys;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Repartition;
+import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.Ordering;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.logical.RowOrder;
 import io.lineal.planner.parser.SqlErrors;
+import io.lineal.planner.session.CacheState;
 import io.lineal.planner.session.CacheState.Layout;
 import io.lineal.planner.session.CacheState.Partitioning;
 import io.lineal.planner.session.CacheState.SortKey;
@@ -33,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class CacheTables {
   private CacheTables() {}
 
-  static Layout describeLayout(Relation rows, QueryContext context) {
+  static Layout describeLayout(Relation rows, boolean storesKeys, QueryContext context) {
     Relation stored = selectStoredColumns(rows);
     List<ColumnReference> columns = stored.getColumns();
     Repartition repartition = findPartitioning(rows);
@@ -47,26 +51,36 @@ final class CacheTables {
         repartition == null
             ? null
             : new Partitioning(
-                Lists.map(repartition.keys(), columns::indexOf), repartition.partitionCount()));
+                Lists.map(repartition.keys(), columns::indexOf), repartition.partitionCount()),
+        storesKeys
+            ? StoredKeys.describeKeys(rows.plan(), columns, context.registry(), context.factory())
+            : null);
   }
 
   static QueryOutput createWrite(
-      Relation rows, String location, Catalog catalog, QueryContext context) {
+      Relation rows, CacheState.Entry entry, Catalog catalog, QueryContext context) {
+    List<ColumnReference> columns = selectStoredColumns(rows).getColumns();
     List<Expression> values =
         new ArrayList<>(
             Lists.map(
-                selectStoredColumns(rows).getColumns(),
+                columns,
                 column -> context.factory().createCast(column, getStoredType(column.type()))));
-    if (values.isEmpty()) {
+    StoredKeys keys =
+        entry.isOptional()
+            ? StoredKeys.addKeys(rows.plan(), columns, context.registry(), context.factory())
+            : null;
+    if (keys != null) {
+      values.add(keys.keyColumn());
+    } else if (values.isEmpty()) {
       // A table needs a column.
       values.add(Expressions.createInt(0));
     }
     List<Field> fields = nameByPosition(Lists.map(values, Expression::type));
     Relation stored =
-        RewrittenTable.projectValues(rows, Lists.map(fields, Field::name), values, context);
+        RewrittenTable.projectValues(keys == null ? rows : new Relation(keys.plan(), rows.namedColumns()), Lists.map(fields, Field::name), values, context);
     TableTarget target =
         catalog.planWrite(
-            catalog.declareTable(location), TableTarget.WriteMode.REPLACE, fields, null, false);
+            catalog.declareTable(entry.location()), TableTarget.WriteMode.REPLACE, fields, null, false);
     return new QueryOutput(
         stored.plan(), stored.getColumns(), new StageOutput.TableWrite(target), 0);
   }
@@ -92,7 +106,16 @@ final class CacheTables {
         context.namespace().getCaches().getNotNullColumns().add(columns.getLast());
       }
     }
-    LogicalNode plan = Plans.renameColumns(table.plan(), values, columns);
+    LogicalNode plan = table.plan();
+    // A job of release 0.4.0 that has ended after the upgrade has stored no keys.
+    if (layout.rowKeys() != null
+        && stored.size() > columns.size()
+        && stored.getLast().type().equals(DataType.BIGINT)
+        && plan instanceof Scan scan) {
+      CachedTable cached = new CachedTable(scan.table(), location, layout.rowKeys());
+      plan = new Scan(scan.name(), cached, scan.fields(), scan.columns());
+    }
+    plan = Plans.renameColumns(plan, values, columns);
     Partitioning partitioning = layout.partitioning();
     if (partitioning != null) {
       plan =

@@ -122,7 +122,7 @@ final class CachedRelations {
     return new CacheUsage(
         new CacheUsage.Missing(
             first.key(),
-            CacheTables.describeLayout(first.rows(), context),
+            CacheTables.describeLayout(first.rows(), Objects.requireNonNull(state.entries().get(first.key())).isOptional(), context),
             listSources(List.of(first.rows().plan()))),
         names);
   }
@@ -140,7 +140,7 @@ final class CachedRelations {
     var _ = context.namespace().getNames().getMetastore().getSnapshots().setAudit("", "");
     return CacheTables.createWrite(
         unstored.getFirst().rows(),
-        Objects.requireNonNull(state.entries().get(state.targetKey())).location(),
+        Objects.requireNonNull(state.entries().get(state.targetKey())),
         catalog,
         context);
   }

@@ -117,19 +117,20 @@ final class DrawBinder {
     Set<SharedPlan> sharedPlans = new HashSet<>();
     if (!commonKeys.containsKey(plan)
         && listCalls(plan, sharedPlans).isEmpty()
+        && CachedTable.listSequences(plan).isEmpty()
         && sharedPlans.stream().noneMatch(DrawBinder::keepsRows)) {
       commonKeys.put(rows.plan(), rows);
     }
     return rows;
   }
 
-  private KeyedPlan addKey(LogicalNode plan) {
+  KeyedPlan addKey(LogicalNode plan) {
     KeyedPlan known = commonKeys.get(plan);
     if (known != null) {
       return known;
     }
     return switch (plan) {
-      case Scan scan -> keys.addToScan(scan);
+      case Scan scan -> addKeyToScan(scan);
       case Range range -> keys.addToRange(range);
       case Values values -> keys.addToValues(values);
       case Aggregate aggregate when aggregate.keys().isEmpty() ->
@@ -141,6 +142,16 @@ final class DrawBinder {
       case Join join -> sequence.isBindableIn(join) ? bindConditions(join) : addKeyToJoin(join);
       default -> addKeyToUnary(plan, addKey(plan.getInputs().getFirst()));
     };
+  }
+
+  /** Draws of this sequence may have selected the cached rows by their stored keys. */
+  private KeyedPlan addKeyToScan(Scan scan) {
+    CachedTable cached = CachedTable.findTable(scan.table());
+    if (cached == null || cached.layout().sequences().contains(sequence.formatCall())) {
+      return keys.addToScan(scan);
+    }
+    ColumnReference key = scan.columns().get(scan.fields().indexOf(cached.getSchema().size() - 1));
+    return new KeyedPlan(scan, key, key, KeyOrigins.decodeOrigins(cached), Set.of(), false);
   }
 
   private KeyedPlan addKeyToSharedRead(SharedRead read) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.lineal.planner.logical.Lists;
+import io.lineal.planner.session.CacheState.KeyOrigin;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -19,10 +20,11 @@ record KeyOrigins(Set<Origin> origins) {
   /**
    * @param formula a hash of the computation, which does not depend on the rest of the script
    * @param sources the tables, ranges and other relations whose keys the computation reads
+   * @param readSources like {@code sources}, but with a cache in place of its own sources
    * @param shapeIds the plans in the computation whose keys depend on more than {@code formula}
    * @param salt like {@code formula}, but 0 for the rows of a write, so that keys may depend on it
    */
-  record Origin(long formula, Set<Long> sources, Set<Integer> shapeIds, long salt) {
+  record Origin(long formula, Set<Long> sources, Set<Long> readSources, Set<Integer> shapeIds, long salt) {
     /** A write changes the formula of a join, but not its salt. {@link ReplacedRows} checks it. */
     boolean computesSameKeys(Origin other) {
       return equals(other)
@@ -40,11 +42,23 @@ record KeyOrigins(Set<Origin> origins) {
   }
 
   static KeyOrigins createSource(long sourceId) {
-    return createOrigin(sourceId, Set.of(sourceId), Set.of(), sourceId);
+    return createOrigin(sourceId, Set.of(sourceId), Set.of(sourceId), Set.of(), sourceId);
   }
 
   static KeyOrigins createWrite(long sourceId) {
-    return createOrigin(sourceId, Set.of(sourceId), Set.of(), 0);
+    return createOrigin(sourceId, Set.of(sourceId), Set.of(sourceId), Set.of(), 0);
+  }
+
+  static KeyOrigins decodeOrigins(CachedTable cached) {
+    Set<Long> cacheIds = Set.of(hashValues(cached.location()));
+    return new KeyOrigins(
+        cached.layout().origins().stream()
+            .map(stored -> new Origin(stored.formula(), stored.sources(), cacheIds, Set.of(), stored.salt()))
+            .collect(Collectors.toUnmodifiableSet()));
+  }
+
+  List<KeyOrigin> encodeOrigins() {
+    return Lists.map(origins, origin -> new KeyOrigin(origin.formula(), origin.sources(), origin.salt()));
   }
 
   /** No key may depend on this, because a write adds an origin to its table. */
@@ -59,6 +73,7 @@ record KeyOrigins(Set<Origin> origins) {
     return createOrigin(
         hashValues(operation, getFormula()),
         getSources(),
+        getReadSources(),
         Sets.union(getShapeIds(), shapeIds),
         hashValues(operation, getSalt()));
   }
@@ -71,10 +86,15 @@ record KeyOrigins(Set<Origin> origins) {
                 origin ->
                     new Origin(
                         hashValues("selection", origin.formula()),
-                        Set.copyOf(Lists.map(origin.sources(), id -> hashValues("selection", id))),
+                        deriveSelectionIds(origin.sources()),
+                        deriveSelectionIds(origin.readSources()),
                         origin.shapeIds(),
                         origin.salt() == 0 ? 0 : hashValues("selection", origin.salt())))
             .collect(Collectors.toUnmodifiableSet()));
+  }
+
+  private static Set<Long> deriveSelectionIds(Set<Long> sources) {
+    return Set.copyOf(Lists.map(sources, id -> hashValues("selection", id)));
   }
 
   /** Returns the origin of these keys, salted to differ from those of {@code other}. */
@@ -82,6 +102,7 @@ record KeyOrigins(Set<Origin> origins) {
     return createOrigin(
         hashValues("after", other.getFormula(), getFormula()),
         getSources(),
+        getReadSources(),
         Sets.union(getShapeIds(), Set.of(shapeId)),
         hashValues("after", other.getSalt(), getSalt()));
   }
@@ -95,6 +116,7 @@ record KeyOrigins(Set<Origin> origins) {
     return createOrigin(
         getFormula() + other.getFormula(),
         Sets.union(getSources(), other.getSources()),
+        Sets.union(getReadSources(), other.getReadSources()),
         Sets.union(getShapeIds(), other.getShapeIds()),
         getSalt() + other.getSalt());
   }
@@ -109,7 +131,7 @@ record KeyOrigins(Set<Origin> origins) {
     long formula = hashValues(operation, source.getFormula());
     return otherSources.isEmpty()
         ? this
-        : uniteWith(createOrigin(formula, otherSources, source.getShapeIds(), 0));
+        : uniteWith(createOrigin(formula, otherSources, Sets.difference(source.getReadSources(), getReadSources()), source.getShapeIds(), 0));
   }
 
   /** Returns whether keys other than {@code stored} depend on more than the row of one source. */
@@ -122,7 +144,10 @@ record KeyOrigins(Set<Origin> origins) {
     return !Collections.disjoint(getSources(), other.getSources());
   }
 
-  /** Returns whether each row that is in both relations has the same key in both. */
+  /**
+   * Returns whether each row that is in both relations has the same key in both. The rows of a
+   * cache count as other rows than those of its sources.
+   */
   boolean agreesWith(KeyOrigins other) {
     return equals(other)
         || Sets.cartesianProduct(List.of(origins, other.origins)).stream()
@@ -130,7 +155,7 @@ record KeyOrigins(Set<Origin> origins) {
                 pair ->
                     pair.getFirst().computesSameKeys(pair.getLast())
                         || Collections.disjoint(
-                            pair.getFirst().sources(), pair.getLast().sources()));
+                            pair.getFirst().readSources(), pair.getLast().readSources()));
   }
 
   /** Like {@link #agreesWith}, for two evaluations of one view, with writes between them. */
@@ -151,13 +176,17 @@ record KeyOrigins(Set<Origin> origins) {
     return Set.copyOf(Lists.flatMap(origins, Origin::sources));
   }
 
+  private Set<Long> getReadSources() {
+    return Set.copyOf(Lists.flatMap(origins, Origin::readSources));
+  }
+
   private Set<Integer> getShapeIds() {
     return Set.copyOf(Lists.flatMap(origins, Origin::shapeIds));
   }
 
   private static KeyOrigins createOrigin(
-      long formula, Set<Long> sources, Set<Integer> shapeIds, long salt) {
+      long formula, Set<Long> sources, Set<Long> readSources, Set<Integer> shapeIds, long salt) {
     return new KeyOrigins(
-        Set.of(new Origin(formula, Set.copyOf(sources), Set.copyOf(shapeIds), salt)));
+        Set.of(new Origin(formula, Set.copyOf(sources), Set.copyOf(readSources), Set.copyOf(shapeIds), salt)));
   }
 }

@@ -11,6 +11,7 @@ import io.lineal.planner.logical.LogicalNode.Filter;
 import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.LogicalNode.Limit;
 import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
 import io.lineal.planner.logical.LogicalNode.Sort;
 import io.lineal.planner.logical.LogicalNode.Values;
@@ -44,9 +45,14 @@ public final class UniqueRows {
   }
 
   /** Returns whether no two rows of {@code plan} are equal in all of {@code values}. */
-  private static boolean isUnique(LogicalNode plan, List<Expression> values) {
+  static boolean isUnique(LogicalNode plan, List<Expression> values) {
     return switch (plan) {
       case Aggregate aggregate -> values.containsAll(aggregate.keys());
+      case Scan scan -> {
+        CachedTable cached = CachedTable.findTable(scan.table());
+        List<Integer> indexes = cached == null ? null : cached.layout().uniqueColumnIndexes();
+        yield indexes != null && values.containsAll(Lists.select(scan.columns(), indexes));
+      }
       case Values rows -> rows.rows().size() <= 1;
       case Limit limit when limit.limit() <= 1 -> true;
       case Project project ->

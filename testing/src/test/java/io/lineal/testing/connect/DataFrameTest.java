@@ -56,13 +56,13 @@ class DataFrameTest {
   @KnownIssue(
       category = KnownIssue.Category.WRONG_RESULT,
       trigger =
-          "`cache` or `unpersist` is called on the input of a [seeded draw](dataframes.md#random-values) between two actions",
+          "`cache` or `unpersist` is called on the input of a [seeded draw](dataframes.md#random-values) between two actions, and that input has a draw with the same seed, or a Python function of groups or partitions",
       effect =
           "The actions draw other values. Cache the input before the first, or cache the draws")
   @ExpectedToFail(
-      value = "A cached row's key is its position in the cache's table",
+      value = "The key of such a cached row is its position in the cache's table",
       withExceptions = AssertionError.class)
-  void drawsRepeatAfterTheirInputIsCached() {
+  void drawsRepeatAfterASampleWithTheirSeedIsCached() {
     try (ProcessCluster cluster = startCluster()) {
       assertThat(
               new SparkClients(cluster, directory)

@@ -1,0 +1,52 @@
+package io.lineal.planner.draw;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.table.Catalog;
+import io.lineal.core.table.TableScan;
+import io.lineal.core.type.Field;
+import io.lineal.planner.logical.ExtendedTable;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Scan;
+import io.lineal.planner.logical.Plans;
+import io.lineal.planner.session.CacheState.RowKeyLayout;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The table of a cache, whose last column has the keys that {@link StoredKeys} has computed. */
+public record CachedTable(Catalog.Table table, String location, RowKeyLayout layout)
+    implements ExtendedTable {
+  static @Nullable CachedTable findTable(Catalog.Table table) {
+    return switch (table) {
+      case CachedTable cached -> cached;
+      case ExtendedTable extended -> findTable(extended.table());
+      default -> null;
+    };
+  }
+
+  /** Returns the draws that the rows of the caches below {@code plan} have passed. */
+  static List<String> listSequences(LogicalNode plan) {
+    return Lists.flatMap(
+        Plans.listAllNodes(List.of(plan)).stream()
+            .map(node -> node instanceof Scan scan ? findTable(scan.table()) : null)
+            .filter(Objects::nonNull)
+            .toList(),
+        cached -> List.copyOf(cached.layout.sequences()));
+  }
+
+  @Override
+  public List<Field> getSchema() {
+    return table.getSchema();
+  }
+
+  @Override
+  public void prefetchStatistics() {
+    table.prefetchStatistics();
+  }
+
+  @Override
+  public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
+    return table.planScan(columns, pruningPredicate);
+  }
+}
