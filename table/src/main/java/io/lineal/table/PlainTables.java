@@ -123,7 +123,8 @@ final class PlainTables {
   }
 
   /**
-   * Has the schema of the current files, but cannot be scanned, because all listed ones have changed.
+   * Has the schema of the current files, but cannot be scanned, because all listed ones have
+   * changed.
    */
   private record OutdatedFiles(FileTable current, LinealException cause) implements Catalog.Table {
     @Override

@@ -92,7 +92,10 @@ public record Session(SessionStore store, String id, String key, String serverId
               String uri = store.getCacheFiles().getTableUri(key, entry.id());
               entries.put(
                   cacheKey,
-                  new CacheState.Entry(Globs.escapeText(uri) + "?format=iceberg", entry.layout(), entry.kind() == CacheEntry.Kind.CACHE));
+                  new CacheState.Entry(
+                      Globs.escapeText(uri) + "?format=iceberg",
+                      entry.layout(),
+                      entry.kind() == CacheEntry.Kind.CACHE));
             });
     return record
         .sqlState()

@@ -168,7 +168,9 @@ final class PythonTranslator {
         || left.equals(DataType.NULL)
         || right.equals(DataType.NULL)
         || (left.isIntegral() && right.isIntegral())
-        || (left.kind() == TypeKind.DECIMAL && right.kind() == TypeKind.DECIMAL && left.scale() == right.scale());
+        || (left.kind() == TypeKind.DECIMAL
+            && right.kind() == TypeKind.DECIMAL
+            && left.scale() == right.scale());
   }
 
   private String addSide(Relation input, List<Expression> keys, String rowName) {

@@ -77,10 +77,18 @@ final class CacheTables {
     }
     List<Field> fields = nameByPosition(Lists.map(values, Expression::type));
     Relation stored =
-        RewrittenTable.projectValues(keys == null ? rows : new Relation(keys.plan(), rows.namedColumns()), Lists.map(fields, Field::name), values, context);
+        RewrittenTable.projectValues(
+            keys == null ? rows : new Relation(keys.plan(), rows.namedColumns()),
+            Lists.map(fields, Field::name),
+            values,
+            context);
     TableTarget target =
         catalog.planWrite(
-            catalog.declareTable(entry.location()), TableTarget.WriteMode.REPLACE, fields, null, false);
+            catalog.declareTable(entry.location()),
+            TableTarget.WriteMode.REPLACE,
+            fields,
+            null,
+            false);
     return new QueryOutput(
         stored.plan(), stored.getColumns(), new StageOutput.TableWrite(target), 0);
   }

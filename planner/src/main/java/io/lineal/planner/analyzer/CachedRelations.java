@@ -122,7 +122,10 @@ final class CachedRelations {
     return new CacheUsage(
         new CacheUsage.Missing(
             first.key(),
-            CacheTables.describeLayout(first.rows(), Objects.requireNonNull(state.entries().get(first.key())).isOptional(), context),
+            CacheTables.describeLayout(
+                first.rows(),
+                Objects.requireNonNull(state.entries().get(first.key())).isOptional(),
+                context),
             listSources(List.of(first.rows().plan()))),
         names);
   }

@@ -24,7 +24,8 @@ record KeyOrigins(Set<Origin> origins) {
    * @param shapeIds the plans in the computation whose keys depend on more than {@code formula}
    * @param salt like {@code formula}, but 0 for the rows of a write, so that keys may depend on it
    */
-  record Origin(long formula, Set<Long> sources, Set<Long> readSources, Set<Integer> shapeIds, long salt) {
+  record Origin(
+      long formula, Set<Long> sources, Set<Long> readSources, Set<Integer> shapeIds, long salt) {
     /** A write changes the formula of a join, but not its salt. {@link ReplacedRows} checks it. */
     boolean computesSameKeys(Origin other) {
       return equals(other)
@@ -53,12 +54,16 @@ record KeyOrigins(Set<Origin> origins) {
     Set<Long> cacheIds = Set.of(hashValues(cached.location()));
     return new KeyOrigins(
         cached.layout().origins().stream()
-            .map(stored -> new Origin(stored.formula(), stored.sources(), cacheIds, Set.of(), stored.salt()))
+            .map(
+                stored ->
+                    new Origin(
+                        stored.formula(), stored.sources(), cacheIds, Set.of(), stored.salt()))
             .collect(Collectors.toUnmodifiableSet()));
   }
 
   List<KeyOrigin> encodeOrigins() {
-    return Lists.map(origins, origin -> new KeyOrigin(origin.formula(), origin.sources(), origin.salt()));
+    return Lists.map(
+        origins, origin -> new KeyOrigin(origin.formula(), origin.sources(), origin.salt()));
   }
 
   /** No key may depend on this, because a write adds an origin to its table. */
@@ -131,7 +136,13 @@ record KeyOrigins(Set<Origin> origins) {
     long formula = hashValues(operation, source.getFormula());
     return otherSources.isEmpty()
         ? this
-        : uniteWith(createOrigin(formula, otherSources, Sets.difference(source.getReadSources(), getReadSources()), source.getShapeIds(), 0));
+        : uniteWith(
+            createOrigin(
+                formula,
+                otherSources,
+                Sets.difference(source.getReadSources(), getReadSources()),
+                source.getShapeIds(),
+                0));
   }
 
   /** Returns whether keys other than {@code stored} depend on more than the row of one source. */
@@ -187,6 +198,12 @@ record KeyOrigins(Set<Origin> origins) {
   private static KeyOrigins createOrigin(
       long formula, Set<Long> sources, Set<Long> readSources, Set<Integer> shapeIds, long salt) {
     return new KeyOrigins(
-        Set.of(new Origin(formula, Set.copyOf(sources), Set.copyOf(readSources), Set.copyOf(shapeIds), salt)));
+        Set.of(
+            new Origin(
+                formula,
+                Set.copyOf(sources),
+                Set.copyOf(readSources),
+                Set.copyOf(shapeIds),
+                salt)));
   }
 }

@@ -38,7 +38,9 @@ public record CacheState(String scope, Map<String, Entry> entries, @Nullable Str
    * @param uniqueColumnIndexes no two rows are equal in all of these; null if unknown
    */
   public record RowKeyLayout(
-      List<KeyOrigin> origins, Set<String> sequences, @Nullable List<Integer> uniqueColumnIndexes) {}
+      List<KeyOrigin> origins,
+      Set<String> sequences,
+      @Nullable List<Integer> uniqueColumnIndexes) {}
 
   /** Hashes that describe how row keys were computed. */
   public record KeyOrigin(long formula, Set<Long> sources, long salt) {}

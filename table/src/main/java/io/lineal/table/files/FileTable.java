@@ -120,7 +120,8 @@ public final class FileTable implements Catalog.Table {
   }
 
   /** Checks the names of all files, and returns evenly spaced ones that include the last. */
-  private List<InputFile> selectCandidates(List<DirectoryFiles> groups, int minCount, Predicate<InputFile> isReadable) {
+  private List<InputFile> selectCandidates(
+      List<DirectoryFiles> groups, int minCount, Predicate<InputFile> isReadable) {
     int remainingCount = groups.stream().mapToInt(group -> group.files().fileCount()).sum();
     int step = Math.max(1, remainingCount / minCount);
     List<InputFile> candidates = new ArrayList<>();
