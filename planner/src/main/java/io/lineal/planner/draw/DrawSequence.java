@@ -98,28 +98,24 @@ record DrawSequence(String function, long seed, boolean isGenerated) {
   private Expression bindLambdas(Call call, Expression key, int indexId) {
     List<Expression> arguments = new ArrayList<>(call.arguments());
     IndexedElements indexed = new IndexedElements(indexId);
-    switch (call.function()) {
-      case "zip_with" -> {
-        return bindElements(indexed.convertZip(call), key, indexId - 2);
-      }
+    return switch (call.function()) {
+      case "zip_with" -> bindElements(indexed.convertZip(call), key, indexId - 2);
       case "aggregate", "reduce" -> {
         if (arguments.size() == 4) {
           arguments.set(3, bindBody(arguments.get(3), key, indexId));
         }
         arguments.set(0, indexed.addIndexes(arguments.getFirst()));
         arguments.set(2, bindIndexed(arguments.get(2), 1, key, indexId));
-        return call.withArguments(arguments);
+        yield call.withArguments(arguments);
       }
       case "array_sort" -> {
         Expression input = indexed.addIndexes(arguments.getFirst());
         Expression comparator = bindIndexed(arguments.getLast(), 0, key, indexId);
-        return indexed.removeIndexes(
+        yield indexed.removeIndexes(
             new Call(call.function(), List.of(input, comparator), input.type(), null, call.site()));
       }
-      default -> {
-        return bindElements(call, key, indexId);
-      }
-    }
+      default -> bindElements(call, key, indexId);
+    };
   }
 
   /** The parameters of {@code lambda} from {@code firstElement} on become indexed elements. */
