@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.apache.spark.connect.proto.Catalog;
 import org.apache.spark.connect.proto.ExecutePlanResponse.ObservedMetrics;
 import org.jspecify.annotations.Nullable;
@@ -183,16 +184,18 @@ final class Operation implements QueryRunner {
   }
 
   @Override
-  public List<List<@Nullable Object>> collectRows(String sql) {
+  public List<List<@Nullable Object>> collectRows(
+      String sql, UnaryOperator<List<@Nullable Object>> rowMapper) {
     log.beginPreparation();
     SessionState state = new CacheFiller(this).fillCaches(sql);
     JobStatus job = submitJob(sql, key + "/" + UUID.randomUUID(), state);
-    return readRows(waitForSuccess(job, _ -> {}));
+    return readRows(waitForSuccess(job, _ -> {}), rowMapper);
   }
 
-  List<List<@Nullable Object>> readRows(JobStatus job) {
+  List<List<@Nullable Object>> readRows(
+      JobStatus job, UnaryOperator<List<@Nullable Object>> rowMapper) {
     List<List<@Nullable Object>> rows = new ArrayList<>();
-    jobs.readResult(job.jobId(), 0, row -> collectedRows.addRow(rows, row));
+    jobs.readResult(job.jobId(), 0, row -> collectedRows.addRow(rows, rowMapper.apply(row)));
     return rows;
   }
 

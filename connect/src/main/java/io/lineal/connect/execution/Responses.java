@@ -140,7 +140,7 @@ record Responses(Operation operation, Consumer<ExecutePlanResponse> sink) {
 
   private List<List<@Nullable Object>> readCommandRows(JobStatus job) {
     try {
-      return Operation.callResumable(() -> operation.readRows(job));
+      return Operation.callResumable(() -> operation.readRows(job, row -> row));
     } catch (LinealException e) {
       throw new LinealException(
           e.getCode(),

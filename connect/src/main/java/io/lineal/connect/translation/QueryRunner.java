@@ -5,6 +5,7 @@ import io.lineal.core.table.ColumnDescription;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.apache.spark.connect.proto.Catalog;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +14,9 @@ public interface QueryRunner {
   /** Returns the columns of a query, and runs no job. */
   List<ColumnDescription> describeQuery(String sql);
 
-  /** Runs a query with a small result, and returns its rows as {@code JavaValues}. */
-  List<List<@Nullable Object>> collectRows(String sql);
+  /** Runs a query, and returns its rows as {@code JavaValues}. They must be small once mapped. */
+  List<List<@Nullable Object>> collectRows(
+      String sql, UnaryOperator<List<@Nullable Object>> rowMapper);
 
   /**
    * Returns the result of a {@code spark.catalog} request that is the input of another relation.

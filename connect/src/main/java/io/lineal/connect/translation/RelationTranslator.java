@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.apache.spark.connect.proto.Aggregate;
 import org.apache.spark.connect.proto.CollectMetrics;
 import org.apache.spark.connect.proto.Expression;
@@ -89,7 +90,12 @@ final class RelationTranslator {
 
   /** Runs a job, for a relation whose columns or text depend on the data. */
   List<List<@Nullable Object>> collectRows(Step step) {
-    return runner.collectRows(formatQuery(addStep(step)));
+    return collectRows(step, row -> row);
+  }
+
+  List<List<@Nullable Object>> collectRows(
+      Step step, UnaryOperator<List<@Nullable Object>> rowMapper) {
+    return runner.collectRows(formatQuery(addStep(step)), rowMapper);
   }
 
   @Nullable String getConfiguration(String key) {

@@ -8,6 +8,7 @@ import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;
 import io.lineal.planner.logical.Lists;
 import java.time.ZoneId;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.StringJoiner;
@@ -69,7 +70,9 @@ record TableRenderer(RelationTranslator relations) {
     String input = relations.addRelation(relation);
     List<ColumnDescription> columns = relations.describeStep(input);
     List<List<@Nullable Object>> rows =
-        relations.collectRows(new Step("limit", input).addList(0, rowCount + 1L));
+        relations.collectRows(
+            new Step("limit", input).addList(0, rowCount + 1L),
+            row -> maxLength > 0 ? shortenValues(row.stream(), maxLength) : row);
     ZoneId zone = relations.getTimeZone();
     List<List<String>> cells =
         Lists.map(
@@ -87,6 +90,26 @@ record TableRenderer(RelationTranslator relations) {
         Lists.map(columns, column -> escapeText(column.name())),
         cells,
         rows.size() > rowCount ? footer : "");
+  }
+
+  /**
+   * Keeps one more character, byte or element of each value than {@code maxLength}, so that its
+   * text is still truncated. A row with an image then takes no more heap than it shows.
+   */
+  private static List<@Nullable Object> shortenValues(Stream<?> values, int maxLength) {
+    return values
+        .<@Nullable Object>map(
+            value ->
+                switch (value) {
+                  case String text when text.length() > maxLength ->
+                      text.substring(0, maxLength + 1);
+                  case byte[] bytes when bytes.length > maxLength ->
+                      Arrays.copyOf(bytes, maxLength + 1);
+                  case List<?> elements ->
+                      shortenValues(elements.stream().limit(maxLength + 1L), maxLength);
+                  case null, default -> value;
+                })
+        .toList();
   }
 
   private static String formatValue(DataType type, @Nullable Object value, ZoneId zone) {
