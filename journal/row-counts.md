@@ -16,4 +16,13 @@ A plain lookup fails on any row id that its scan lacks, and emits no other row, 
 
 **Cost.** One addition per page, and a few numbers per batch in the log, whose records are now of version 5. Jobs of version 4 resume, with their earlier batches uncounted.
 
+The main job on 26 million realistic clicks, on 16 cores of an idle machine, ran alternately on 0.4.0 and on a build with these counts and most other fixes of this release. Each figure is the median of three verified jobs.
+
+| Build | Wall seconds | CPU seconds |
+| --- | --- | --- |
+| 0.4.0 | 8.76, 7.92, 9.28, 8.59 | 120, 111, 129, 119 |
+| With the counts | 7.62, 8.97, 9.03, 8.95 | 105, 126, 125, 125 |
+
+The means differ by 0.1% in wall time and 0.3% in CPU time. The runs vary by 8%, so this shows no cost, but cannot resolve one of 1%.
+
 **Tests.** `StageGraphTest` and `RowTotalsTest` make each check fire. `ScanPairTest` replaces a file between two scans on a real worker.

@@ -7,6 +7,7 @@ import io.lineal.client.JobRequest;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Deletions;
+import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExportTest extends CatalogFixture {
   private Path destination;
@@ -260,6 +262,23 @@ class ExportTest extends CatalogFixture {
     assertThat(readFiles("")).containsExactly("2|a");
     runJob(partitionExport);
     assertThat(readFiles("")).containsExactly("9|a");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger = "A file has the name of a partition directory that an export appends",
+      effect = "The job fails after it has published its tables, and the export is incomplete")
+  @ExpectedToFail(
+      value = "Only the lengths of an export's paths are checked before its decision",
+      withExceptions = AssertionError.class)
+  void exportThatCannotCompletePublishesNoTable() throws IOException {
+    String append = "parquet OPTIONS (if_exists 'append', atomic false) PARTITIONED BY (p)";
+    runExport(append, "SELECT 1 v, 'a' p");
+    Files.createFile(destination.resolve("p=b"));
+
+    assertThatThrownBy(() -> runExport(append, "SELECT 2 v, 'b' p; CREATE TABLE t AS SELECT 1 a"))
+        .hasMessageNotContaining("already published");
   }
 
   /** A file has the name of the partition directory. */
