@@ -100,6 +100,34 @@ class WorkerPartitionTest {
     assertThat(countExcludedWorkers()).isZero();
   }
 
+  /** The one batch of a stage and its duplicate are fewer than their silent sources. */
+  @Test
+  void fewSilentSourcesDoNotExcludeTheirReaders() {
+    ManualCluster large = new ManualCluster(20);
+    PlanBuilder plan = new PlanBuilder(1);
+    plan.addStage(DETERMINISTIC).setTaskCount(400);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    large.submitJob(plan);
+    large.completeStagesBelow(2);
+    SourceWait[] waits =
+        LongStream.of(11, 12, 13)
+            .mapToObj(id -> new SourceWait(1, "w" + id, 3, true))
+            .toArray(SourceWait[]::new);
+
+    for (long elapsedMillis = 0; elapsedMillis < 4000; elapsedMillis += 250) {
+      large.answerCancellations();
+      List.copyOf(large.assignments).stream()
+          .filter(batch -> batch.getStageId() == 2)
+          .forEach(reader -> large.reportProgress(reader, 0, 0, waits));
+      large.advanceTime(250);
+    }
+
+    assertThat(large.getStatus().timeline())
+        .filteredOn(event -> event.message().contains("are cut off"))
+        .singleElement()
+        .matches(event -> event.message().matches("3 workers, such as w1[123]\\b.*"));
+  }
+
   @Test
   void randomSchedulesWithPartitionsPass() {
     List<Object> exclusions = new ArrayList<>();

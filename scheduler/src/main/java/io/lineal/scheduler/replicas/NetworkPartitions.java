@@ -175,13 +175,21 @@ public final class NetworkPartitions {
   }
 
   /** A heartbeat names only a few of the sources that a batch waits for, but counts them all. */
-  private static List<Worker> selectRemainingSide(List<List<Worker>> sides, List<Fetch> fetches) {
+  private List<Worker> selectRemainingSide(List<List<Worker>> sides, List<Fetch> fetches) {
     Map<Worker, Integer> sideSizes = new HashMap<>();
     for (Fetch fetch : fetches) {
       fetch
           .reader()
           .getWaits()
           .forEach(wait -> sideSizes.merge(fetch.source(), wait.sourceCount(), Math::max));
+    }
+    // Few readers are no measure of their side, which has all workers that they do not wait for.
+    int sourceCount = Math.max(sideSizes.size(), Collections.max(sideSizes.values()));
+    if (3 * sourceCount < workers.getConnectedWorkerCount()) {
+      List<Worker> readers = fetches.stream().map(fetch -> fetch.reader().getWorker()).toList();
+      for (Worker reader : readers) {
+        sideSizes.putIfAbsent(reader, workers.getConnectedWorkerCount() - sourceCount);
+      }
     }
     return Collections.max(
         sides,
