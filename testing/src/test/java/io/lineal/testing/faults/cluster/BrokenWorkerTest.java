@@ -116,7 +116,9 @@ class BrokenWorkerTest {
             script.formatted(createGatedRange("subquery", 1), createGatedRange("scan")),
             "never",
             24);
-    waitUntil(() -> isFirstWorkerAtGate("scan"));
+    // A worker that an earlier test has made slow gets only duplicates, and may keep no segment.
+    waitUntil(() -> !listWorkersAtGate("scan").isEmpty());
+    Node holder = listWorkersAtGate("scan").getFirst();
     openGate("scan");
     waitUntil(
         () ->
@@ -126,11 +128,11 @@ class BrokenWorkerTest {
                         stage.determinism() == Determinism.RANDOM
                             && stage.completedTaskCount() == stage.taskCount()));
 
-    long earlierReportCount = countSlowReportsOfFirstWorker(jobId);
-    try (var _ = BrokenWorker.breakWorker(FaultKind.EXHAUSTED_DESCRIPTORS, getFirstWorker())) {
+    long earlierReportCount = countSlowReports(jobId, holder);
+    try (var _ = BrokenWorker.breakWorker(FaultKind.EXHAUSTED_DESCRIPTORS, holder)) {
       openGate("subquery");
       // Its peers keep retrying, which the leader sees as a delay.
-      waitUntil(() -> countSlowReportsOfFirstWorker(jobId) > earlierReportCount);
+      waitUntil(() -> countSlowReports(jobId, holder) > earlierReportCount);
     }
 
     JobStatus status = waitForSuccess(jobId);
@@ -168,7 +170,14 @@ class BrokenWorkerTest {
   }
 
   private boolean isFirstWorkerAtGate(String gate) {
-    return Files.exists(markerDirectory.resolve(gate + "." + getFirstWorker().getProcess().pid()));
+    return listWorkersAtGate(gate).contains(getFirstWorker());
+  }
+
+  private List<Node> listWorkersAtGate(String gate) {
+    return cluster.getWorkers().stream()
+        .filter(
+            worker -> Files.exists(markerDirectory.resolve(gate + "." + worker.getProcess().pid())))
+        .toList();
   }
 
   private void openGate(String gate) throws IOException {
@@ -227,10 +236,10 @@ class BrokenWorkerTest {
     return Objects.requireNonNull(rows.getFirst().getFirst());
   }
 
-  private long countSlowReportsOfFirstWorker(String jobId) {
+  private long countSlowReports(String jobId, Node node) {
     String workerId =
         client.getClusterStatus().workers().stream()
-            .filter(worker -> worker.pid() == getFirstWorker().getProcess().pid())
+            .filter(worker -> worker.pid() == node.getProcess().pid())
             .findFirst()
             .orElseThrow()
             .workerId();

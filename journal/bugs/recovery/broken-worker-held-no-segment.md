@@ -1,0 +1,7 @@
+# A fault test broke a worker that held no segment
+
+Found by CI. `BrokenWorkerTest.keepsTheSegmentsOfAWorkerThatCannotOpenThemForAWhile` waited 2 minutes for a report that the first worker delays its readers.
+
+**Cause.** The test took the first worker's arrival at a gate as proof that it would hold a segment. After an earlier fault that worker can get no original batch. It reaches the gate 10 s later with duplicates, which lose. The job then succeeds without reading from it. That happened in 19 of 50 runs, five on each cluster, and each of those jobs succeeded.
+
+**Fix.** The test breaks a worker that is at the gate first, and so has an original batch. Its fault, timeouts and assertions are unchanged. It passed 60 of 60 runs, six on each cluster.
