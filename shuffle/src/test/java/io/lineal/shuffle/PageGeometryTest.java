@@ -9,6 +9,7 @@ import io.lineal.core.message.BatchId;
 import io.lineal.core.task.ExecutionId;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
+import io.lineal.shuffle.format.IndexCache;
 import io.lineal.shuffle.format.SegmentFile;
 import io.lineal.shuffle.format.Selection;
 import io.lineal.shuffle.format.SliceReader;
@@ -87,8 +88,9 @@ class PageGeometryTest {
     try (SegmentFile file = SegmentFile.openFile(segment.file())) {
       for (int start = 0; start < PARTITION_COUNT; start += partitionsPerReader) {
         TaskRange partitions = new TaskRange(start, start + partitionsPerReader);
-        try (SliceReader reader = new SliceReader(new Selection(partitions, List.of(0)))) {
-          reader.readSlices(segment.index(), file, counter);
+        try (SliceReader reader =
+            new SliceReader(new Selection(partitions, List.of(0)), new IndexCache(0))) {
+          reader.readSlices(ID, file, counter);
         }
       }
     }

@@ -13,7 +13,6 @@ import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.task.ExecutionId;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
-import io.lineal.shuffle.format.SegmentIndex;
 import io.lineal.shuffle.format.write.SegmentWriter;
 import io.lineal.shuffle.format.write.ShuffleOutput;
 import io.lineal.shuffle.routing.SegmentList;
@@ -33,7 +32,6 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
@@ -51,7 +49,6 @@ final class ShuffleFixture implements AutoCloseable {
   final Checkpoints checkpoints;
   final TransferCost transferCost = new TransferCost(true);
   final Path storeDirectory;
-  private final Map<BatchId, SegmentIndex> checkpointIndexes = new ConcurrentHashMap<>();
   private final Path directory;
   private final List<DataType> types;
   private final int taskCount;
@@ -108,8 +105,7 @@ final class ShuffleFixture implements AutoCloseable {
         writer.addPage(page, partitions);
       }
       SegmentWriter.Result result = writer.finishSegment();
-      LocalSegment segment =
-          new LocalSegment(id, result.file(), result.byteCount(), result.index());
+      LocalSegment segment = new LocalSegment(id, result.file(), result.byteCount());
       node.segments.addOriginal(segment);
       listSegment(id, node.address, false);
       return segment;
@@ -148,7 +144,6 @@ final class ShuffleFixture implements AutoCloseable {
             READER,
             segmentList,
             checkpoints,
-            checkpointIndexes,
             producerTasks,
             partitions,
             columns,

@@ -18,6 +18,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The shuffle services of one worker, with a real server on the loopback interface. */
 final class ShuffleNode implements AutoCloseable {
+  /** Holds about ten blocks, so that most tests evict some. */
+  static final long INDEX_CACHE_BYTES = 48 << 10;
+
   final LocalSegments segments;
   final WorkerAddress address;
   final List<FetchFailed> failures = new CopyOnWriteArrayList<>();
@@ -26,7 +29,7 @@ final class ShuffleNode implements AutoCloseable {
   final ReadEnvironment environment;
 
   ShuffleNode(Path directory, String workerId, long fetchBytes) {
-    segments = new LocalSegments(directory.resolve(workerId));
+    segments = new LocalSegments(directory.resolve(workerId), INDEX_CACHE_BYTES);
     server =
         new ShuffleServer(
             workerId,

@@ -4,7 +4,7 @@ import io.lineal.core.settings.ShuffleSettings;
 import io.lineal.core.task.MemoryBudget;
 
 /**
- * The division of a worker's heap. The shares add up to 70% of what the fixed overheads leave,
+ * The division of a worker's heap. The shares add up to 72% of what the fixed overheads leave,
  * because large arrays take whole regions, and the garbage collector needs room.
  */
 final class MemoryPlan {
@@ -12,6 +12,7 @@ final class MemoryPlan {
   private static final int BROADCAST_PERCENT = 14;
   private static final int OUTPUT_PERCENT = 12;
   private static final int FETCH_PERCENT = 10;
+  private static final int INDEX_PERCENT = 2;
 
   /** Longer runs and row groups gain nothing more. */
   private static final long MAX_OUTPUT_BYTES = 2L << 30;
@@ -51,6 +52,10 @@ final class MemoryPlan {
   /** This is in addition to the shares, because the garbage collector can take it back. */
   MemoryBudget getPrefetchBudget() {
     return prefetchBudget;
+  }
+
+  long getIndexCacheBytes() {
+    return getShare(INDEX_PERCENT);
   }
 
   long getOperatorBytes(boolean immediate) {

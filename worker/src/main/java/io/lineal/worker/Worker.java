@@ -51,7 +51,8 @@ public final class Worker implements AutoCloseable {
                 directory.getPath(),
                 config.getSlotCount(),
                 memory.getFetchBudget(),
-                memory.getPrefetchBudget()),
+                memory.getPrefetchBudget(),
+                memory.getIndexCacheBytes()),
             store);
     resources =
         new WorkerResources(

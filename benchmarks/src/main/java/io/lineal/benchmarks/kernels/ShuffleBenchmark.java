@@ -29,7 +29,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -85,7 +84,7 @@ public class ShuffleBenchmark {
   @Setup
   @SuppressWarnings("NullAway.Init")
   public void writeSegments() throws IOException {
-    segments = new LocalSegments(Files.createTempDirectory("shuffle-benchmark"));
+    segments = new LocalSegments(Files.createTempDirectory("shuffle-benchmark"), 64 << 20);
     output =
         new ShuffleOutput(
             ClickPages.TYPES, partitionCount, SEGMENT_COUNT, MEMORY_BYTES, new TransferCost(true));
@@ -140,7 +139,6 @@ public class ShuffleBenchmark {
             createId(0),
             segmentList,
             checkpoints,
-            Map.of(),
             segmentList.getAllTasks(),
             new TaskRange(firstTask, firstTask + taskCount),
             columns,
@@ -161,7 +159,7 @@ public class ShuffleBenchmark {
         writer.addPage(pages.get(page % DISTINCT_PAGE_COUNT), partitions.get(page));
       }
       SegmentWriter.Result result = writer.finishSegment();
-      return new LocalSegment(id, result.file(), result.byteCount(), result.index());
+      return new LocalSegment(id, result.file(), result.byteCount());
     }
   }
 

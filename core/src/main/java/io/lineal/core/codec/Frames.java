@@ -9,7 +9,7 @@ import java.util.zip.CRC32C;
 public final class Frames {
   public static final int HEADER_BYTES = Integer.BYTES;
   public static final int TRAILER_BYTES = 2 * Integer.BYTES;
-  private static final int FORMAT_VERSION = 5;
+  private static final int FORMAT_VERSION = 6;
 
   private Frames() {}
 

@@ -39,6 +39,7 @@ public final class Exchange implements AutoCloseable {
    * @param directory holds the segments and the worker's temporary files
    * @param fetchBudget bounds the fetched pages in memory; the rest go to disk
    * @param prefetchBudget bounds the pages that are fetched before their batches start
+   * @param indexCacheBytes bounds the parts of segment indexes that stay in memory
    */
   public record Config(
       String workerId,
@@ -47,7 +48,8 @@ public final class Exchange implements AutoCloseable {
       Path directory,
       int slotCount,
       MemoryBudget fetchBudget,
-      MemoryBudget prefetchBudget) {}
+      MemoryBudget prefetchBudget,
+      long indexCacheBytes) {}
 
   private static final int MIN_UPLOAD_COUNT = 3;
 
@@ -67,7 +69,7 @@ public final class Exchange implements AutoCloseable {
   public Exchange(Config config, Store store) {
     this.config = config;
     this.store = store;
-    segments = new LocalSegments(config.directory());
+    segments = new LocalSegments(config.directory(), config.indexCacheBytes());
     server =
         new ShuffleServer(config.workerId(), config.bindAddress(), config.security(), segments);
     transferCost =

@@ -55,7 +55,7 @@ public final class ExchangeSink implements PageSink, AutoCloseable {
 
   public FinishedSegment finishSegment() {
     SegmentWriter.Result result = writer.finishSegment();
-    LocalSegment segment = new LocalSegment(id, result.file(), result.byteCount(), result.index());
+    LocalSegment segment = new LocalSegment(id, result.file(), result.byteCount());
     memoryCopies.copyIfNeeded(segment);
     return new FinishedSegment(
         result.byteCount(), result.partitionSizes(), () -> segments.addOriginal(segment));

@@ -5,7 +5,6 @@ import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
-import io.lineal.shuffle.format.SegmentIndex;
 import io.lineal.shuffle.routing.SegmentList;
 import io.lineal.shuffle.transport.fetch.PartitionPrefetch;
 import io.lineal.shuffle.transport.fetch.PeerCopies;
@@ -13,15 +12,12 @@ import io.lineal.shuffle.transport.fetch.PrefetchEnvironment;
 import io.lineal.shuffle.transport.fetch.ReadRequest;
 import io.lineal.shuffle.transport.fetch.StagePrefetches;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The output of one stage attempt, as one worker sees it. Thread-safe. */
 public final class StageExchange {
   private final JobExchange job;
   private final SegmentList segmentList = new SegmentList();
-  private final Map<BatchId, SegmentIndex> checkpointIndexes = new ConcurrentHashMap<>();
   final StagePrefetches prefetches;
 
   StageExchange(JobExchange job) {
@@ -93,14 +89,7 @@ public final class StageExchange {
       Runnable cancellationCheck) {
     ReadRequest request =
         new ReadRequest(
-            reader,
-            segmentList,
-            job.checkpoints,
-            checkpointIndexes,
-            producerTasks,
-            partitions,
-            columns,
-            types);
+            reader, segmentList, job.checkpoints, producerTasks, partitions, columns, types);
     return new ExchangeSource(prefetches.openInput(request, cancellationCheck));
   }
 

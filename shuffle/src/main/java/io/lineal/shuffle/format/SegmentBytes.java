@@ -14,4 +14,8 @@ public interface SegmentBytes {
 
   /** Returns the size of read at which the cost per request no longer matters. */
   int getPreferredReadBytes();
+
+  default boolean isCheckpoint() {
+    return false;
+  }
 }

@@ -5,46 +5,79 @@ import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.codec.CorruptFrameException;
 import io.lineal.core.codec.Frames;
 import io.lineal.core.codec.LittleEndian;
+import io.lineal.core.codec.PackedLongReader;
+import io.lineal.core.codec.PackedLongWriter;
 import io.lineal.core.message.BatchId;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.List;
 
 /**
- * The index of a segment. The file is a sequence of frames: a fixed-size locator of the index, the
- * pages of each run, and the index, which also names the batch that wrote it.
+ * The root of a segment's index, which lists the {@link IndexBlock}s of all runs. The file is a
+ * sequence of frames: a fixed-size locator of the tail; the pages of each run, with blocks between
+ * some runs; and the tail. The tail has the remaining blocks and the root, which also names the
+ * batch that wrote the file.
  */
-public record SegmentIndex(int columnCount, List<RunIndex> runs) {
+public final class SegmentIndex {
   public static final int LOCATOR_BYTES =
-      Frames.HEADER_BYTES + Long.BYTES + Integer.BYTES + Frames.TRAILER_BYTES;
+      Frames.HEADER_BYTES + Long.BYTES + 2 * Integer.BYTES + Frames.TRAILER_BYTES;
+
+  /** The run and the partitions of a block, and the location of its frame. */
+  public record BlockEntry(
+      int run, long firstPartition, long lastPartition, long offset, int length) {
+    public BlockEntry addOffset(long baseOffset) {
+      return new BlockEntry(run, firstPartition, lastPartition, baseOffset + offset, length);
+    }
+  }
+
+  private record Locator(long tailOffset, int blockBytes, int rootBytes) {}
+
+  private final long tailOffset;
+  private final byte[] tail;
+  private final int columnCount;
+
+  // The fields of each BlockEntry.
+  private final long[] runs;
+  private final long[] firstPartitions;
+  private final long[] lastPartitions;
+  private final long[] offsets;
+  private final long[] lengths;
+
+  private SegmentIndex(long tailOffset, byte[] tail, ByteReader root) {
+    this.tailOffset = tailOffset;
+    this.tail = tail;
+    columnCount = root.readVarInt();
+    int blockCount = root.readVarInt();
+    runs = PackedLongReader.readAll(root, blockCount);
+    firstPartitions = PackedLongReader.readAll(root, blockCount);
+    lastPartitions = PackedLongReader.readAll(root, blockCount);
+    offsets = PackedLongReader.readAll(root, blockCount);
+    lengths = PackedLongReader.readAll(root, blockCount);
+  }
 
   /**
-   * Reads the index with two reads.
+   * Reads the tail with two reads.
    *
    * @throws CorruptFrameException if the copy is damaged or belongs to another batch (invariant 4)
    */
-  public static SegmentIndex readIndex(SegmentBytes source, BatchId expectedId) throws IOException {
-    ByteReader locator = readFrame(source, 0, LOCATOR_BYTES);
-    long indexOffset = LittleEndian.getLong(locator.getBytes(), locator.skipBytes(Long.BYTES));
-    ByteReader input = readFrame(source, indexOffset, locator.readInt());
-    String actualId = new String(input.readBytes(input.readVarInt()), StandardCharsets.UTF_8);
+  static SegmentIndex readIndex(SegmentBytes source, BatchId expectedId) throws IOException {
+    Locator locator = readLocator(source);
+    byte[] tail =
+        readBytes(source, locator.tailOffset(), locator.blockBytes() + locator.rootBytes());
+    ByteReader root = Frames.verifyFrame(tail, locator.blockBytes(), locator.rootBytes());
+    String actualId = new String(root.readBytes(root.readVarInt()), StandardCharsets.UTF_8);
     if (!actualId.equals(formatId(expectedId))) {
       throw new CorruptFrameException(
           "File holds segment " + actualId + ", expected " + formatId(expectedId));
     }
-    int columnCount = input.readVarInt();
-    RunIndex[] runs = new RunIndex[input.readVarInt()];
-    Arrays.setAll(runs, _ -> RunIndex.readIndex(input));
-    return new SegmentIndex(columnCount, List.of(runs));
+    return new SegmentIndex(locator.tailOffset(), tail, root);
   }
 
-  /** Returns the size of a segment, whose last frame is the index. */
+  /** Returns the size of a segment. */
   public static long readByteCount(SegmentBytes source) throws IOException {
-    ByteReader locator = readFrame(source, 0, LOCATOR_BYTES);
-    return LittleEndian.getLong(locator.getBytes(), locator.skipBytes(Long.BYTES))
-        + locator.readInt();
+    Locator locator = readLocator(source);
+    return locator.tailOffset() + locator.blockBytes() + locator.rootBytes();
   }
 
   /** Returns a name that is unique to the segment, for files and error messages. */
@@ -58,33 +91,89 @@ public record SegmentIndex(int columnCount, List<RunIndex> runs) {
         id.executionId().toString());
   }
 
-  public static byte[] encodeLocator(long indexOffset, int indexLength) {
+  public static byte[] encodeLocator(long tailOffset, int blockBytes, int rootBytes) {
     ByteWriter output = new ByteWriter();
     int frameOffset = Frames.beginFrame(output);
-    output.writeInt((int) indexOffset);
-    output.writeInt((int) (indexOffset >>> Integer.SIZE));
-    output.writeInt(indexLength);
+    output.writeInt((int) tailOffset);
+    output.writeInt((int) (tailOffset >>> Integer.SIZE));
+    output.writeInt(blockBytes);
+    output.writeInt(rootBytes);
     Frames.endFrame(output, frameOffset);
     return output.toByteArray();
   }
 
-  public byte[] encodeIndex(BatchId id) {
-    ByteWriter output = new ByteWriter();
+  /** {@code entries} are in the order of their runs, and of their pages within a run. */
+  public static void writeRoot(
+      BatchId id, int columnCount, List<BlockEntry> entries, ByteWriter output) {
     int frameOffset = Frames.beginFrame(output);
     byte[] name = formatId(id).getBytes(StandardCharsets.UTF_8);
     output.writeVarLong(name.length);
     output.writeBytes(name, 0, name.length);
     output.writeVarLong(columnCount);
-    output.writeVarLong(runs.size());
-    runs.forEach(run -> run.writeIndex(output));
+    output.writeVarLong(entries.size());
+    long[][] fields = new long[5][entries.size()];
+    for (int block = 0; block < entries.size(); block++) {
+      BlockEntry entry = entries.get(block);
+      fields[0][block] = entry.run();
+      fields[1][block] = entry.firstPartition();
+      fields[2][block] = entry.lastPartition();
+      fields[3][block] = entry.offset();
+      fields[4][block] = entry.length();
+    }
+    for (long[] values : fields) {
+      PackedLongWriter.writeLongs(values, 0, values.length, output);
+    }
     Frames.endFrame(output, frameOffset);
-    return output.toByteArray();
   }
 
-  private static ByteReader readFrame(SegmentBytes source, long offset, int length)
-      throws IOException {
-    byte[] frame = new byte[length];
-    source.readBytes(offset, ByteBuffer.wrap(frame));
-    return Frames.verifyFrame(frame, 0, length);
+  int getColumnCount() {
+    return columnCount;
+  }
+
+  int getBlockCount() {
+    return runs.length;
+  }
+
+  long getRetainedBytes() {
+    return tail.length + 5L * Long.BYTES * runs.length;
+  }
+
+  /** Returns the end of the blocks of the run that has {@code block}. */
+  int findRunEnd(int block) {
+    return IndexBlock.findLowerBound(runs, block, runs.length, runs[block] + 1);
+  }
+
+  /** Returns the first block of a run that can hold {@code partition} or a later one. */
+  int findStartBlock(int runStart, int runEnd, int partition) {
+    return IndexBlock.findLowerBound(lastPartitions, runStart, runEnd, partition);
+  }
+
+  /** Returns the end of a run's blocks that hold a partition below {@code partition}. */
+  int findEndBlock(int runStart, int runEnd, int partition) {
+    return IndexBlock.findLowerBound(firstPartitions, runStart, runEnd, partition);
+  }
+
+  /** Reads from {@code source} only if the block is outside the tail. */
+  IndexBlock readBlock(SegmentBytes source, int block) throws IOException {
+    long offset = offsets[block];
+    int length = (int) lengths[block];
+    return IndexBlock.readBlock(
+        offset >= tailOffset
+            ? Frames.verifyFrame(tail, (int) (offset - tailOffset), length)
+            : Frames.verifyFrame(readBytes(source, offset, length), 0, length));
+  }
+
+  private static Locator readLocator(SegmentBytes source) throws IOException {
+    ByteReader input = Frames.verifyFrame(readBytes(source, 0, LOCATOR_BYTES), 0, LOCATOR_BYTES);
+    return new Locator(
+        LittleEndian.getLong(input.getBytes(), input.skipBytes(Long.BYTES)),
+        input.readInt(),
+        input.readInt());
+  }
+
+  private static byte[] readBytes(SegmentBytes source, long offset, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    source.readBytes(offset, ByteBuffer.wrap(bytes));
+    return bytes;
   }
 }

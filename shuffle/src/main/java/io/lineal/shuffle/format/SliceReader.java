@@ -1,6 +1,7 @@
 package io.lineal.shuffle.format;
 
 import io.lineal.core.message.BatchId;
+import io.lineal.core.task.TaskRange;
 import io.lineal.shuffle.format.memory.ByteRange;
 import io.lineal.shuffle.format.memory.ScratchBuffer;
 import java.io.IOException;
@@ -18,18 +19,25 @@ public final class SliceReader implements AutoCloseable {
     void beforeSlice(long startOffset, long endOffset) throws IOException;
   }
 
+  /** Holds the root of a segment that is being verified, and the blocks of its current run. */
+  private static final int VERIFIER_CACHE_BYTES = 1 << 20;
+
   private final Selection selection;
+  private final IndexCache indexCache;
   private final ScratchBuffer stored = new ScratchBuffer();
   private final ScratchBuffer projected = new ScratchBuffer();
 
-  public SliceReader(Selection selection) {
+  public SliceReader(Selection selection, IndexCache indexCache) {
     this.selection = selection;
+    this.indexCache = indexCache;
   }
 
-  /** Reads every frame of a copy and returns its index. Throws if a frame is missing or corrupt. */
-  public static SegmentIndex verifySegment(SegmentBytes source, BatchId id) throws IOException {
-    SegmentIndex index = SegmentIndex.readIndex(source, id);
-    List<Integer> columns = IntStream.range(0, index.columnCount()).boxed().toList();
+  /** Reads every frame of a copy. Throws if one is missing or corrupt. */
+  public static void verifySegment(SegmentBytes source, BatchId id) throws IOException {
+    // The worker's cache would hide damage to this copy's index.
+    IndexCache indexCache = new IndexCache(VERIFIER_CACHE_BYTES);
+    int columnCount = indexCache.loadIndex(id, source).getColumnCount();
+    List<Integer> columns = IntStream.range(0, columnCount).boxed().toList();
     SliceSink verifier =
         new SliceSink() {
           @Override
@@ -40,41 +48,89 @@ public final class SliceReader implements AutoCloseable {
             PageFrames.verifyFrames(pages);
           }
         };
-    try (SliceReader reader = new SliceReader(new Selection(Selection.ALL_PARTITIONS, columns))) {
-      reader.readSlices(index, source, verifier);
+    try (SliceReader reader =
+        new SliceReader(new Selection(Selection.ALL_PARTITIONS, columns), indexCache)) {
+      reader.readSlices(id, source, verifier);
     }
-    return index;
   }
 
-  public void readSlices(SegmentIndex index, SegmentBytes source, SliceSink sink)
-      throws IOException {
-    readSlices(index, source, sink, (_, _) -> {});
+  public void readSlices(BatchId id, SegmentBytes source, SliceSink sink) throws IOException {
+    readSlices(id, source, sink, (_, _) -> {});
   }
 
-  public void readSlices(
-      SegmentIndex index, SegmentBytes source, SliceSink sink, SliceListener listener)
+  public void readSlices(BatchId id, SegmentBytes source, SliceSink sink, SliceListener listener)
       throws IOException {
-    boolean hasAllColumns = selection.columns().size() == index.columnCount();
-    for (RunIndex run : index.runs()) {
-      int page = run.findStartPage(selection.partitions().start());
-      int endPage = run.findEndPage(selection.partitions().end());
-      if (page < endPage) {
-        listener.beforeSlice(run.offsets()[page], run.offsets()[endPage]);
-        ByteRange header = new ByteRange(run.header(), 0, run.header().length);
-        sink.beginSlice(
-            hasAllColumns ? header : projectFrames(header),
-            run.rowStarts()[endPage] - run.rowStarts()[page]);
+    SegmentIndex index = indexCache.loadIndex(id, source);
+    SegmentScan scan = new SegmentScan(id, source, index, sink);
+    TaskRange partitions = selection.partitions();
+    for (int runStart = 0; runStart < index.getBlockCount(); ) {
+      int runEnd = index.findRunEnd(runStart);
+      int startBlock = index.findStartBlock(runStart, runEnd, partitions.start());
+      int endBlock = index.findEndBlock(runStart, runEnd, partitions.end());
+      if (startBlock < endBlock) {
+        scan.readSlice(startBlock, endBlock - 1, listener);
       }
-      while (page < endPage) {
-        int nextPage = run.findExtentEnd(page, endPage, source.getPreferredReadBytes());
-        long offset = run.offsets()[page];
-        int length = Math.toIntExact(run.offsets()[nextPage] - offset);
-        if (!hasAllColumns) {
-          sink.addPages(projectFrames(readPages(source, offset, length)));
-        } else if (!sink.transferPages(source, offset, length)) {
-          sink.addPages(readPages(source, offset, length));
+      runStart = runEnd;
+    }
+  }
+
+  /** One call of {@link #readSlices}. */
+  private final class SegmentScan {
+    private final BatchId id;
+    private final SegmentBytes source;
+    private final SegmentIndex index;
+    private final SliceSink sink;
+    private final boolean hasAllColumns;
+
+    SegmentScan(BatchId id, SegmentBytes source, SegmentIndex index, SliceSink sink) {
+      this.id = id;
+      this.source = source;
+      this.index = index;
+      this.sink = sink;
+      hasAllColumns = selection.columns().size() == index.getColumnCount();
+    }
+
+    /** Reads the selected pages of the blocks {@code firstBlock .. lastBlock}, of one run. */
+    void readSlice(int firstBlock, int lastBlock, SliceListener listener) throws IOException {
+      IndexBlock first = loadBlock(firstBlock);
+      IndexBlock last = lastBlock == firstBlock ? first : loadBlock(lastBlock);
+      int startPage = first.findStartPage(selection.partitions().start());
+      int endPage = last.findEndPage(selection.partitions().end());
+      long offset = first.offsets()[startPage];
+      long endOffset = last.offsets()[endPage];
+      if (offset >= endOffset) {
+        return;
+      }
+      listener.beforeSlice(offset, endOffset);
+      ByteRange header = new ByteRange(first.header(), 0, first.header().length);
+      sink.beginSlice(
+          hasAllColumns ? header : projectFrames(header),
+          last.rowStarts()[endPage] - first.rowStarts()[startPage]);
+      // An extent ends before the page that would exceed the preferred size, unless it is empty.
+      int maxBytes = source.getPreferredReadBytes();
+      for (int block = firstBlock; block <= lastBlock; block++) {
+        long[] offsets =
+            (block == firstBlock ? first : block == lastBlock ? last : loadBlock(block)).offsets();
+        for (int page = 0; page + 1 < offsets.length && offsets[page] < endOffset; page++) {
+          if (offsets[page] > offset && offsets[page + 1] - offset > maxBytes) {
+            readExtent(offset, offsets[page]);
+            offset = offsets[page];
+          }
         }
-        page = nextPage;
+      }
+      readExtent(offset, endOffset);
+    }
+
+    private IndexBlock loadBlock(int block) throws IOException {
+      return indexCache.loadBlock(id, source, index, block);
+    }
+
+    private void readExtent(long offset, long endOffset) throws IOException {
+      int length = Math.toIntExact(endOffset - offset);
+      if (!hasAllColumns) {
+        sink.addPages(projectFrames(readPages(source, offset, length)));
+      } else if (!sink.transferPages(source, offset, length)) {
+        sink.addPages(readPages(source, offset, length));
       }
     }
   }

@@ -33,15 +33,16 @@ final class FrameOutput implements Closeable {
 
   void writePage(List<ByteRange> chunks) throws IOException {
     PageFrames.writeFrame(chunks, buffer);
-    if (buffer.getSize() >= SegmentFile.EXTENT_BYTES) {
-      flushBuffer();
-    }
+    flushIfFull();
   }
 
-  /** Completes the file. It is not synced: a worker that restarts discards its files. */
-  void writeIndex(byte[] index) throws IOException {
-    byte[] locator = SegmentIndex.encodeLocator(getOffset(), index.length);
-    buffer.writeBytes(index, 0, index.length);
+  void writeFrames(ByteWriter frames) throws IOException {
+    buffer.writeBytes(frames.getBytes(), 0, frames.getSize());
+    flushIfFull();
+  }
+
+  /** The file is not synced: a worker that restarts discards its files. */
+  void finishFile(byte[] locator) throws IOException {
     flushBuffer();
     file.writeBytes(0, locator, 0, locator.length);
   }
@@ -49,6 +50,12 @@ final class FrameOutput implements Closeable {
   @Override
   public void close() throws IOException {
     file.close();
+  }
+
+  private void flushIfFull() throws IOException {
+    if (buffer.getSize() >= SegmentFile.EXTENT_BYTES) {
+      flushBuffer();
+    }
   }
 
   private void flushBuffer() throws IOException {

@@ -3,8 +3,8 @@ package io.lineal.shuffle.format.write;
 import io.lineal.core.Heap;
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.column.Page;
+import io.lineal.shuffle.format.IndexBlock;
 import io.lineal.shuffle.format.PageFrames;
-import io.lineal.shuffle.format.RunIndex;
 import io.lineal.shuffle.format.encoding.BucketedLongs;
 import io.lineal.shuffle.format.encoding.ChunkList;
 import io.lineal.shuffle.format.encoding.ColumnEncoder;
@@ -77,7 +77,7 @@ final class RunBuffer {
   }
 
   /** Appends the pages to {@code output}, and adds their sizes to {@code partitionBytes}. */
-  RunIndex writeRun(RunGeometry geometry, FrameOutput output, long[] partitionBytes)
+  void writeRun(RunGeometry geometry, FrameOutput output, IndexWriter index, long[] partitionBytes)
       throws IOException {
     int targetPageRows = geometry.getTargetPageRows(rowCount, getBufferedBytes(), encoders.length);
     int gridPartitionCount = geometry.getGridPartitionCount(rowCount, targetPageRows);
@@ -92,7 +92,7 @@ final class RunBuffer {
         chunkArena.releaseBlocks();
       }
     }
-    return createIndex(header, firstOffset);
+    writeIndex(header, firstOffset, index);
   }
 
   private long[] widenInts(int[] values, int count) {
@@ -161,24 +161,32 @@ final class RunBuffer {
     }
   }
 
-  private RunIndex createIndex(byte[] header, long firstOffset) {
-    int pageCount = pages.size();
-    RunIndex index =
-        new RunIndex(
-            header,
-            new long[pageCount],
-            new long[pageCount],
-            new long[pageCount + 1],
-            new long[pageCount + 1]);
-    index.offsets()[0] = firstOffset;
-    for (int page = 0; page < pageCount; page++) {
-      PageEntry entry = pages.get(page);
-      index.firstPartitions()[page] = entry.firstPartition();
-      index.lastPartitions()[page] = entry.lastPartition();
-      index.offsets()[page + 1] = entry.endOffset();
-      index.rowStarts()[page + 1] = index.rowStarts()[page] + entry.rowCount();
+  private void writeIndex(byte[] header, long firstOffset, IndexWriter index) throws IOException {
+    long offset = firstOffset;
+    long rowStart = 0;
+    for (int start = 0; start < pages.size(); start += IndexBlock.MAX_PAGE_COUNT) {
+      int pageCount = Math.min(pages.size() - start, IndexBlock.MAX_PAGE_COUNT);
+      IndexBlock block =
+          new IndexBlock(
+              header,
+              new long[pageCount],
+              new long[pageCount],
+              new long[pageCount + 1],
+              new long[pageCount + 1]);
+      block.offsets()[0] = offset;
+      block.rowStarts()[0] = rowStart;
+      for (int page = 0; page < pageCount; page++) {
+        PageEntry entry = pages.get(start + page);
+        offset = entry.endOffset();
+        rowStart += entry.rowCount();
+        block.firstPartitions()[page] = entry.firstPartition();
+        block.lastPartitions()[page] = entry.lastPartition();
+        block.offsets()[page + 1] = offset;
+        block.rowStarts()[page + 1] = rowStart;
+      }
+      index.addBlock(block);
     }
-    return index;
+    index.endRun();
   }
 
   private static void addPartitionBytes(

@@ -5,16 +5,12 @@ import io.lineal.core.column.Page;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.PartitionSizes;
 import io.lineal.core.task.PageSink;
-import io.lineal.shuffle.format.RunIndex;
-import io.lineal.shuffle.format.SegmentIndex;
 import io.lineal.shuffle.format.memory.BlockArena;
 import io.lineal.shuffle.format.memory.BlockPool;
 import io.lineal.shuffle.format.memory.SortArrays;
 import io.lineal.storage.file.Deletions;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentWriter implements PageSink, AutoCloseable {
   /** A finished segment, whose file the caller now owns. */
-  public record Result(
-      Path file, long byteCount, SegmentIndex index, PartitionSizes partitionSizes) {}
+  public record Result(Path file, long byteCount, PartitionSizes partitionSizes) {}
 
   private final BatchId id;
   private final ShuffleOutput shuffle;
@@ -36,7 +31,7 @@ public final class SegmentWriter implements PageSink, AutoCloseable {
   private final SortArrays sortArrays;
   private final Path path;
   private final FrameOutput output;
-  private final List<RunIndex> runs = new ArrayList<>();
+  private final IndexWriter index;
   private final long[] partitionBytes;
   private final PageCoalescer coalescer;
   private RunGeometry geometry;
@@ -60,8 +55,8 @@ public final class SegmentWriter implements PageSink, AutoCloseable {
     coalescer = new PageCoalescer(shuffle.getTypes(), this::bufferPage);
     partitionBytes = new long[shuffle.getPartitionCount()];
     try {
-
       output = new FrameOutput(path);
+      index = new IndexWriter(output);
     } catch (IOException e) {
       throw DiskSpace.createWriteFailure(path, e);
     }
@@ -103,14 +98,12 @@ public final class SegmentWriter implements PageSink, AutoCloseable {
   public Result finishSegment() {
     coalescer.flushRows();
     flushRun();
-    SegmentIndex index = new SegmentIndex(shuffle.getColumnCount(), List.copyOf(runs));
     try (output) {
-      output.writeIndex(index.encodeIndex(id));
+      index.writeTail(id, shuffle.getColumnCount());
     } catch (IOException e) {
       throw DiskSpace.createWriteFailure(path, e);
     }
-    Result result =
-        new Result(path, output.getOffset(), index, PartitionSizes.summarize(partitionBytes));
+    Result result = new Result(path, output.getOffset(), PartitionSizes.summarize(partitionBytes));
     finished = true;
     return result;
   }
@@ -145,7 +138,7 @@ public final class SegmentWriter implements PageSink, AutoCloseable {
         shuffle.createGeometry(
             id.tasks(), (startOffset + buffer.getBufferedBytes()) / Math.max(1, startedTaskCount));
     try {
-      runs.add(buffer.writeRun(geometry, output, partitionBytes));
+      buffer.writeRun(geometry, output, index, partitionBytes);
     } catch (IOException e) {
       throw DiskSpace.createWriteFailure(path, e);
     }

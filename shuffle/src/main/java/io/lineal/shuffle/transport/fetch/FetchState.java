@@ -7,6 +7,7 @@ import io.lineal.core.message.WorkerMessage.FetchError;
 import io.lineal.core.task.TaskRange;
 import io.lineal.shuffle.format.SegmentIndex;
 import io.lineal.shuffle.format.Selection;
+import io.lineal.shuffle.format.SliceReader;
 import io.lineal.shuffle.format.read.Slice;
 import io.lineal.shuffle.routing.FetchPlanner;
 import io.lineal.shuffle.routing.SegmentList;
@@ -71,6 +72,10 @@ final class FetchState {
     List<SegmentLocation> locations = findCurrentLocations(ids);
     return locations.stream().allMatch(location -> worker.equals(location.worker()))
         && locations.stream().map(SegmentLocation::id).toList().equals(List.copyOf(ids));
+  }
+
+  SliceReader createReader() {
+    return new SliceReader(selection, environment.segments().getIndexCache());
   }
 
   SliceCollector createCollector() {

@@ -3,12 +3,10 @@ package io.lineal.shuffle.transport.fetch;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
-import io.lineal.shuffle.format.SegmentIndex;
 import io.lineal.shuffle.format.Selection;
 import io.lineal.shuffle.routing.SegmentList;
 import io.lineal.shuffle.transport.store.Checkpoints;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * One input of one batch.
  *
- * @param checkpointIndexes shared by the readers of the attempt, so that each later batch needs one
- *     request per run
  * @param producerTasks all tasks of the producer, or the part that a skew split reads
  * @param partitions the reader's tasks, or null to read all partitions as task 0 (a broadcast)
  * @param columns the producer's column for each output column
@@ -26,7 +22,6 @@ public record ReadRequest(
     BatchId reader,
     SegmentList segmentList,
     Checkpoints checkpoints,
-    Map<BatchId, SegmentIndex> checkpointIndexes,
     TaskRange producerTasks,
     @Nullable TaskRange partitions,
     List<Integer> columns,
@@ -38,15 +33,7 @@ public record ReadRequest(
   ReadRequest withPartitions(TaskRange part) {
     return isBroadcast()
         ? this
-        : new ReadRequest(
-            reader,
-            segmentList,
-            checkpoints,
-            checkpointIndexes,
-            producerTasks,
-            part,
-            columns,
-            types);
+        : new ReadRequest(reader, segmentList, checkpoints, producerTasks, part, columns, types);
   }
 
   Selection createSelection() {

@@ -6,7 +6,6 @@ import io.lineal.core.message.BatchProgress;
 import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.message.WorkerMessage.FetchError;
 import io.lineal.shuffle.format.SegmentBytes;
-import io.lineal.shuffle.format.SegmentIndex;
 import io.lineal.shuffle.format.SliceReader;
 import io.lineal.shuffle.format.read.Slice;
 import io.lineal.shuffle.routing.FetchPlanner;
@@ -17,7 +16,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -186,16 +184,10 @@ final class SegmentFetcher {
   }
 
   private void readCheckpoint(BatchId id) {
-    Map<BatchId, SegmentIndex> indexes = request.checkpointIndexes();
     SegmentBytes source = request.checkpoints().openCheckpoint(id);
-    try (SliceReader reader = new SliceReader(state.selection)) {
-      SegmentIndex index = indexes.get(id);
-      if (index == null) {
-        index = SegmentIndex.readIndex(source, id);
-        indexes.put(id, index);
-      }
+    try (SliceReader reader = state.createReader()) {
       SliceCollector collector = state.createCollector();
-      reader.readSlices(index, source, collector);
+      reader.readSlices(id, source, collector);
       state.addSegment(id, collector.finishSlices());
       checkpointReadCount.incrementAndGet();
     } catch (IOException | CorruptFrameException e) {

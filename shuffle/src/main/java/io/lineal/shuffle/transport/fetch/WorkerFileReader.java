@@ -84,7 +84,7 @@ final class WorkerFileReader {
 
   /** Returns false if the read failed and must be repeated, because no other copy is listed. */
   private boolean tryReadLocalFile(BatchId id, Transfer transfer) {
-    try (SliceReader reader = new SliceReader(state.selection)) {
+    try (SliceReader reader = state.createReader()) {
       LocalSegment segment = environment.segments().findSegment(id);
       if (segment == null) {
         throw new NoSuchFileException(SegmentIndex.formatId(id));

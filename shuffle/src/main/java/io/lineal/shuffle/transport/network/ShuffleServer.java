@@ -123,7 +123,7 @@ public final class ShuffleServer implements Closeable {
       Connection connection)
       throws IOException {
     try (SliceSender sender = new SliceSender(connection);
-        SliceReader reader = new SliceReader(selection)) {
+        SliceReader reader = new SliceReader(selection, segments.getIndexCache())) {
       for (BatchId id : ids) {
         LocalSegment segment = segments.findSegment(id);
         sender.endSegment(

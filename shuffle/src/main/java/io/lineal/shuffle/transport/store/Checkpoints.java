@@ -173,6 +173,11 @@ public final class Checkpoints {
       public int getPreferredReadBytes() {
         return READ_BYTES;
       }
+
+      @Override
+      public boolean isCheckpoint() {
+        return true;
+      }
     };
   }
 

@@ -1,17 +1,14 @@
 package io.lineal.shuffle.transport.store;
 
-import io.lineal.core.Heap;
 import io.lineal.core.codec.CorruptFrameException;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.shuffle.format.SegmentBytes;
 import io.lineal.shuffle.format.SegmentFile;
-import io.lineal.shuffle.format.SegmentIndex;
 import io.lineal.shuffle.format.SliceReader;
 import io.lineal.shuffle.format.SliceSink;
 import java.io.EOFException;
 import java.io.IOException;
-import java.lang.ref.SoftReference;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -43,15 +40,11 @@ public final class LocalSegment {
   private final ReadAhead readAhead;
   private final AtomicReference<@Nullable MemoryCopy> memoryCopy = new AtomicReference<>();
 
-  /** Indexes grow with the data on disk, so they yield to other uses of the heap. */
-  private volatile SoftReference<SegmentIndex> cachedIndex;
-
-  public LocalSegment(BatchId id, Path file, long byteCount, SegmentIndex index) {
+  public LocalSegment(BatchId id, Path file, long byteCount) {
     this.id = id;
     this.file = file;
     this.byteCount = byteCount;
     readAhead = new ReadAhead(byteCount, System::nanoTime);
-    cachedIndex = Heap.createSoftReference(index);
   }
 
   public BatchId getId() {
@@ -86,22 +79,12 @@ public final class LocalSegment {
   public void readSlices(SliceReader reader, SliceSink sink) throws IOException {
     MemoryCopy copy = memoryCopy.get();
     if (copy != null) {
-      reader.readSlices(getIndex(copy), copy, sink);
+      reader.readSlices(id, copy, sink);
       return;
     }
     try (SegmentFile source = openFile()) {
-      reader.readSlices(
-          getIndex(source), source, sink, (start, end) -> readAhead.loadBlocks(source, start, end));
+      reader.readSlices(id, source, sink, (start, end) -> readAhead.loadBlocks(source, start, end));
     }
-  }
-
-  private SegmentIndex getIndex(SegmentBytes source) throws IOException {
-    SegmentIndex index = cachedIndex.get();
-    if (index == null) {
-      index = SegmentIndex.readIndex(source, id);
-      cachedIndex = Heap.createSoftReference(index);
-    }
-    return index;
   }
 
   /** Serves slices from memory from now on, unless the file is already damaged or too large. */

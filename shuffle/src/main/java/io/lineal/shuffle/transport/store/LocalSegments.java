@@ -2,6 +2,7 @@ package io.lineal.shuffle.transport.store;
 
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.StageAttempt;
+import io.lineal.shuffle.format.IndexCache;
 import io.lineal.shuffle.format.SegmentFile;
 import io.lineal.shuffle.format.SliceReader;
 import io.lineal.storage.file.Deletions;
@@ -35,6 +36,7 @@ public final class LocalSegments {
           Thread.ofPlatform().name("segment-deleter").daemon().factory());
 
   private final Path directory;
+  private final IndexCache indexCache;
   private final AtomicLong nextFileNumber = new AtomicLong();
   private final Map<BatchId, LocalSegment> originals = new ConcurrentHashMap<>();
 
@@ -42,8 +44,14 @@ public final class LocalSegments {
   private final Map<BatchId, CompletableFuture<@Nullable LocalSegment>> copies =
       new ConcurrentHashMap<>();
 
-  public LocalSegments(Path directory) {
+  public LocalSegments(Path directory, long indexCacheBytes) {
     this.directory = directory;
+    indexCache = new IndexCache(indexCacheBytes);
+  }
+
+  /** Returns the cache that all reads of this worker share, also those of checkpoints. */
+  public IndexCache getIndexCache() {
+    return indexCache;
   }
 
   /** Returns an unused path in the data directory, which is created again if it has vanished. */
@@ -76,7 +84,8 @@ public final class LocalSegments {
     Path path = allocatePath(".segment");
     try (SegmentFile file = SegmentFile.createFile(path)) {
       long byteCount = download.writeFile(file);
-      return new LocalSegment(id, path, byteCount, SliceReader.verifySegment(file, id));
+      SliceReader.verifySegment(file, id);
+      return new LocalSegment(id, path, byteCount);
     } catch (IOException | RuntimeException e) {
       Deletions.deleteTree(path);
       throw e;
@@ -137,6 +146,7 @@ public final class LocalSegments {
     Stream.concat(originals.keySet().stream(), copies.keySet().stream())
         .filter(id -> filter.test(id.stage()))
         .forEach(this::deleteSegment);
+    indexCache.removeStages(filter);
   }
 
   /**

@@ -126,6 +126,6 @@ class PageStoreTest {
   }
 
   private OverflowFile createFile(LongSupplier clockNanos) {
-    return new OverflowFile(new LocalSegments(directory), 0, clockNanos);
+    return new OverflowFile(new LocalSegments(directory, 0), 0, clockNanos);
   }
 }

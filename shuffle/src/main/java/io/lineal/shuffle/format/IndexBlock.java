@@ -2,27 +2,33 @@ package io.lineal.shuffle.format;
 
 import io.lineal.core.codec.ByteReader;
 import io.lineal.core.codec.ByteWriter;
+import io.lineal.core.codec.Frames;
 import io.lineal.core.codec.PackedLongReader;
 import io.lineal.core.codec.PackedLongWriter;
 import java.util.List;
 
 /**
- * Locates the pages of one run, whose rows are sorted by partition.
+ * Locates up to {@link #MAX_PAGE_COUNT} adjacent pages of one run, whose rows are sorted by
+ * partition. Each block repeats the run's header, so a slice usually needs one block and nothing
+ * else.
  *
  * @param header the frame with the columns' dictionaries and symbol tables
  * @param offsets the file offset of each page, followed by the end of the last
- * @param rowStarts the number of rows before each page, followed by the run's row count
+ * @param rowStarts the number of the run's rows before each page, and after the last
  */
-public record RunIndex(
+public record IndexBlock(
     byte[] header,
     long[] firstPartitions,
     long[] lastPartitions,
     long[] offsets,
     long[] rowStarts) {
-  static RunIndex readIndex(ByteReader input) {
+  /** A slice has at most about 16 pages, so seven in eight slices lie within one block. */
+  public static final int MAX_PAGE_COUNT = 128;
+
+  static IndexBlock readBlock(ByteReader input) {
     byte[] header = input.readBytes(input.readVarInt());
     int pageCount = input.readVarInt();
-    return new RunIndex(
+    return new IndexBlock(
         header,
         PackedLongReader.readAll(input, pageCount),
         PackedLongReader.readAll(input, pageCount),
@@ -30,36 +36,35 @@ public record RunIndex(
         PackedLongReader.readAll(input, pageCount + 1));
   }
 
-  void writeIndex(ByteWriter output) {
+  public void writeFrame(ByteWriter output) {
+    int frameOffset = Frames.beginFrame(output);
     output.writeVarLong(header.length);
     output.writeBytes(header, 0, header.length);
     output.writeVarLong(firstPartitions.length);
     for (long[] values : List.of(firstPartitions, lastPartitions, offsets, rowStarts)) {
       PackedLongWriter.writeLongs(values, 0, values.length, output);
     }
+    Frames.endFrame(output, frameOffset);
+  }
+
+  long getRetainedBytes() {
+    return header.length + 4L * Long.BYTES * offsets.length;
   }
 
   /** Returns the first page that can hold {@code partition} or a later one. */
   int findStartPage(int partition) {
-    return countSmaller(lastPartitions, partition);
+    return findLowerBound(lastPartitions, 0, lastPartitions.length, partition);
   }
 
   /** Returns the number of pages that hold a partition below {@code partition}. */
   int findEndPage(int partition) {
-    return countSmaller(firstPartitions, partition);
+    return findLowerBound(firstPartitions, 0, firstPartitions.length, partition);
   }
 
-  /**
-   * Returns the end of the pages from {@code startPage} that fit in {@code maxBytes}: at least one.
-   */
-  int findExtentEnd(int startPage, int endPage, int maxBytes) {
-    return Math.clamp(
-        countSmaller(offsets, offsets[startPage] + maxBytes + 1) - 1L, startPage + 1, endPage);
-  }
-
-  private static int countSmaller(long[] sorted, long bound) {
-    int low = 0;
-    int high = sorted.length;
+  /** Returns the first index in {@code start .. end)} with at least {@code bound}, or the end. */
+  static int findLowerBound(long[] sorted, int start, int end, long bound) {
+    int low = start;
+    int high = end;
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (sorted[middle] < bound) {
