@@ -6,6 +6,8 @@ import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.PlanScans;
 import io.lineal.core.plan.StageInput;
 import io.lineal.core.plan.StagePlan;
+import io.lineal.core.settings.ShuffleSettings;
+import io.lineal.core.settings.ShuffleSettings.LookupPrefetchMode;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.task.Cancellation;
@@ -15,7 +17,6 @@ import io.lineal.format.scan.FileRange;
 import io.lineal.format.splits.SplitCursor;
 import io.lineal.storage.cache.InputCache;
 import java.lang.System.Logger.Level;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -26,23 +27,27 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fills the input cache with what a job's lookups will read from the rows that this worker has
- * scanned. It runs between the end of the first scan's stage and the lookup's start, and only while
- * the worker has no batch, so that it competes with no scan and no task. A lookup reads whatever is
- * missing from the store. See journal/lookup-prefetch.md. Thread-safe.
+ * scanned. It runs between the worker's own scans and the lookup's start, while the worker has no
+ * batch, so that it competes with no task. A lookup reads whatever is missing from the store. See
+ * journal/lookup-prefetch.md. Thread-safe.
  */
 final class LookupPrefetcher implements AutoCloseable {
   private record Prefetch(
       int scanStageId, StagePlan lookupStage, TableScan lookup, TaskRange tasks) {}
 
   private static final System.Logger LOG = System.getLogger(LookupPrefetcher.class.getName());
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
-  /** A batch that starts during a request shares the link with at most this many bytes. */
-  private static final int REQUEST_BYTES = 2 << 20;
+  /** A batch that starts meanwhile shares the link with the rest of each running request. */
+  private static final int REQUEST_BYTES = (4 << 20) - 64;
+
+  /** Two batches are usually on different servers, so a slow one does not stop the prefetch. */
+  private static final int MAX_REQUEST_COUNT = 2;
 
   private final JobPlan plan;
   private final InputCache cache;
@@ -53,7 +58,9 @@ final class LookupPrefetcher implements AutoCloseable {
   private final List<Prefetch> prefetches = new ArrayList<>();
   private final Set<Integer> startedStageIds = ConcurrentHashMap.newKeySet();
   private final Set<Integer> finishedStageIds = new HashSet<>();
-  private boolean isRunning;
+  private final LookupPrefetchMode mode;
+  private int threadCount;
+  private int requestCount;
   private volatile boolean isClosed;
 
   /** Nothing is added once the job has written {@code maxCacheBytes} to {@code cache}. */
@@ -66,6 +73,7 @@ final class LookupPrefetcher implements AutoCloseable {
       Executor executor) {
     this.executor = executor;
     this.plan = plan;
+    mode = plan.settings().getValue(ShuffleSettings.LOOKUP_PREFETCH);
     this.cache = cache;
     this.splitOpener = splitOpener;
     this.isWorkerBusy = isWorkerBusy;
@@ -83,16 +91,16 @@ final class LookupPrefetcher implements AutoCloseable {
             .forEach(lookup -> prefetches.add(new Prefetch(stage.id(), later, lookup, tasks)));
       }
     }
+    if (mode != LookupPrefetchMode.NEVER && threadCount < MAX_REQUEST_COUNT && !isClosed) {
+      threadCount++;
+      executor.execute(this::runPrefetches);
+    }
   }
 
   /** A batch of {@code stage} shows that its ancestors have finished on all workers. */
   synchronized void recordBatch(StagePlan stage) {
     if (startedStageIds.add(stage.id())) {
       addAncestors(stage);
-      if (!isRunning && !prefetches.isEmpty()) {
-        isRunning = true;
-        executor.execute(this::runPrefetches);
-      }
     }
   }
 
@@ -109,64 +117,92 @@ final class LookupPrefetcher implements AutoCloseable {
     }
   }
 
+  /** The earliest batches are the largest, and so the last that a lookup gives to other workers. */
   private synchronized @Nullable Prefetch takePrefetch() {
     prefetches.removeIf(this::isObsolete);
-    for (int index = 0; index < prefetches.size(); index++) {
-      if (finishedStageIds.contains(prefetches.get(index).scanStageId())) {
-        return prefetches.remove(index);
-      }
+    if (prefetches.isEmpty()) {
+      threadCount--;
+      return null;
     }
-    isRunning = false;
-    return null;
+    return prefetches.removeFirst();
   }
 
   private void runPrefetches() {
-    ByteBuffer buffer = ByteBuffer.allocate(REQUEST_BYTES);
     for (Prefetch prefetch; (prefetch = takePrefetch()) != null; ) {
       try {
-        runPrefetch(prefetch, buffer);
+        runPrefetch(prefetch);
       } catch (RuntimeException e) {
         LOG.log(Level.DEBUG, "Stopped prefetching " + prefetch.lookup().location(), e);
       }
     }
   }
 
-  private void runPrefetch(Prefetch prefetch, ByteBuffer buffer) {
+  /** The lookup's start cancels no running request, because the lookup needs its bytes. */
+  private void runPrefetch(Prefetch prefetch) {
     var _ =
         Cancellation.runWithCheck(
-            () -> checkNeeded(prefetch),
+            () -> checkNeeded(!isClosed),
             () -> {
-              awaitIdleWorker(prefetch);
               FileScans.visitRanges(
-                  cache::readAndKeepRange,
+                  (uri, version, offset, target) ->
+                      runRequest(
+                          prefetch,
+                          () -> {
+                            cache.readAndKeepRange(uri, version, offset, target);
+                            return 0;
+                          }),
                   prefetch.lookup(),
                   splitOpener.apply(prefetch.lookup()),
                   prefetch.lookupStage().taskCount(),
                   prefetch.tasks(),
-                  (file, range) -> fillRange(prefetch, file, range, buffer));
+                  (file, range) -> fillRange(prefetch, file, range));
               return true;
             });
   }
 
-  private void fillRange(Prefetch prefetch, InputFile file, FileRange range, ByteBuffer buffer) {
+  private void fillRange(Prefetch prefetch, InputFile file, FileRange range) {
     for (long offset = range.start(); offset < range.end(); ) {
-      awaitIdleWorker(prefetch);
-      offset = cache.fillRange(file.uri(), file.version(), offset, range.end(), buffer);
+      long start = offset;
+      offset =
+          runRequest(
+              prefetch,
+              () -> cache.fillRange(file.uri(), file.version(), start, range.end(), REQUEST_BYTES));
     }
   }
 
-  private void awaitIdleWorker(Prefetch prefetch) {
-    while (!isObsolete(prefetch) && isWorkerBusy.getAsBoolean()) {
+  private long runRequest(Prefetch prefetch, LongSupplier request) {
+    while (!tryStartRequest(prefetch, isWorkerBusy.getAsBoolean())) {
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
-    if (!cache.hasRoom(REQUEST_BYTES, maxCacheBytes)) {
-      close();
+    try {
+      if (!cache.hasRoom(REQUEST_BYTES, maxCacheBytes)) {
+        close();
+      }
+      checkNeeded(!isClosed);
+      return request.getAsLong();
+    } finally {
+      finishRequest();
     }
-    checkNeeded(prefetch);
   }
 
-  private void checkNeeded(Prefetch prefetch) {
-    if (isObsolete(prefetch)) {
+  /** Until the scan's stage has finished, other workers' scans share the servers. */
+  private synchronized boolean tryStartRequest(Prefetch prefetch, boolean isBusy) {
+    checkNeeded(!isObsolete(prefetch));
+    int maxCount = isBusy ? 0 : 1;
+    if (finishedStageIds.contains(prefetch.scanStageId())) {
+      maxCount = !isBusy ? MAX_REQUEST_COUNT : mode == LookupPrefetchMode.ALWAYS ? 1 : 0;
+    }
+    boolean mayStart = requestCount < maxCount;
+    requestCount += mayStart ? 1 : 0;
+    return mayStart;
+  }
+
+  private synchronized void finishRequest() {
+    requestCount--;
+  }
+
+  private static void checkNeeded(boolean isNeeded) {
+    if (!isNeeded) {
       throw new LinealException(
           ErrorCode.CANCELLED, "The lookup has started, the job has ended, or the cache is full");
     }

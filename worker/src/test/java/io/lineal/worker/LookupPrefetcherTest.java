@@ -12,6 +12,7 @@ import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.InputFile;
 import io.lineal.core.table.TableScan;
+import io.lineal.core.task.Cancellation;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
@@ -30,6 +31,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each of the four tasks has one file, which is so small that it is fetched without parsing. */
 @Timeout(60)
@@ -59,38 +62,83 @@ class LookupPrefetcherTest {
   private final List<String> requestedFiles = new ArrayList<>();
   private Runnable requestListener = () -> {};
   private BooleanSupplier isWorkerBusy = () -> false;
+  private final List<Runnable> threads = new ArrayList<>();
+  private String mode = "idle";
   private InputCache cache;
 
   @Test
-  void fetchesTheScannedTasksOnceTheScanStageHasFinished() {
-    LookupPrefetcher prefetcher = scanTasks(Long.MAX_VALUE);
-    assertThat(requestedFiles).isEmpty();
+  void fetchesTheScannedTasksBeforeTheScanStageHasFinished() {
+    scanTasks(Long.MAX_VALUE);
 
-    prefetcher.recordBatch(MIDDLE);
+    runThreads();
 
     cache.readRange(LOCATION + "/2", null, 0, ByteBuffer.allocate(FILE_BYTES));
     assertThat(requestedFiles).containsExactly("1", "2", "3");
   }
 
-  @Test
-  void requestsNothingWhileTheWorkerHasABatch() {
+  @ParameterizedTest
+  @CsvSource({"idle, false, 0", "idle, true, 0", "always, false, 0", "always, true, 2"})
+  void onlyTheModeAlwaysRequestsBesideABatchAfterTheScan(
+      String newMode, boolean isScanFinished, int expectedCount) {
+    mode = newMode;
     AtomicInteger busyCheckCount = new AtomicInteger(3);
     isWorkerBusy = () -> busyCheckCount.getAndUpdate(count -> Math.max(count - 1, 0)) > 0;
     List<Integer> remainingCounts = new ArrayList<>();
     requestListener = () -> remainingCounts.add(busyCheckCount.getAndSet(3));
+    scanTasks(Long.MAX_VALUE).recordBatch(isScanFinished ? MIDDLE : SCAN);
 
-    scanTasks(Long.MAX_VALUE).recordBatch(MIDDLE);
+    runThreads();
 
-    assertThat(remainingCounts).containsExactly(0, 0, 0);
+    assertThat(remainingCounts).hasSize(3).containsOnly(expectedCount);
   }
 
   @Test
-  void stopsWhenTheLookupStarts() {
+  void modeNeverRequestsNothing() {
+    mode = "never";
+    scanTasks(Long.MAX_VALUE).recordBatch(MIDDLE);
+
+    runThreads();
+
+    assertThat(requestedFiles).isEmpty();
+  }
+
+  /** The second thread runs within the first one's request, and gives up after three polls. */
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 2"})
+  void secondConcurrentRequestWaitsForTheEndOfTheScan(boolean isScanFinished, int expectedCount) {
     LookupPrefetcher prefetcher = scanTasks(Long.MAX_VALUE);
-    requestListener = () -> prefetcher.recordBatch(LOOKUP);
+    prefetcher.recordBatch(isScanFinished ? MIDDLE : SCAN);
+    AtomicInteger pollCount = new AtomicInteger();
+    isWorkerBusy =
+        () -> {
+          if (pollCount.incrementAndGet() > 3) {
+            prefetcher.close();
+          }
+          return false;
+        };
+    requestListener =
+        () -> {
+          runThreads();
+          prefetcher.close();
+        };
 
-    prefetcher.recordBatch(MIDDLE);
+    runThreads();
 
+    assertThat(requestedFiles).hasSize(expectedCount);
+  }
+
+  @Test
+  void finishesOnlyTheRunningRequestWhenTheLookupStarts() {
+    LookupPrefetcher prefetcher = scanTasks(Long.MAX_VALUE);
+    requestListener =
+        () -> {
+          prefetcher.recordBatch(LOOKUP);
+          Cancellation.checkCancelled();
+        };
+
+    runThreads();
+
+    cache.readRange(LOCATION + "/1", null, 0, ByteBuffer.allocate(FILE_BYTES));
     assertThat(requestedFiles).containsExactly("1");
   }
 
@@ -103,17 +151,17 @@ class LookupPrefetcherTest {
           return true;
         };
 
-    prefetcher.recordBatch(MIDDLE);
+    runThreads();
 
     assertThat(requestedFiles).isEmpty();
   }
 
   @Test
   void addsNothingBeyondItsLimit() {
-    LookupPrefetcher prefetcher = scanTasks(5 * FILE_BYTES);
+    scanTasks(7 * FILE_BYTES);
     cache.readAndKeepRange("s3://bucket/t/first", null, 0, ByteBuffer.allocate(3 * FILE_BYTES));
 
-    prefetcher.recordBatch(MIDDLE);
+    runThreads();
 
     assertThat(requestedFiles).containsExactly("first", "1");
   }
@@ -126,13 +174,20 @@ class LookupPrefetcherTest {
             throw new IllegalStateException("Simulated outage");
           }
         };
+    scanTasks(Long.MAX_VALUE);
 
-    scanTasks(Long.MAX_VALUE).recordBatch(MIDDLE);
+    runThreads();
 
     assertThat(requestedFiles).containsExactly("1", "3");
   }
 
-  /** Returns a prefetcher that runs on the calling thread, after two batches of the first scan. */
+  private void runThreads() {
+    while (!threads.isEmpty()) {
+      threads.removeFirst().run();
+    }
+  }
+
+  /** Returns a prefetcher whose threads have yet to run, after two batches of the first scan. */
   private LookupPrefetcher scanTasks(long maxCacheBytes) {
     RangeReader store =
         (uri, _, _, target) -> {
@@ -155,12 +210,17 @@ class LookupPrefetcherTest {
     cache = new InputCache(store, disk, () -> 0);
     LookupPrefetcher prefetcher =
         new LookupPrefetcher(
-            new JobPlan("", List.of(SCAN, MIDDLE, LOOKUP), Settings.DEFAULT, 0, List.of()),
+            new JobPlan(
+                "",
+                List.of(SCAN, MIDDLE, LOOKUP),
+                new Settings(Map.of("scan.lookup_prefetch", mode)),
+                0,
+                List.of()),
             cache,
             scan -> SplitCursor.openList(scan.getFileList()),
             () -> isWorkerBusy.getAsBoolean(),
             maxCacheBytes,
-            Runnable::run);
+            threads::add);
     for (TaskRange tasks : List.of(new TaskRange(1, 3), new TaskRange(3, 4))) {
       prefetcher.recordBatch(SCAN);
       prefetcher.recordScan(SCAN, LOCATION, tasks);

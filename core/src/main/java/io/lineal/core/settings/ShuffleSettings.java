@@ -14,6 +14,12 @@ public final class ShuffleSettings {
     public static final double MEMORY_SHARE = 0.25;
   }
 
+  public enum LookupPrefetchMode {
+    IDLE,
+    ALWAYS,
+    NEVER
+  }
+
   public enum CopartitionMode {
     AUTO,
     ALWAYS,
@@ -55,8 +61,17 @@ public final class ShuffleSettings {
           SettingParsers.createEnumParser(CopartitionMode.class),
           "Whether DISTINCT or an aggregation is partitioned like a later join, so that most rows stay on their worker: always, never, or auto, by estimated cost.");
 
+  // ALWAYS takes the lookup's requests out of a last stage that the store limits, but slows the
+  // middle stages of workers that their CPUs limit. See journal/lookup-prefetch.md.
+  public static final SettingKey<LookupPrefetchMode> LOOKUP_PREFETCH =
+      new SettingKey<>(
+          "scan.lookup_prefetch",
+          "idle",
+          SettingParsers.createEnumParser(LookupPrefetchMode.class),
+          "When a worker fetches the columns that a later stage looks up in a remote table: idle, while it has no batch; always, also beside its batches; or never.");
+
   static final List<SettingKey<?>> KEYS =
-      List.of(SHUFFLE_PARTITIONS, SHUFFLE_PREFETCH, RELAY_THRESHOLD, COPARTITION);
+      List.of(LOOKUP_PREFETCH, SHUFFLE_PARTITIONS, SHUFFLE_PREFETCH, RELAY_THRESHOLD, COPARTITION);
 
   private ShuffleSettings() {}
 }

@@ -1,5 +1,6 @@
 package io.lineal.storage.cache;
 
+import io.lineal.core.BufferPool;
 import io.lineal.storage.RangeReader;
 import io.lineal.storage.cache.RangeIndex.ObjectKey;
 import java.io.IOException;
@@ -34,9 +35,13 @@ public final class InputCache implements AutoCloseable {
   /** A file operation blocks a carrier thread, and the worker's connections need the others. */
   private static final int MAX_CONCURRENT_OPERATIONS = 6;
 
+  /** Fewer cached bytes between two gaps cost less than a second request. */
+  private static final int MIN_SKIPPED_BYTES = 256 << 10;
+
   private final RangeReader store;
   private final Disk disk;
   private final RangeIndex index = new RangeIndex();
+  private final PendingRanges pendingRanges = new PendingRanges();
   private final Semaphore diskPermits = new Semaphore(MAX_CONCURRENT_OPERATIONS, true);
   private final TransferMeter storeReads;
   private final TransferMeter diskWrites;
@@ -64,23 +69,26 @@ public final class InputCache implements AutoCloseable {
 
   /**
    * Adds the first missing bytes of an object between two offsets, with at most one request of at
-   * most {@code buffer}'s capacity. Returns the offset at which to continue.
+   * most {@code maxBytes}. Returns the offset at which to continue.
    */
   public long fillRange(
       String uri,
       @Nullable String expectedVersion,
       long startOffset,
       long endOffset,
-      ByteBuffer buffer) {
+      int maxBytes) {
     ObjectKey key = new ObjectKey(uri, expectedVersion);
     CachedRange cached = index.findRange(key, startOffset);
     if (cached != null) {
       return cached.getEndOffset();
     }
-    long missingBytes = Math.min(index.getNextStart(key, startOffset), endOffset) - startOffset;
-    int length = (int) Math.min(missingBytes, buffer.capacity());
-    readRange(key, startOffset, buffer.slice(0, length), true);
-    return startOffset + length;
+    long missingBytes = index.getNextStart(key, startOffset, endOffset, 0) - startOffset;
+    int length = (int) Math.ceilDiv(missingBytes, Math.ceilDiv(missingBytes, maxBytes));
+    byte[] buffer = BufferPool.acquireBytes(length);
+    boolean isFetched =
+        tryFetchRange(key, startOffset, ByteBuffer.wrap(buffer).slice(0, length), true);
+    BufferPool.releaseBytes(buffer);
+    return isFetched ? startOffset + length : startOffset;
   }
 
   /**
@@ -109,35 +117,52 @@ public final class InputCache implements AutoCloseable {
                 .formatted(storeReads, diskWrites, diskReads));
   }
 
-  /** Takes both ends from the disk as far as it has them, and the rest with one request. */
+  /** Takes both ends from the disk as far as it has them, and each gap with one request. */
   private void readRange(ObjectKey key, long offset, ByteBuffer target, boolean keepsBytes) {
     ByteBuffer whole = target.slice();
     int start = 0;
     int end = whole.capacity();
-    while (start < end && isFasterThanStore(diskReads, 1)) {
+    while (start < end) {
+      if (!isFasterThanStore(diskReads, 1)) {
+        readStore(key, offset + start, whole.slice(start, end - start));
+        break;
+      }
       CachedRange first = index.findRange(key, offset + start);
       CachedRange range = first != null ? first : index.findRange(key, offset + end - 1);
       if (range == null) {
-        break;
+        long gapEnd = index.getNextStart(key, offset + start, offset + end, MIN_SKIPPED_BYTES);
+        ByteBuffer gap = whole.slice(start, (int) (gapEnd - offset) - start);
+        start += tryFetchRange(key, offset + start, gap, keepsBytes) ? gap.capacity() : 0;
+        continue;
       }
       int hitStart = (int) Math.max(range.getStartOffset() - offset, start);
       int hitEnd = (int) Math.min(range.getEndOffset() - offset, end);
-      if (!tryReadFile(key, range, offset + hitStart, whole.slice(hitStart, hitEnd - hitStart))) {
-        break;
-      } else if (hitStart == start) {
-        start = hitEnd;
-      } else {
-        end = hitStart;
-      }
-    }
-    if (start < end) {
-      readStore(key, offset + start, whole.slice(start, end - start));
-      // A byte that is kept takes the disk's time twice: now, and when it is read.
-      if (keepsBytes && isFasterThanStore(diskWrites, 2)) {
-        writeFile(key, offset + start, whole.slice(start, end - start));
+      if (tryReadFile(key, range, offset + hitStart, whole.slice(hitStart, hitEnd - hitStart))) {
+        if (hitStart == start) {
+          start = hitEnd;
+        } else {
+          end = hitStart;
+        }
       }
     }
     target.position(target.limit());
+  }
+
+  /** Returns false after it has instead waited for another request, which may have the bytes. */
+  private boolean tryFetchRange(ObjectKey key, long offset, ByteBuffer target, boolean keepsBytes) {
+    // A byte that is kept takes the disk's time twice: now, and when it is read.
+    boolean isKept = keepsBytes && isFasterThanStore(diskWrites, 2);
+    return pendingRanges.tryFetchRange(
+        key,
+        offset,
+        offset + target.capacity(),
+        isKept,
+        () -> {
+          readStore(key, offset, target.slice());
+          if (isKept) {
+            writeFile(key, offset, target);
+          }
+        });
   }
 
   /**

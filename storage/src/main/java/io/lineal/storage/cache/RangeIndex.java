@@ -1,6 +1,7 @@
 package io.lineal.storage.cache;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,11 +30,20 @@ final class RangeIndex {
     return entry != null && offset < entry.getValue().getEndOffset() ? entry.getValue() : null;
   }
 
-  /** Returns the start of the first range after {@code offset}, or {@code Long.MAX_VALUE}. */
-  synchronized long getNextStart(ObjectKey key, long offset) {
-    NavigableMap<Long, CachedRange> ranges = objects.get(key);
-    Long start = ranges == null ? null : ranges.higherKey(offset);
-    return start == null ? Long.MAX_VALUE : start;
+  /**
+   * Returns the start of the first range of {@code minLength} or more bytes after {@code offset},
+   * but at most {@code endOffset}.
+   */
+  synchronized long getNextStart(ObjectKey key, long offset, long endOffset, int minLength) {
+    return objects
+        .getOrDefault(key, Collections.emptyNavigableMap())
+        .subMap(offset, false, endOffset, false)
+        .values()
+        .stream()
+        .filter(range -> range.getLength() >= minLength)
+        .mapToLong(CachedRange::getStartOffset)
+        .findFirst()
+        .orElse(endOffset);
   }
 
   /** Returns the ranges that are now redundant, which can be {@code range} itself. */

@@ -1,6 +1,7 @@
 package io.lineal.storage.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.lineal.storage.RangeReader;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InputCacheTest {
   private static final int RANGE_BYTES = 600_000;
@@ -45,6 +48,7 @@ class InputCacheTest {
   private long storeNanosPerRange;
   private long writeNanosPerRange;
   private long nanosPerClockRead;
+  private Runnable requestListener = () -> {};
   private InputCache cache;
 
   @BeforeEach
@@ -52,6 +56,7 @@ class InputCacheTest {
     new Random(1).nextBytes(content);
     RangeReader store =
         (_, _, offset, target) -> {
+          requestListener.run();
           storeBytes.addAndGet(target.remaining());
           clockNanos.addAndGet(storeNanosPerRange);
           target.put(content, (int) offset, target.remaining());
@@ -94,14 +99,48 @@ class InputCacheTest {
     assertThat(listFiles()).hasSize(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1000, 0", "600000, 600000"})
+  void onlyALongCachedRangeDividesARequest(int cachedBytes, int savedBytes) {
+    assertRange(cache::readAndKeepRange, "a", RANGE_BYTES, cachedBytes);
+    storeBytes.set(0);
+
+    assertRange(cache::readRange, "a", 0, OBJECT_BYTES);
+
+    assertThat(storeBytes).hasValue(OBJECT_BYTES - savedBytes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readWaitsForARunningRequestAndRepeatsAFailedOne(boolean fails) throws Exception {
+    FutureTask<?> read =
+        new FutureTask<>(() -> assertRange(cache::readRange, "a", 0, 2 * RANGE_BYTES), null);
+    requestListener =
+        () -> {
+          requestListener = () -> {};
+          Thread reader = Thread.ofPlatform().start(read);
+          while (reader.isAlive() && reader.getState() != Thread.State.TIMED_WAITING) {
+            Thread.yield();
+          }
+          if (fails) {
+            throw new IllegalStateException("Simulated outage");
+          }
+        };
+
+    Throwable failure = catchThrowable(() -> cache.fillRange("a", "v1", 0, RANGE_BYTES, 1 << 20));
+    read.get();
+
+    assertThat(failure != null).isEqualTo(fails);
+    assertThat(storeBytes).hasValue(2 * RANGE_BYTES);
+  }
+
   @Test
   void fillingRequestsEachMissingByteOnce() {
     assertRange(cache::readAndKeepRange, "a", 1000, 500);
     assertRange(cache::readAndKeepRange, "a", 700_000, 900_000);
-    ByteBuffer buffer = ByteBuffer.allocate(300_000);
 
     for (long offset = 0; offset < OBJECT_BYTES; ) {
-      offset = cache.fillRange("a", "v1", offset, OBJECT_BYTES, buffer);
+      offset = cache.fillRange("a", "v1", offset, OBJECT_BYTES, 300_000);
     }
 
     assertThat(storeBytes).hasValue(OBJECT_BYTES);
