@@ -20,6 +20,7 @@ import io.lineal.format.output.NullChecker;
 import io.lineal.format.output.PageSlicer;
 import io.lineal.format.output.PartitionSplitter;
 import io.lineal.format.output.UploadQueue;
+import io.lineal.format.output.UploadSchedule;
 import io.lineal.format.parquet.write.EncodingHistory;
 import io.lineal.format.parquet.write.FileContent;
 import io.lineal.format.parquet.write.FileSchema;
@@ -57,6 +58,7 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
 
   private final Store store;
   private final long executionSequence;
+  private final UploadSchedule schedule;
   private final UploadQueue uploads;
   private final FileSchema schema;
   private final PartitionSplitter splitter;
@@ -82,13 +84,16 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
       String directoryUri,
       ExecutionId execution,
       MemoryBudget budget,
-      EncodingHistory history) {
+      EncodingHistory history,
+      UploadSchedule schedule) {
     this.store = store;
     this.executionSequence = execution.sequence();
-    this.uploads = new UploadQueue(store, budget);
     // A table that imports an exported file would prefer the staging table's ids to the names.
     boolean isExport =
         layout.newProperties().keySet().stream().anyMatch(ExportFormat::isFormatProperty);
+    // The query sets the number of an export's files.
+    this.schedule = isExport ? UploadSchedule.UNLIMITED : schedule;
+    this.uploads = new UploadQueue(store, budget, this.schedule);
     this.schema = new FileSchema(layout.listFileColumns(), isExport ? Map.of() : layout.fieldIds());
     this.splitter = new PartitionSplitter(layout);
     this.nullChecker = new NullChecker(tableName, layout);
@@ -106,6 +111,8 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
   /**
    * Creates a writer of files whose URIs start with {@code directoryUri/EXECUTION-}. It uses {@code
    * history} until {@link #startUploads}.
+   *
+   * @param shardedSchedule applies if the bucket is sharded, unless the job compacts files
    */
   public static DataFileWriter createForTable(
       Store store,
@@ -113,7 +120,8 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
       String directoryUri,
       ExecutionId execution,
       MemoryBudget budget,
-      EncodingHistory history) {
+      EncodingHistory history,
+      UploadSchedule shardedSchedule) {
     return new DataFileWriter(
         store,
         target.name(),
@@ -122,7 +130,10 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
         directoryUri,
         execution,
         budget,
-        history);
+        history,
+        store.getServerCount(directoryUri) > 1 && target.mode() != TableTarget.WriteMode.COMPACT
+            ? shardedSchedule
+            : UploadSchedule.UNLIMITED);
   }
 
   /** Creates a writer of files that {@link ResultFiles} reads. */
@@ -140,7 +151,8 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
         directoryUri,
         execution,
         budget,
-        new EncodingHistory());
+        new EncodingHistory(),
+        UploadSchedule.UNLIMITED);
   }
 
   @Override
@@ -202,7 +214,7 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
             partition, _ -> new ParquetWriter(schema, compressor, bufferLimitBytes));
     writer.addPage(page);
     adjustReservation(writer.getRetainedBytes() - previousBytes);
-    if (writer.getFileBytes() >= options.targetFileBytes()
+    if (writer.getFileBytes() >= Math.min(options.targetFileBytes(), schedule.getMaxFileBytes())
         || writer.getRowCount() == rowLimit.maxRowCount()) {
       storeFile(partition);
     }

@@ -22,6 +22,7 @@ import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.Field;
+import io.lineal.format.output.UploadSchedule;
 import io.lineal.format.parquet.write.EncodingHistory;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
@@ -181,7 +182,13 @@ final class TestFiles {
                     .toList()));
     try (DataFileWriter writer =
         DataFileWriter.createForTable(
-            STORE, target, uri, new ExecutionId(1, 2), budget, new EncodingHistory())) {
+            STORE,
+            target,
+            uri,
+            new ExecutionId(1, 2),
+            budget,
+            new EncodingHistory(),
+            UploadSchedule.UNLIMITED)) {
       pages.forEach(page -> writer.addPage(page, null));
       return writer.finish();
     }

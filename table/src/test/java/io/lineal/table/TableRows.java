@@ -16,6 +16,7 @@ import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.Field;
 import io.lineal.format.DataFileWriter;
 import io.lineal.format.FileScans;
+import io.lineal.format.output.UploadSchedule;
 import io.lineal.format.parquet.write.EncodingHistory;
 import io.lineal.storage.Store;
 import java.util.ArrayList;
@@ -47,7 +48,8 @@ final class TableRows {
             directoryUri,
             execution,
             new MemoryBudget(1 << 28),
-            new EncodingHistory())) {
+            new EncodingHistory(),
+            UploadSchedule.UNLIMITED)) {
       writer.addPage(new Page(rows.size(), columns), null);
       return writer.finish();
     }

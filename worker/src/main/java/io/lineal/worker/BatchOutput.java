@@ -117,7 +117,8 @@ final class BatchOutput {
             getOutputDirectory(),
             command.batch().executionId(),
             new MemoryBudget(memoryBytes),
-            history)) {
+            history,
+            stage.getUploadSchedule())) {
       List<Long> removedFileKeys = new ArrayList<>();
       TaskResults results =
           tasks.apply(

@@ -109,6 +109,7 @@ final class JobState {
                 new StageState(
                     plan.getStage(stage.stageId()),
                     attemptStartMillis,
+                    resources.memory().getSlotCount(),
                     () -> createExecutor(stage)));
     state.retainReference();
     return state;

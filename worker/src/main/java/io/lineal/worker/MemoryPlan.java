@@ -41,6 +41,10 @@ final class MemoryPlan {
         new MemoryBudget((long) ((double) memoryBytes * ShuffleSettings.PrefetchMode.MEMORY_SHARE));
   }
 
+  int getSlotCount() {
+    return slotCount;
+  }
+
   MemoryBudget getBroadcastBudget() {
     return broadcastBudget;
   }

@@ -2,6 +2,7 @@ package io.lineal.worker;
 
 import io.lineal.core.plan.StagePlan;
 import io.lineal.execution.StageExecutor;
+import io.lineal.format.output.UploadSchedule;
 import io.lineal.format.parquet.write.EncodingHistory;
 import java.util.Objects;
 import java.util.Queue;
@@ -17,9 +18,15 @@ final class StageState {
   private final Supplier<StageExecutor> executorFactory;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private final Queue<EncodingHistory> idleHistories = new ConcurrentLinkedQueue<>();
+  private final UploadSchedule uploadSchedule;
   private @Nullable StageExecutor executor;
 
-  StageState(StagePlan plan, long attemptStartMillis, Supplier<StageExecutor> executorFactory) {
+  StageState(
+      StagePlan plan,
+      long attemptStartMillis,
+      int slotCount,
+      Supplier<StageExecutor> executorFactory) {
+    uploadSchedule = UploadSchedule.createForShardedBucket(slotCount);
     this.attemptStartMillis = attemptStartMillis;
     this.plan = plan;
     this.executorFactory = executorFactory;
@@ -36,6 +43,10 @@ final class StageState {
 
   void releaseEncodingHistory(EncodingHistory history) {
     idleHistories.add(history);
+  }
+
+  UploadSchedule getUploadSchedule() {
+    return uploadSchedule;
   }
 
   StagePlan getPlan() {

@@ -8,6 +8,7 @@ import io.lineal.storage.StoreWaits;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -21,12 +22,15 @@ public final class UploadQueue implements AutoCloseable {
 
   private final Store store;
   private final MemoryBudget budget;
+  private final UploadSchedule schedule;
   private final Deque<Upload> uploads = new ArrayDeque<>();
   private long pendingBytes;
+  private volatile boolean isClosed;
 
-  public UploadQueue(Store store, MemoryBudget budget) {
+  public UploadQueue(Store store, MemoryBudget budget, UploadSchedule schedule) {
     this.store = store;
     this.budget = budget;
+    this.schedule = schedule;
   }
 
   /** The result is the one of {@code candidateUris} under which the file was stored. */
@@ -34,13 +38,10 @@ public final class UploadQueue implements AutoCloseable {
     if (uploads.size() == MAX_PENDING_COUNT) {
       awaitOldest();
     }
+    schedule.recordFinishedFile(content.getSize());
     CompletableFuture<String> task =
         BackgroundTasks.startTask(
-            () -> {
-              String uri = store.putEquivalentObject(candidateUris, content.getBuffers());
-              content.releaseBuffers();
-              return uri;
-            });
+            () -> schedule.runUpload(content.getSize(), () -> putFile(candidateUris, content)));
     uploads.add(new Upload(candidateUris.getFirst(), task, content.getSize()));
     pendingBytes += content.getSize();
     budget.forceReserve(content.getSize());
@@ -59,15 +60,25 @@ public final class UploadQueue implements AutoCloseable {
   }
 
   /**
-   * Waits for any outcome: a file that appeared after its batch ended could escape the job's
-   * cleanup.
+   * Skips the uploads that have not started, and waits for any outcome of the others: a file that
+   * appeared after its batch ended could escape the job's cleanup.
    */
   @Override
   public void close() {
+    isClosed = true;
     uploads.forEach(upload -> upload.task().handle((_, _) -> upload).join());
     uploads.clear();
     budget.release(pendingBytes);
     pendingBytes = 0;
+  }
+
+  private String putFile(List<String> candidateUris, FileContent content) {
+    if (isClosed) {
+      throw new CancellationException("The batch ended before the upload started");
+    }
+    String uri = store.putEquivalentObject(candidateUris, content.getBuffers());
+    content.releaseBuffers();
+    return uri;
   }
 
   private void awaitOldest() {
