@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * dozens of rows. So where a slice has only a few rows of each partition, a group of partitions is
  * decoded at once, and its rows are then divided. See journal/small-tasks.md.
  */
-public final class PartitionReader {
+final class PartitionReader implements PartitionSource {
+  /** Cursors of this size are part of the fixed overhead of a slot. */
+  static final int UNCHARGED_STATE_BYTES = 512 << 10;
+
   private static final int GROUP_BYTES_PER_SLICE = 1 << 10;
 
   /** A smaller group does not repay the copy of its rows. */
@@ -34,6 +37,7 @@ public final class PartitionReader {
 
   private final SliceMerger merger;
   private final int endPartition;
+  private final long stateBytes;
   private final long maxDecodedBytes;
   private final int pageRowCount;
   private final int groupSize;
@@ -44,19 +48,22 @@ public final class PartitionReader {
   /**
    * @param memoryLimitBytes bounds {@link #getRetainedBytes}
    */
-  public PartitionReader(
+  PartitionReader(
       List<Slice> slices, List<DataType> types, TaskRange partitions, long memoryLimitBytes) {
     endPartition = partitions.end();
-    maxDecodedBytes = Math.min(memoryLimitBytes / 4, MAX_DECODED_BYTES);
+    long totalStateBytes =
+        slices.stream().mapToLong(slice -> slice.estimateStateBytes(types.size())).sum();
+    stateBytes = Math.max(0, totalStateBytes - UNCHARGED_STATE_BYTES);
+    long pageLimitBytes = Math.max(0, memoryLimitBytes - stateBytes);
+    maxDecodedBytes = Math.min(pageLimitBytes / 4, MAX_DECODED_BYTES);
     pageRowCount = countPageRows(slices, types, maxDecodedBytes);
     groupSize = pageRowCount < Page.TARGET_ROW_COUNT ? 1 : chooseGroupSize(slices, partitions);
     // The last page of a group can double its size.
     merger =
-        new SliceMerger(
-            slices, types, memoryLimitBytes - (groupSize > 1 ? 2 * maxDecodedBytes : 0));
+        new SliceMerger(slices, types, pageLimitBytes - (groupSize > 1 ? 2 * maxDecodedBytes : 0));
   }
 
-  /** Returns more rows of {@code partition}, or null. Earlier partitions are discarded. */
+  @Override
   public @Nullable Page readPage(int partition) {
     if (partition < group.start()) {
       return null;
@@ -80,12 +87,12 @@ public final class PartitionReader {
     return merger.readPage(partition, partition + 1);
   }
 
-  /** Returns more rows of all partitions, or null. */
+  @Override
   public @Nullable Page readBroadcast() {
     return merger.readPage(0, Selection.ALL_PARTITIONS.end());
   }
 
-  /** Returns more rows of {@code start .. end)} with a BIGINT column of partitions, or null. */
+  @Override
   public @Nullable Page readPartitions(int start, int end) {
     if (start < group.end()) {
       throw new IllegalStateException(
@@ -94,8 +101,9 @@ public final class PartitionReader {
     return merger.readPartitions(start, end, Page.TARGET_ROW_COUNT);
   }
 
+  @Override
   public long getRetainedBytes() {
-    return merger.getRetainedBytes() + decodedBytes;
+    return stateBytes + merger.getRetainedBytes() + decodedBytes;
   }
 
   private void decodeGroup(TaskRange partitions) {
@@ -160,11 +168,7 @@ public final class PartitionReader {
     }
     long maxHeaderBytes = 0;
     for (Slice slice : slices) {
-      long headerBytes = 0;
-      for (int column = 0; column < types.size(); column++) {
-        headerBytes += slice.headerChunks()[column + 1].length();
-      }
-      maxHeaderBytes = Math.max(maxHeaderBytes, headerBytes);
+      maxHeaderBytes = Math.max(maxHeaderBytes, slice.header().length());
     }
     long rowBytes = maxHeaderBytes + DECODED_BYTES_PER_VALUE * (types.size() + 1L);
     return (int) Math.min(maxBytes / rowBytes, MAX_PAGE_ROW_COUNT);

@@ -6,8 +6,11 @@ import io.lineal.core.column.Column;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.type.DataType;
+import io.lineal.shuffle.format.PageFrames;
 import io.lineal.shuffle.format.encoding.ColumnDecoder;
 import io.lineal.shuffle.format.encoding.RowSelection;
+import io.lineal.shuffle.format.memory.ByteRange;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,14 +39,19 @@ final class SliceMerger {
    */
   SliceMerger(List<Slice> slices, List<DataType> types, long memoryLimitBytes) {
     this.memoryLimitBytes = memoryLimitBytes;
+    List<ByteRange[]> headers = new ArrayList<>(slices.size());
+    for (Slice slice : slices) {
+      Heap.checkColumns(types.size());
+      ByteRange header = slice.header().loadFrame(0);
+      headers.add(PageFrames.readChunks(header.bytes(), header.offset()));
+    }
     decoders = new ColumnDecoder[types.size()];
     Arrays.setAll(
         decoders,
         column -> {
           Heap.checkColumn(column);
           return ColumnDecoder.createDecoder(
-              types.get(column),
-              slices.stream().map(slice -> slice.headerChunks()[column + 1]).toList());
+              types.get(column), headers.stream().map(chunks -> chunks[column + 1]).toList());
         });
     cursors = new RunCursor[slices.size()];
     nextPartitions = new int[cursors.length];

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * Holds the fetched pages of one input: in memory within a budget, the rest in a file. Thread-safe.
  */
 final class FetchBuffer implements AutoCloseable {
+  /** The objects that list an extent, which stay in memory even if its bytes go to the file. */
+  private static final int EXTENT_OVERHEAD_BYTES = 80;
+
   private final BlockArena arena;
   private final MemoryBudget budget;
   private final LocalSegments segments;
@@ -31,13 +34,12 @@ final class FetchBuffer implements AutoCloseable {
   }
 
   Extent storePages(ByteRange pages) {
-    ByteRange target = allocateRange(pages.length());
-    if (target == null) {
-      return spillPages(pages);
-    }
-    System.arraycopy(
-        pages.bytes(), pages.offset(), target.bytes(), target.offset(), pages.length());
-    return new Extent.InMemory(target);
+    return storeFrames(pages, pages.length());
+  }
+
+  /** Like {@link #storePages}, but the header does not count as fetched bytes. */
+  Extent storeHeader(ByteRange header) {
+    return storeFrames(header, 0);
   }
 
   synchronized long getFetchedBytes() {
@@ -63,8 +65,20 @@ final class FetchBuffer implements AutoCloseable {
     }
   }
 
-  private synchronized @Nullable ByteRange allocateRange(int length) {
-    fetchedBytes += length;
+  private Extent storeFrames(ByteRange frames, int pageBytes) {
+    ByteRange target = allocateRange(frames.length(), pageBytes);
+    if (target == null) {
+      return spillFrames(frames);
+    }
+    System.arraycopy(
+        frames.bytes(), frames.offset(), target.bytes(), target.offset(), frames.length());
+    return new Extent.InMemory(target);
+  }
+
+  private synchronized @Nullable ByteRange allocateRange(int length, int pageBytes) {
+    fetchedBytes += pageBytes;
+    budget.forceReserve(EXTENT_OVERHEAD_BYTES);
+    reservedBytes += EXTENT_OVERHEAD_BYTES;
     if (!budget.tryReserve(length)) {
       return null;
     }
@@ -72,16 +86,16 @@ final class FetchBuffer implements AutoCloseable {
     return arena.allocateRange(length);
   }
 
-  private synchronized Extent spillPages(ByteRange pages) {
+  synchronized Extent.OnDisk spillFrames(ByteRange frames) {
     try {
       if (spillFile == null) {
         spillFile = SegmentFile.createUnlinkedFile(segments.allocatePath(".fetched"));
       }
-      spillFile.writeBytes(spilledBytes, pages.bytes(), pages.offset(), pages.length());
+      spillFile.writeBytes(spilledBytes, frames.bytes(), frames.offset(), frames.length());
     } catch (IOException e) {
       throw DiskSpace.createWriteFailure(segments.getDirectory(), e);
     }
-    spilledBytes += pages.length();
-    return new Extent.OnDisk(spillFile, spilledBytes - pages.length(), pages.length());
+    spilledBytes += frames.length();
+    return new Extent.OnDisk(spillFile, spilledBytes - frames.length(), frames.length());
   }
 }

@@ -6,6 +6,7 @@ import io.lineal.shuffle.format.PageFrames;
 import io.lineal.shuffle.format.Selection;
 import io.lineal.shuffle.format.SliceSink;
 import io.lineal.shuffle.format.memory.ByteRange;
+import io.lineal.shuffle.format.read.Slice;
 import io.lineal.shuffle.routing.PrefetchedSegments;
 import io.lineal.shuffle.routing.SegmentLocation;
 import io.lineal.shuffle.transport.network.SliceRelay;
@@ -20,15 +21,14 @@ import java.util.Objects;
  * executions, so a reader gets what their sources would have sent. Thread-safe.
  */
 public final class PrefetchRelay implements SliceRelay {
-  private record Response(Map<BatchId, List<SliceCache.LoadedSlice>> slicesById, FetchBuffer buffer)
+  private record Response(Map<BatchId, List<Slice>> slicesById, FetchBuffer buffer)
       implements LoadedSegments {
     @Override
     public boolean tryReadSlices(BatchId id, SliceSink sink) throws IOException {
-      for (SliceCache.LoadedSlice slice : slicesById.getOrDefault(id, List.of())) {
-        List<ByteRange> pages = slice.pages().stream().map(page -> page.loadFrame(0)).toList();
+      for (Slice slice : slicesById.getOrDefault(id, List.of())) {
+        List<ByteRange> pages = slice.extents().stream().map(page -> page.loadFrame(0)).toList();
         sink.beginSlice(
-            new ByteRange(slice.header(), 0, slice.header().length),
-            pages.stream().mapToLong(PageFrames::verifyFrames).sum());
+            slice.header().loadFrame(0), pages.stream().mapToLong(PageFrames::verifyFrames).sum());
         for (ByteRange page : pages) {
           sink.addPages(page);
         }

@@ -126,10 +126,7 @@ final class SegmentFetcher {
       current
           .cache
           .loadSegments(cachedSegments, state.selection, state.buffer)
-          .forEach(
-              (id, slices) ->
-                  state.addSegment(
-                      id, slices.stream().map(SliceCache.LoadedSlice::createSlice).toList()));
+          .forEach(state::addSegment);
     } catch (IOException | CorruptFrameException e) {
       prefetch = null;
       scheduleFetches(

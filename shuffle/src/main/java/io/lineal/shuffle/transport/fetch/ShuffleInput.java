@@ -6,7 +6,7 @@ import io.lineal.core.task.ShuffleSize;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
-import io.lineal.shuffle.format.read.PartitionReader;
+import io.lineal.shuffle.format.read.PartitionSource;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -42,7 +42,7 @@ public final class ShuffleInput implements TaskInput {
   /** The index in {@code fetchedColumns} of each output column. */
   private final List<Integer> outputColumns;
 
-  private @Nullable PartitionReader reader;
+  private @Nullable PartitionSource reader;
   private int partIndex;
   private long memoryLimitBytes = 16 << 20;
   private boolean closed;
@@ -84,7 +84,7 @@ public final class ShuffleInput implements TaskInput {
 
   @Override
   public @Nullable Page readPage(int taskIndex) {
-    PartitionReader current = openPart(taskIndex);
+    PartitionSource current = openPart(taskIndex);
     Page page = request.isBroadcast() ? current.readBroadcast() : current.readPage(taskIndex);
     return page == null ? null : page.selectColumns(outputColumns);
   }
@@ -92,7 +92,7 @@ public final class ShuffleInput implements TaskInput {
   @Override
   public @Nullable Page readTasks(TaskRange tasks) {
     for (int start = tasks.start(); start < tasks.end(); ) {
-      PartitionReader current = openPart(start);
+      PartitionSource current = openPart(start);
       // The pages of a part can have rows of its neighbors too.
       TaskRange part = parts.get(partIndex).partitions();
       Page page =
@@ -112,7 +112,7 @@ public final class ShuffleInput implements TaskInput {
     return new ShuffleSize(buffer.getFetchedBytes(), fetchers.getFirst().countSlices());
   }
 
-  private PartitionReader openPart(int taskIndex) {
+  private PartitionSource openPart(int taskIndex) {
     while (partIndex + 1 < parts.size() && taskIndex >= parts.get(partIndex).partitions().end()) {
       partIndex++;
       reader = null;
@@ -171,7 +171,7 @@ public final class ShuffleInput implements TaskInput {
     }
   }
 
-  private PartitionReader awaitSlices() {
+  private PartitionSource awaitSlices() {
     if (closed) {
       throw new IllegalStateException("The shuffle input is closed");
     }
@@ -182,7 +182,11 @@ public final class ShuffleInput implements TaskInput {
             .toList();
     TaskRange tasks =
         request.isBroadcast() ? new TaskRange(0, 1) : parts.get(partIndex).partitions();
-    return new PartitionReader(
-        fetchers.get(partIndex).collectSlices(), types, tasks, memoryLimitBytes);
+    return PartitionSource.openSlices(
+        fetchers.get(partIndex).collectSlices(),
+        types,
+        tasks,
+        memoryLimitBytes,
+        buffer::spillFrames);
   }
 }

@@ -28,13 +28,6 @@ final class SliceCache implements AutoCloseable {
   /** The pages of the slice are those with this index in the {@link PageStore}. */
   record CachedSlice(int index, byte[] header) {}
 
-  /** The part of a cached slice that a read has selected. */
-  record LoadedSlice(byte[] header, List<Extent> pages) {
-    Slice createSlice() {
-      return SliceCollector.createSlice(header, pages);
-    }
-  }
-
   private record LoadedPage(int index, Extent extent) {}
 
   /** Receives the slices of one segment, on one thread. */
@@ -99,7 +92,7 @@ final class SliceCache implements AutoCloseable {
    *
    * @return for each entry, its slices that have a page in {@code selection}
    */
-  Map<BatchId, List<LoadedSlice>> loadSegments(
+  Map<BatchId, List<Slice>> loadSegments(
       List<PrefetchedSegments.Entry<List<CachedSlice>>> entries,
       Selection selection,
       FetchBuffer buffer)
@@ -124,17 +117,17 @@ final class SliceCache implements AutoCloseable {
             }
           });
     }
-    Map<BatchId, List<LoadedSlice>> result = new HashMap<>();
+    Map<BatchId, List<Slice>> result = new HashMap<>();
     for (PrefetchedSegments.Entry<List<CachedSlice>> entry : entries) {
-      List<LoadedSlice> slices = new ArrayList<>();
+      List<Slice> slices = new ArrayList<>();
       result.put(entry.id(), slices);
       for (CachedSlice slice : entry.slices()) {
         List<LoadedPage> loaded = Objects.requireNonNull(pagesBySlice.get(slice.index()));
         if (!loaded.isEmpty()) {
           loaded.sort(Comparator.comparingInt(LoadedPage::index));
           slices.add(
-              new LoadedSlice(
-                  projectHeader(slice.header(), indexes),
+              new Slice(
+                  loadHeader(slice.header(), indexes, buffer),
                   loaded.stream().map(LoadedPage::extent).toList()));
         }
       }
@@ -147,12 +140,10 @@ final class SliceCache implements AutoCloseable {
     pages.close();
   }
 
-  private byte[] projectHeader(byte[] header, List<Integer> indexes) {
-    if (indexes.size() == columns.size()) {
-      return header;
-    }
-    ByteWriter output = new ByteWriter();
-    var _ = PageFrames.projectFrames(new ByteRange(header, 0, header.length), indexes, output);
-    return output.toByteArray();
+  private Extent loadHeader(byte[] header, List<Integer> indexes, FetchBuffer buffer) {
+    ByteRange frame = new ByteRange(header, 0, header.length);
+    return indexes.size() == columns.size()
+        ? new Extent.InMemory(frame)
+        : buffer.storeHeader(PageFrames.projectFrames(frame, indexes, new ByteWriter()));
   }
 }

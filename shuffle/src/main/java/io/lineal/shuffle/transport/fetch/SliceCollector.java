@@ -1,12 +1,10 @@
 package io.lineal.shuffle.transport.fetch;
 
-import io.lineal.core.Heap;
 import io.lineal.core.codec.CorruptFrameException;
 import io.lineal.core.codec.Frames;
 import io.lineal.shuffle.format.PageFrames;
 import io.lineal.shuffle.format.SliceSink;
 import io.lineal.shuffle.format.memory.ByteRange;
-import io.lineal.shuffle.format.read.Extent;
 import io.lineal.shuffle.format.read.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,7 +29,8 @@ final class SliceCollector implements SliceSink {
   @Override
   public void beginSlice(ByteRange header, long rowCount) {
     checkRowCount(missingRowCount);
-    slices.add(createSlice(copyFrame(header), new ArrayList<>()));
+    Frames.verifyFrame(header.bytes(), header.offset(), header.length());
+    slices.add(new Slice(buffer.storeHeader(header), new ArrayList<>(1)));
     missingRowCount = rowCount;
   }
 
@@ -45,12 +44,6 @@ final class SliceCollector implements SliceSink {
   List<Slice> finishSlices() {
     checkRowCount(missingRowCount);
     return slices;
-  }
-
-  static Slice createSlice(byte[] header, List<Extent> extents) {
-    ByteRange[] chunks = PageFrames.readChunks(header, 0);
-    Heap.checkColumns(chunks.length);
-    return new Slice(chunks, extents);
   }
 
   /** Returns a verified copy. */
