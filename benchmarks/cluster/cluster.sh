@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Drives a whole benchmark cluster. Run the same command on every machine; each does its role's part in the background.
 #
-#   cluster.sh CONFIG_FILE OWN_HOST stores                        starts MinIO, and samples /proc/stat into cpu.log
+#   cluster.sh CONFIG_FILE OWN_HOST stores                        starts MinIO, and samples each machine into machine.log
 #   cluster.sh CONFIG_FILE OWN_HOST lineal LABEL HOME JOB ...     replaces the running engine by the Lineal in HOME, and runs the jobs
 #   cluster.sh CONFIG_FILE OWN_HOST jobs LABEL HOME JOB ...       runs further jobs on that Lineal
 #   cluster.sh CONFIG_FILE OWN_HOST spark LABEL JOB ...           replaces the running engine by Spark, and runs the jobs
@@ -75,6 +75,14 @@ run_lineal_job() {
   run_node lineal table expire attributed_clicks "--warehouse=s3://data/$WAREHOUSE_NAME" --older-than=0s --retain-last=1 >> "$report.log" 2>&1
 }
 
+# Arguments: the label. The worker then appends a line for each batch to LABEL-batches.log.
+configure_batch_log() {
+  printf '%s\n' handlers=java.util.logging.ConsoleHandler io.lineal.worker.BatchLog.{level=FINE,handlers=java.util.logging.FileHandler} \
+    java.util.logging.FileHandler.{"pattern=$log_directory/$1-batches.log",append=true,formatter=java.util.logging.SimpleFormatter} \
+    'java.util.logging.SimpleFormatter.format=%5$s%n' > "$work_directory/logging.properties"
+  export LINEAL_JAVA_OPTIONS="${LINEAL_JAVA_OPTIONS:-} -Djava.util.logging.config.file=$work_directory/logging.properties"
+}
+
 measure_transfers() {
   local start_time=$1 seconds=$2 dataset=$3
   local transfer=(python3 "$scripts/store_transfers.py" "--servers=$(join_words "${store_hosts[@]/%/:9000}")"
@@ -105,13 +113,15 @@ self=("$0" "$config_file" "$own_host")
 start_time=$((EPOCHSECONDS + 4))
 case $action in
   lineal | spark | stop) stop_processes series engine $(cd "$work_directory" && compgen -G 'fault-*.pid' | sed 's/.pid$//') ;;
-  stores) start_process sampler cpu 0 bash -c 'while sleep 1; do read -r line < /proc/stat; echo $EPOCHSECONDS $line; done' ;;
+  stores) start_process sampler machine 0 python3 "$scripts/sample_machine.py" ;;
   jobs | losses | mass-loss | leader-kill | transfers | log | run-jobs | run-leader-kill | run-transfers) ;;
   *) echo "Unknown action $action; see the start of $0" >&2; exit 2 ;;
 esac
 case $action-$role in
   stores-store | stores-coordinator) start_process store store 0 "$scripts/node.sh" "${hosts[@]}" store "$work_directory/store" ;;
-  lineal-worker) LINEAL=$2/bin/lineal start_process engine "$1" 0 "$scripts/node.sh" "${hosts[@]}" supervised-worker "$work_directory/worker" ;;
+  lineal-worker)
+    configure_batch_log "$1"
+    LINEAL=$2/bin/lineal start_process engine "$1" 0 "$scripts/node.sh" "${hosts[@]}" supervised-worker "$work_directory/worker" ;;
   lineal-coordinator | lineal-standby)
     LINEAL=$2/bin/lineal BENCHMARK_NAME=$1 start_process engine "$1" 0 bash -c 'until "$@"; do sleep 15; done' - \
       "$scripts/node.sh" "${hosts[@]}" coordinator "$own_host"

@@ -43,6 +43,12 @@ public final class StoreWaits {
         .orElse(null);
   }
 
+  /** Returns the time that it was blocked on all servers together. */
+  public synchronized long sumWaitNanos() {
+    addElapsedTime();
+    return waitsByServer.values().stream().mapToLong(StoreWait::waitNanos).sum();
+  }
+
   /** Runs a read of {@code uri} on the current thread. */
   public static void runRead(String uri, Runnable read) {
     measureWait(new Wait(uri, false), read);

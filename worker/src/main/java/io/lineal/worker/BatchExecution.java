@@ -1,5 +1,6 @@
 package io.lineal.worker;
 
+import java.util.List;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.ErrorSite;
 import io.lineal.core.error.LinealException;
@@ -59,6 +60,7 @@ final class BatchExecution {
   private final UserCodeWatchdog watchdog;
   private final Function<String, Path> codeDownloader;
   private final StoreWaits storeWaits;
+  private final BatchLog log = new BatchLog();
 
   private volatile @Nullable Thread thread;
   private volatile boolean cancelled;
@@ -81,7 +83,7 @@ final class BatchExecution {
             operatorBudget.getLimitBytes() / 4 * 3,
             () -> SpillFile.createForInput(Objects.requireNonNull(context)),
             resources.memory().getFetchBudget());
-    inputs = new BatchInputs(command, job, scanMemory, this::checkNotCancelled);
+    inputs = new BatchInputs(command, job, scanMemory, this::checkNotCancelled, log);
     stage = job.acquireStage(command.batch().stage(), command.attemptStartMillis());
     output = new BatchOutput(command, job, stage, resources);
   }
@@ -112,11 +114,13 @@ final class BatchExecution {
             .filter(batch -> awaited != null && awaited.equals(batch.thread))
             .findAny()
             .orElse(this);
+    List<BatchProgress.SourceWait> waits = reader.inputs.listWaits(heartbeatInterval);
+    log.recordAwaitedPeers(waits);
     return new BatchProgress(
         getId().executionId(),
         cpuNanos,
         stepCount.get(),
-        reader.inputs.listWaits(heartbeatInterval),
+        waits,
         storeWaits.findLongestWait(),
         resources.cpuClock().getProcessNanos(running),
         inputs.getRowCount() + generatedRowCount.get());
@@ -153,7 +157,9 @@ final class BatchExecution {
    */
   void runBatch(Runnable slotRelease, Consumer<BatchOutcome> outcomeListener) {
     watchdog.startWatching(() -> outcomeListener.accept(createAbandonedOutcome()));
+    log.recordStart();
     BatchOutcome outcome = computeOutcome(slotRelease);
+    log.logOutcome(getId(), outcome.report(), storeWaits);
     if (watchdog.stopWatching()) {
       outcomeListener.accept(outcome);
     }
@@ -215,6 +221,7 @@ final class BatchExecution {
   private TaskResults executeTasks(PageSink sink) {
     context = new Context(sink);
     TaskResults results = stage.getExecutor().executeBatch(context);
+    log.recordTasksEnd();
     inputs.close();
     checkNotCancelled();
     inputs.recordFinishedScans();

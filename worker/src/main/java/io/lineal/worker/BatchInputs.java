@@ -47,6 +47,7 @@ final class BatchInputs implements AutoCloseable {
   private final ScanMemory scanMemory;
   private final IdentityHashMap<TableScan, TaskInput> prefetchedScans = new IdentityHashMap<>();
   private final Runnable cancellationCheck;
+  private final BatchLog log;
   private final List<OpenScan> openScans = new ArrayList<>();
 
   /** Each open shuffle input, with the id of its producer stage. The heartbeat thread reads it. */
@@ -69,8 +70,10 @@ final class BatchInputs implements AutoCloseable {
       CoordinatorMessage.RunBatch command,
       JobState job,
       ScanMemory scanMemory,
-      Runnable cancellationCheck) {
+      Runnable cancellationCheck,
+      BatchLog log) {
     this.command = command;
+    this.log = log;
 
     tableReaders = job.getTableReaders();
     this.scanMemory = scanMemory;
@@ -108,7 +111,7 @@ final class BatchInputs implements AutoCloseable {
 
   @Nullable ShuffleSize awaitShuffleSize() {
     return prefetched.values().stream()
-        .map(ExchangeSource::awaitSize)
+        .map(this::awaitSize)
         .reduce(ShuffleSize::add)
         .orElse(null);
   }
@@ -177,6 +180,15 @@ final class BatchInputs implements AutoCloseable {
     openScans.forEach(open -> open.input().close());
   }
 
+  private ShuffleSize awaitSize(ExchangeSource source) {
+    long startNanos = System.nanoTime();
+    try {
+      return source.awaitSize();
+    } finally {
+      log.recordShuffleWait(System.nanoTime() - startNanos);
+    }
+  }
+
   private void prefetchNode(PlanNode node) {
     if (node instanceof PlanNode.ShuffleRead read) {
       prefetched.computeIfAbsent(read, this::startShuffleRead);
@@ -236,6 +248,7 @@ final class BatchInputs implements AutoCloseable {
 
   private final class CountingInput implements TaskInput {
     private final TaskInput input;
+    private boolean hasStarted;
 
     CountingInput(TaskInput input) {
       this.input = input;
@@ -243,14 +256,22 @@ final class BatchInputs implements AutoCloseable {
 
     @Override
     public @Nullable Page readPage(int taskIndex) {
-      cancellationCheck.run();
+      prepareRead();
       return countRows(input.readPage(taskIndex));
     }
 
     @Override
     public @Nullable Page readTasks(TaskRange tasks) {
-      cancellationCheck.run();
+      prepareRead();
       return countRows(input.readTasks(tasks));
+    }
+
+    private void prepareRead() {
+      cancellationCheck.run();
+      if (!hasStarted && input instanceof ExchangeSource source) {
+        var _ = awaitSize(source);
+      }
+      hasStarted = true;
     }
 
     private @Nullable Page countRows(@Nullable Page page) {
