@@ -1,6 +1,5 @@
 package io.lineal.worker;
 
-import java.util.List;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.ErrorSite;
 import io.lineal.core.error.LinealException;
@@ -33,6 +32,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;

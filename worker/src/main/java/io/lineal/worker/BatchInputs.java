@@ -110,10 +110,7 @@ final class BatchInputs implements AutoCloseable {
   }
 
   @Nullable ShuffleSize awaitShuffleSize() {
-    return prefetched.values().stream()
-        .map(this::awaitSize)
-        .reduce(ShuffleSize::add)
-        .orElse(null);
+    return prefetched.values().stream().map(this::awaitSize).reduce(ShuffleSize::add).orElse(null);
   }
 
   TaskInput openBroadcast(PlanNode.BroadcastRead read) {

@@ -1,13 +1,12 @@
 package io.lineal.worker;
 
-import io.lineal.storage.StoreWaits;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.BatchProgress;
 import io.lineal.core.message.WorkerMessage;
+import io.lineal.storage.StoreWaits;
 import java.lang.System.Logger.Level;
 import java.util.List;
-
 
 /**
  * Logs the phases of one batch, and whom it waited for, at the level DEBUG.
