@@ -31,3 +31,7 @@ One machine has neither tunnels nor one core per process, so it cannot answer th
 2. Whom does an idle worker wait for, and why are the last workers of stages 3, 8 and 14 last? Each worker logs its batches, and a trial build also its requests and commands.
 3. How evenly are the stores loaded?
 4. What does each group of changes gain there?
+
+## Question for 400 workers
+
+On 100 workers an idle core seldom lacked a batch, against 27% of the scan's time on 400, and the middle stages took 3.2 s against 8.5. What grows with the number of workers: the leader, the requests or the slowest machine? One traced series, with a profile of the leader.
