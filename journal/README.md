@@ -108,6 +108,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [large-parquet-pages](large-parquet-pages.md) | Splitting and streaming pages of 100 MB |
 | [parquet-string-writer](parquet-string-writer.md) | Encoding and compressing long strings |
 | [string-clustering](string-clustering.md) | Ordering rows for the compressor |
+| [Clustering a whole batch](wide-clustering.md) | Buckets by prefix for tables in an object store |
 | [buffer-reuse](buffer-reuse.md) | Reusing the arrays of scans and writers, and their roofline |
 | [text-formats](text-formats.md) | Splitting and inferring CSV and JSON Lines |
 | [csv-detection](csv-detection.md) | Choosing a reading only when no other is plausible |

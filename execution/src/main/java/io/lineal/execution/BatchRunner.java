@@ -159,8 +159,9 @@ final class BatchRunner {
   private ClusteringWindow createWindow(PlanNode root) {
     return new ClusteringWindow(
         root.outputTypes(),
-        resources.createReservation(),
+        resources::createReservation,
         resources.getMemoryLimitBytes(),
+        sink.favorsCompression(),
         page -> writePage(page, null));
   }
 

@@ -3,6 +3,9 @@ package io.lineal.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.column.Column;
+import io.lineal.core.column.ConstantColumn;
+import io.lineal.core.column.DictionaryColumn;
+import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.Page;
 import io.lineal.core.task.MemoryBudget;
@@ -12,11 +15,15 @@ import io.lineal.execution.runtime.MemoryReservation;
 import io.lineal.execution.support.TestStage;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusteringWindowTest {
   private static final int PAGE_ROW_COUNT = 4000;
@@ -48,28 +55,116 @@ class ClusteringWindowTest {
         .isBetween(5000, 12_000);
   }
 
+  /** The rows take 22 MB, which is 3 windows of 64 buckets with a memory limit of 48 MiB. */
+  @ParameterizedTest
+  @CsvSource({"1024, 999, 1500", "48, 2000, 4500"})
+  void bucketsClusterAsManyRowsAsFit(long limitMebibytes, int minRunCount, int maxRunCount) {
+    assertThat(countRuns(new MemoryBudget(1 << 30), limitMebibytes << 20, true))
+        .isBetween(minRunCount, maxRunCount);
+  }
+
+  @Test
+  void bucketsEndWhenTheirMemoryIsRefused() {
+    assertThat(countRuns(new MemoryBudget(2 << 20), 1 << 30, true)).isBetween(30_000, 50_000);
+  }
+
+  @Test
+  void bucketsKeepTheOrderOfDistinctPrefixes() {
+    List<Long> ids = LongStream.range(0, 1000).boxed().toList();
+    Page page =
+        new Page(
+            ids.size(),
+            new Column[] {
+              JavaValues.createColumn(DataType.BIGINT, ids),
+              JavaValues.createColumn(
+                  DataType.STRING, ids.stream().map(ClusteringWindowTest::createUrl).toList())
+            });
+
+    assertThat(clusterPages(TYPES, List.of(page), new MemoryBudget(1 << 30), 1 << 30, true))
+        .extracting(List::getFirst)
+        .isEqualTo(ids);
+  }
+
   /**
-   * Also checks that each row is emitted once with its string, and that no memory stays reserved.
+   * The third column starts with a small dictionary. Later pages have another, a constant, or flat
+   * values, which fill the shared dictionary.
    */
+  @Test
+  void bucketsKeepTheValuesOfAColumnThatChangesItsEncoding() {
+    List<DataType> types = List.of(DataType.BIGINT, DataType.STRING, DataType.STRING);
+    List<Page> pages = new ArrayList<>();
+    List<List<Object>> expectedRows = new ArrayList<>();
+    for (Page page : createPages()) {
+      FlatColumn entries =
+          JavaValues.createColumn(DataType.STRING, Arrays.asList("a" + pages.size(), null, "b"))
+              .flatten();
+      Column labels =
+          new DictionaryColumn(
+              PAGE_ROW_COUNT,
+              IntStream.range(0, PAGE_ROW_COUNT).map(row -> row % 3).toArray(),
+              entries);
+      pages.add(
+          page.appendColumns(
+              switch (pages.size() % 4) {
+                case 2 -> ConstantColumn.createNulls(DataType.STRING, PAGE_ROW_COUNT);
+                case 3 -> labels.flatten();
+                default -> labels;
+              }));
+      expectedRows.addAll(listRows(types, pages.getLast()));
+    }
+
+    List<List<Object>> rows = clusterPages(types, pages, new MemoryBudget(1 << 30), 24 << 20, true);
+
+    assertThat(rows).isNotEqualTo(expectedRows);
+    rows.sort(Comparator.comparing(row -> (Long) row.getFirst()));
+    assertThat(rows).isEqualTo(expectedRows);
+  }
+
   private static int countRuns(MemoryBudget budget) {
+    return countRuns(budget, 1 << 30, false);
+  }
+
+  /** Also checks that each row is emitted once with its string. */
+  private static int countRuns(MemoryBudget budget, long limitBytes, boolean favorsCompression) {
     List<Long> ids = new ArrayList<>();
+    for (List<Object> row :
+        clusterPages(TYPES, createPages(), budget, limitBytes, favorsCompression)) {
+      ids.add((Long) row.getFirst());
+      assertThat(row.getLast()).isEqualTo(createUrl(ids.getLast()));
+    }
+    return countRuns(ids);
+  }
+
+  /** Also checks that no memory stays reserved. */
+  private static List<List<Object>> clusterPages(
+      List<DataType> types,
+      List<Page> pages,
+      MemoryBudget budget,
+      long limitBytes,
+      boolean favorsCompression) {
+    List<List<Object>> rows = new ArrayList<>();
     ClusteringWindow window =
         new ClusteringWindow(
-            TYPES,
-            new MemoryReservation(budget, () -> 0),
-            1 << 30,
-            page -> {
-              for (int row = 0; row < page.rowCount(); row++) {
-                ids.add((Long) JavaValues.getValue(DataType.BIGINT, page.getColumn(0), row));
-                assertThat(JavaValues.getValue(DataType.STRING, page.getColumn(1), row))
-                    .isEqualTo(createUrl(ids.getLast()));
-              }
-            });
-    createPages().forEach(window::addPage);
+            types,
+            () -> new MemoryReservation(budget, () -> 0),
+            limitBytes,
+            favorsCompression,
+            page -> rows.addAll(listRows(types, page)));
+    pages.forEach(window::addPage);
     window.finishBatch();
 
     assertThat(budget.getReservedBytes()).isZero();
-    return countRuns(ids);
+    return rows;
+  }
+
+  private static List<List<Object>> listRows(List<DataType> types, Page page) {
+    return IntStream.range(0, page.rowCount())
+        .mapToObj(
+            row ->
+                IntStream.range(0, types.size())
+                    .mapToObj(i -> JavaValues.getValue(types.get(i), page.getColumn(i), row))
+                    .toList())
+        .toList();
   }
 
   private static int countRuns(List<Long> ids) {

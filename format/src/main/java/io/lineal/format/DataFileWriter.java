@@ -68,6 +68,7 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
   private final long bufferLimitBytes;
   private final PageCompressor compressor;
   private final FileOptions options;
+  private final boolean favorsCompression;
   private final FileRowLimit rowLimit;
   private final NullChecker nullChecker;
   private final Map<List<Expression.Literal>, ParquetWriter> openFiles = new LinkedHashMap<>();
@@ -99,6 +100,7 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
     this.nullChecker = new NullChecker(tableName, layout);
     this.suffixByChecksum = suffixByChecksum;
     this.options = layout.fileOptions();
+    this.favorsCompression = Uris.isRemote(directoryUri) && layout.partitionFields().isEmpty();
     this.rowLimit = new FileRowLimit(layout);
     this.compressor = new PageCompressor(options, history);
     // A restored or copied job log repeats execution ids, and must not overwrite committed files.
@@ -164,6 +166,11 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
   @Override
   public boolean retainsPages() {
     return false;
+  }
+
+  @Override
+  public boolean favorsCompression() {
+    return favorsCompression;
   }
 
   /** Starts to store the buffered rows, and returns the bytes that uploads hold until they end. */

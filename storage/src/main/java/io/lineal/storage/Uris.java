@@ -120,4 +120,9 @@ public final class Uris {
     return new LinealException(
         ErrorCode.INVALID_ARGUMENT, "Invalid location '%s': %s".formatted(location, reason));
   }
+
+  /** Returns whether the bytes of the normalized {@code uri} cross a network. */
+  public static boolean isRemote(String uri) {
+    return !uri.startsWith("file:");
+  }
 }

@@ -17,7 +17,8 @@ import org.apache.iceberg.TableMetadata;
 /**
  * Loads the remote tables that a script seems to name, all at once. The analyzer would reach them
  * one after another, with four round trips each. A wrong guess only wastes requests, because a
- * table is pinned when the analyzer asks for it. See journal/critical-path.md.
+ * table is pinned when the analyzer asks for it. See journal/critical-path.md. Local tables are
+ * left out: a request to a file is fast, and a hung one would keep a carrier thread.
  */
 record TablePrefetcher(
     Store store, TableResolver resolver, PinnedTables pinnedTables, PlainTables plainTables) {
@@ -48,7 +49,7 @@ record TablePrefetcher(
         .forEach(name -> startLoad(name, resolver.getDefinition(name)));
     List<String> otherNames = names.stream().filter(name -> !resolver.isDeclared(name)).toList();
     if (resolver.findWarehouse() instanceof DirectoryWarehouse warehouse
-        && isRemote(warehouse.getUri())) {
+        && Uris.isRemote(warehouse.getUri())) {
       // A table that this process knows need not wait for the listing of the warehouse.
       otherNames.stream()
           .map(name -> Uris.resolveUri(warehouse.getUri(), name.replace('.', '/')))
@@ -66,7 +67,7 @@ record TablePrefetcher(
 
   private void startLoad(String name, TableDefinition definition) {
     if (TableDefinition.isCatalogUrl(definition.path())
-        || !definition.getUris().stream().allMatch(TablePrefetcher::isRemote)) {
+        || !definition.getUris().stream().allMatch(Uris::isRemote)) {
       return;
     }
     MetadataCatalog catalog = resolver.findCatalog(name, definition);
@@ -93,11 +94,6 @@ record TablePrefetcher(
               return metadata;
             })
         != null;
-  }
-
-  /** A request to a file is fast, and a hung one would keep a carrier thread. */
-  private static boolean isRemote(String uri) {
-    return !uri.startsWith(Uris.FILE_PREFIX);
   }
 
   private static void startTask(Runnable task) {

@@ -16,10 +16,10 @@ public record Page(int rowCount, Column[] columns) {
   public static final int TRANSIENT_ROW_COUNT = 2 * TARGET_ROW_COUNT;
 
   /**
-   * The size of a scan's pages whose rows are then clustered for a file. Its arrays of numbers stay
-   * below half a heap region, from which the collector treats them as large objects.
+   * The size of a scan's pages whose rows are then clustered for a local file. Reordering more rows
+   * takes longer than the compressor gains (journal/last-stage-limits.md).
    */
-  public static final int CLUSTERED_ROW_COUNT = 64_000;
+  public static final int CLUSTERED_ROW_COUNT = 32_000;
 
   public Column getColumn(int index) {
     return columns[index];

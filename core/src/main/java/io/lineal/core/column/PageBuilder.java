@@ -78,6 +78,23 @@ public final class PageBuilder {
     rowCount = Math.addExact(rowCount, count);
   }
 
+  /**
+   * Appends the rows {@code offsets[i] .. offsets[i + 1])} of {@code page} to {@code targets[i]}.
+   * It finishes one column before the next, so that the source of a view stays in the CPU cache.
+   */
+  public static void appendRanges(Page page, int[] offsets, PageBuilder[] targets) {
+    for (int column = 0; column < page.columns().length; column++) {
+      Heap.checkColumn(column);
+      for (int i = 0; i < targets.length; i++) {
+        targets[i].builders[column].appendRange(
+            page.getColumn(column), offsets[i], offsets[i + 1] - offsets[i]);
+      }
+    }
+    for (int i = 0; i < targets.length; i++) {
+      targets[i].rowCount = Math.addExact(targets[i].rowCount, offsets[i + 1] - offsets[i]);
+    }
+  }
+
   public void appendNullRow() {
     for (ColumnBuilder builder : builders) {
       builder.appendNull();

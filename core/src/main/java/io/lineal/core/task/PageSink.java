@@ -19,6 +19,14 @@ public interface PageSink {
   }
 
   /**
+   * Returns whether all rows go to the same files in a remote store, where a byte costs more than
+   * the CPU time to save it.
+   */
+  default boolean favorsCompression() {
+    return false;
+  }
+
+  /**
    * Announces the next task of the batch, so that the sink can extrapolate the size of the stage.
    */
   default void beginTask() {}

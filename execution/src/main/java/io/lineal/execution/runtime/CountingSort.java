@@ -12,15 +12,30 @@ public final class CountingSort {
    */
   public static void sortRows(
       int[] groupIds, int rowCount, int groupCount, int[] offsets, int[] rows) {
-    Arrays.fill(offsets, 0, groupCount + 1, 0);
-    for (int i = 0; i < rowCount; i++) {
-      offsets[groupIds[i]]++;
-    }
-    for (int i = 0; i < groupCount; i++) {
-      offsets[i + 1] += offsets[i];
-    }
+    computeEnds(groupIds, rowCount, groupCount, offsets);
     for (int i = rowCount - 1; i >= 0; i--) {
       rows[--offsets[groupIds[i]]] = i;
+    }
+  }
+
+  /**
+   * Like {@link #sortRows}, but the rows of a group keep their order in {@code order}, a
+   * permutation of all rows. There are {@code offsets.length - 1} groups.
+   */
+  public static void reorderRows(int[] groupIds, int[] order, int[] offsets, int[] rows) {
+    computeEnds(groupIds, order.length, offsets.length - 1, offsets);
+    for (int i = order.length - 1; i >= 0; i--) {
+      rows[--offsets[groupIds[order[i]]]] = order[i];
+    }
+  }
+
+  private static void computeEnds(int[] groupIds, int rowCount, int groupCount, int[] ends) {
+    Arrays.fill(ends, 0, groupCount + 1, 0);
+    for (int i = 0; i < rowCount; i++) {
+      ends[groupIds[i]]++;
+    }
+    for (int i = 0; i < groupCount; i++) {
+      ends[i + 1] += ends[i];
     }
   }
 }

@@ -5,6 +5,7 @@ import io.lineal.core.task.MemoryBudget;
 import io.lineal.storage.RangeReader;
 import io.lineal.storage.StoreErrors;
 import io.lineal.storage.StoreWaits;
+import io.lineal.storage.Uris;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
@@ -63,7 +64,7 @@ public final class PinnedFile implements AutoCloseable {
    * copy.
    */
   public boolean isRemote() {
-    return !file.uri().startsWith("file:");
+    return Uris.isRemote(file.uri());
   }
 
   /**

@@ -413,11 +413,7 @@ public final class ParquetReader implements FileReader {
 
   private int computeEnlargedRows(long rowCount, long byteCount) {
     long pageBytes = Math.min(memory.limitBytes() / ENLARGED_PAGE_DIVISOR, MAX_ENLARGED_PAGE_BYTES);
-    // The second half saves 5% of the file for 3% more CPU time. That pays with an object store,
-    // and
-    // a job that reads one nearly always writes to one (journal/last-stage-limits.md).
-    int maxRowCount = Page.CLUSTERED_ROW_COUNT / (request.file().isRemote() ? 1 : 2);
-    return Math.clamp(pageBytes * rowCount / Math.max(byteCount, 1), 1, maxRowCount);
+    return Math.clamp(pageBytes * rowCount / Math.max(byteCount, 1), 1, Page.CLUSTERED_ROW_COUNT);
   }
 
   private boolean mayMatch(RowGroup rowGroup) {
