@@ -7,7 +7,9 @@ import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -56,7 +58,9 @@ public final class Connection implements Closeable {
     this.channel = channel;
     this.peerName = Addresses.formatAddress(peer);
     this.socket = tls == null ? channel.socket() : wrapInTls(channel.socket(), peer, tls, client);
-    this.input = new DataInputStream(new BufferedInputStream(socket.getInputStream(), BUFFER_SIZE));
+    this.input =
+        new DataInputStream(
+            new BufferedInputStream(new SingleReadStream(socket.getInputStream()), BUFFER_SIZE));
     this.output =
         new DataOutputStream(
             new BufferedOutputStream(new TimedOutputStream(socket.getOutputStream()), BUFFER_SIZE));
@@ -227,6 +231,18 @@ public final class Connection implements Closeable {
     tlsSocket.setUseClientMode(client);
     tlsSocket.setEnabledProtocols(new String[] {"TLSv1.3"});
     return tlsSocket;
+  }
+
+  /** After a short read, a buffered stream asks for the available bytes: a second system call. */
+  private static final class SingleReadStream extends FilterInputStream {
+    SingleReadStream(InputStream source) {
+      super(source);
+    }
+
+    @Override
+    public int available() {
+      return 0;
+    }
   }
 
   private final class TimedOutputStream extends OutputStream {

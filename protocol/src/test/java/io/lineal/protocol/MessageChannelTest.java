@@ -21,8 +21,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class MessageChannelTest {
   /** The second list is compressed; the first is too small for that, and the third too large. */
   @ParameterizedTest
-  @CsvSource({"1, 1", "400, 0.45", "100000, 1"})
-  void aSharedSegmentListArrivesUnchanged(int workerCount, double maxSizeRatio) throws IOException {
+  @CsvSource({"1, 200", "400, 9700", "120000, 7000000"})
+  void aSharedSegmentListArrivesUnchanged(int workerCount, int maxByteCount) throws IOException {
     Random random = new Random(1);
     List<SegmentSource> sources = new ArrayList<>();
     for (int index = 0; index < workerCount; index++) {
@@ -36,14 +36,19 @@ class MessageChannelTest {
                   new SegmentSource.Segment(
                       new ExecutionId(1, index),
                       new TaskRange(150 * index, 150 * index + 150),
-                      false))));
+                      index % 7 == 0))));
     }
+    sources.add(
+        new SegmentSource(
+            null,
+            List.of(
+                new SegmentSource.Segment(new ExecutionId(2, 1L << 50), new TaskRange(0, 1), true),
+                new SegmentSource.Segment(new ExecutionId(3, 5), new TaskRange(1, 9), false))));
     CoordinatorMessage message =
         new CoordinatorMessage.UpdateSegments(new StageAttempt("job", 1, 1), 60_000, true, sources);
     byte[] frame = MessageChannel.compressMessage(message);
 
-    assertThat((double) frame.length / MessageChannel.encodeMessage(message).length)
-        .isLessThanOrEqualTo(maxSizeRatio);
+    assertThat(frame.length).isLessThanOrEqualTo(maxByteCount);
     try (Listener listener =
             Listener.startListening(
                 ConnectionTest.ANY_PORT, TransportSecurity.NONE, peer -> peer.sendFrame(frame));

@@ -1,5 +1,7 @@
 package io.lineal.core.message;
 
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import io.lineal.core.task.ExecutionId;
 import io.lineal.core.task.TaskRange;
 import java.util.List;
@@ -10,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param worker null for segments that no worker serves
  */
+@JsonSerialize(using = SegmentSourceCodec.Serializer.class)
+@JsonDeserialize(using = SegmentSourceCodec.Deserializer.class)
 public record SegmentSource(@Nullable WorkerAddress worker, List<Segment> segments) {
   /** A segment; {@code checkpointed} says whether its copy in the store is complete. */
   public record Segment(ExecutionId executionId, TaskRange tasks, boolean checkpointed) {}

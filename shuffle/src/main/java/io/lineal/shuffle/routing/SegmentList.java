@@ -26,6 +26,7 @@ public final class SegmentList {
 
   private final Set<WorkerAddress> replacedWorkers = new HashSet<>();
   private final BitSet listedTasks = new BitSet();
+  private final Set<Runnable> changeListeners = new HashSet<>();
   private Set<String> bypassedWorkerIds = Set.of();
   private int taskCount;
   private volatile boolean dropped;
@@ -43,6 +44,16 @@ public final class SegmentList {
         replaceEntries(new SegmentLocation(id, source.worker(), segment.checkpointed()));
       }
     }
+    changeListeners.forEach(Runnable::run);
+  }
+
+  /** {@code listener} runs under this list's lock, so it must only wake a thread. */
+  public synchronized void addChangeListener(Runnable listener) {
+    changeListeners.add(listener);
+  }
+
+  public synchronized void removeChangeListener(Runnable listener) {
+    changeListeners.remove(listener);
   }
 
   private void replaceEntries(SegmentLocation location) {
@@ -106,6 +117,7 @@ public final class SegmentList {
     bypassedWorkerIds = Set.copyOf(workerIds);
     if (!bypassedWorkerIds.containsAll(previousIds)) {
       changes.addAll(byFirstTask.values());
+      changeListeners.forEach(Runnable::run);
     }
   }
 

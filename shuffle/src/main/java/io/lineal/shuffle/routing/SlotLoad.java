@@ -38,6 +38,12 @@ public record SlotLoad(
     return waiting ? MIN_WAITING_BYTES : MIN_COMPUTING_BYTES;
   }
 
+  /** Returns the least that {@link #getMinRequestBytes} can become before this load is replaced. */
+  public long getMinWaitingBytes(boolean sealed) {
+    return new SlotLoad(hasFreeSlot, hasQueuedBatch, hasImmediateBatch, () -> true)
+        .getMinRequestBytes(sealed);
+  }
+
   /** A batch sends at least 16 requests at a time, and so gets most of the link. */
   public int getMaxRequestCount() {
     return hasFreeSlot ? 16 : 4;

@@ -40,7 +40,12 @@ public final class PartitionPrefetch implements AutoCloseable {
   }
 
   private static final System.Logger LOG = System.getLogger(PartitionPrefetch.class.getName());
+
+  /** No event tells that a batch waits for the store, or that a slot has stayed free. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** Nor does one tell that the garbage collector has dropped the cache. */
+  private static final Duration IDLE_INTERVAL = Duration.ofSeconds(5);
 
   /** The segments that no request has asked one peer for, and the one request in flight to it. */
   private static final class Peer {
@@ -73,6 +78,7 @@ public final class PartitionPrefetch implements AutoCloseable {
   /** The tasks that are in the cache or in a local segment. */
   private final BitSet presentTasks = new BitSet();
 
+  private final Wakeup wakeup = new Wakeup();
   private int appliedChangeCount;
 
   /** Why the cache has refused a page, after which no request starts. */
@@ -133,6 +139,9 @@ public final class PartitionPrefetch implements AutoCloseable {
     behind |=
         PrefetchPart.isTooFarBehind(
             estimatedBytes, listedShare, listedShare - presentTasks.cardinality() / taskCount);
+    if (behind) {
+      wakeup.run();
+    }
   }
 
   /**
@@ -169,9 +178,12 @@ public final class PartitionPrefetch implements AutoCloseable {
   @Override
   public void close() {
     cache.close();
+    wakeup.run();
   }
 
   private void requestListedSegments(boolean needsOverlap, Consumer<Outcome> listener) {
+    segmentList.addChangeListener(wakeup);
+    environment.throttle().addLoadListener(wakeup);
     try {
       while (cache.pages.isOpen() && refusal == null && !behind) {
         boolean sealed = segmentList.isSealed();
@@ -187,21 +199,28 @@ public final class PartitionPrefetch implements AutoCloseable {
           }
           requestIfReady(peer, getMinRequestBytes(sealed));
         }
-        Thread.sleep(POLL_INTERVAL);
+        long minWaitingBytes =
+            Math.max(environment.throttle().getMinWaitingBytes(sealed), getMinRelayedBytes(sealed));
+        var _ = wakeup.awaitEvent(hasReadyPeer(minWaitingBytes) ? POLL_INTERVAL : IDLE_INTERVAL);
       }
       if ((behind && needsOverlap) || (refusal != null && refusal != PageStore.Refusal.NO_MEMORY)) {
         listener.accept(Outcome.ABANDONED);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    } finally {
+      segmentList.removeChangeListener(wakeup);
+      environment.throttle().removeLoadListener(wakeup);
     }
   }
 
-  /** A relay is asked at most three times, because each request makes it ask its sources. */
   private long getMinRequestBytes(boolean sealed) {
-    return Math.max(
-        environment.throttle().getMinRequestBytes(sealed),
-        isRelayed() && !sealed ? estimatedBytes / route.getRelayCount() / 2 : 0);
+    return Math.max(environment.throttle().getMinRequestBytes(sealed), getMinRelayedBytes(sealed));
+  }
+
+  /** A relay is asked at most three times, because each request makes it ask its sources. */
+  private long getMinRelayedBytes(boolean sealed) {
+    return isRelayed() && !sealed ? estimatedBytes / route.getRelayCount() / 2 : 0;
   }
 
   private synchronized void applyChanges() {
@@ -232,6 +251,15 @@ public final class PartitionPrefetch implements AutoCloseable {
     // In one order, all owners would load the same worker at the same time.
     Collections.shuffle(readyPeers, ThreadLocalRandom.current());
     return readyPeers;
+  }
+
+  private synchronized boolean hasReadyPeer(long minBytes) {
+    for (Peer peer : peers.values()) {
+      if (isReady(peer, minBytes)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isReady(Peer peer, long minBytes) {
@@ -307,6 +335,9 @@ public final class PartitionPrefetch implements AutoCloseable {
         peer.addSegment(id);
       }
     }
+    if (!peer.ids.isEmpty() || refusal != null || isComplete()) {
+      wakeup.run();
+    }
   }
 
   private void markPresent(BatchId id) {
@@ -331,7 +362,8 @@ public final class PartitionPrefetch implements AutoCloseable {
   private boolean isMissing(WorkerAddress peer, BatchId id) {
     return !cache.segments.overlaps(id.tasks())
         && !isLocal(id)
-        && !environment.failedReplicas().contains(new FetchPlanner.Replica(id, peer))
+        && (environment.failedReplicas().isEmpty()
+            || !environment.failedReplicas().contains(new FetchPlanner.Replica(id, peer)))
         && isListed(peer, id);
   }
 

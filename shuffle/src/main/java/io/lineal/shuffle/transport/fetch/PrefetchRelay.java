@@ -8,9 +8,11 @@ import io.lineal.shuffle.format.SliceSink;
 import io.lineal.shuffle.format.memory.ByteRange;
 import io.lineal.shuffle.format.read.Slice;
 import io.lineal.shuffle.routing.PrefetchedSegments;
+import io.lineal.shuffle.routing.SegmentList;
 import io.lineal.shuffle.routing.SegmentLocation;
 import io.lineal.shuffle.transport.network.SliceRelay;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -71,17 +73,24 @@ public final class PrefetchRelay implements SliceRelay {
 
   /** Returns the current entries that start with the same tasks, once the list has them. */
   private List<SegmentLocation> awaitLocations(List<BatchId> ids) throws InterruptedException {
+    SegmentList segmentList = environment.segmentList();
     List<SegmentLocation> locations = new ArrayList<>();
-    long pollCount = COMMAND_TIMEOUT.dividedBy(POLL_INTERVAL);
-    for (BatchId id : ids) {
-      SegmentLocation location = environment.segmentList().findSegment(id.tasks().start());
-      for (; location == null && pollCount > 0; pollCount--) {
-        Thread.sleep(POLL_INTERVAL);
-        location = environment.segmentList().findSegment(id.tasks().start());
+    long deadlineNanos = System.nanoTime() + COMMAND_TIMEOUT.toNanos();
+    Wakeup wakeup = new Wakeup();
+    segmentList.addChangeListener(wakeup);
+    try {
+      for (BatchId id : ids) {
+        SegmentLocation location = segmentList.findSegment(id.tasks().start());
+        while (location == null
+            && wakeup.awaitEvent(Duration.ofNanos(deadlineNanos - System.nanoTime()))) {
+          location = segmentList.findSegment(id.tasks().start());
+        }
+        if (location != null) {
+          locations.add(location);
+        }
       }
-      if (location != null) {
-        locations.add(location);
-      }
+    } finally {
+      segmentList.removeChangeListener(wakeup);
     }
     return locations;
   }

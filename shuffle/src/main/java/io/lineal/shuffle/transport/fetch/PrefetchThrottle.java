@@ -4,6 +4,8 @@ import io.lineal.core.task.MemoryBudget;
 import io.lineal.shuffle.routing.SlotLoad;
 import io.lineal.shuffle.routing.TransferCost;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 
 /** Keeps all prefetches of one worker within its {@link SlotLoad} and its memory. Thread-safe. */
 public final class PrefetchThrottle {
@@ -16,6 +18,7 @@ public final class PrefetchThrottle {
   final MemoryBudget budget;
 
   private final TransferCost transferCost;
+  private final Set<Runnable> loadListeners = new HashSet<>();
   private SlotLoad load = SlotLoad.IDLE;
   private SlotLoad previousLoad = SlotLoad.IDLE;
   private long loadChangeNanos = System.nanoTime();
@@ -36,6 +39,21 @@ public final class PrefetchThrottle {
     }
     load = newLoad;
     notifyAll();
+    loadListeners.forEach(Runnable::run);
+  }
+
+  /** {@code listener} runs under this throttle's lock, so it must only wake a thread. */
+  synchronized void addLoadListener(Runnable listener) {
+    loadListeners.add(listener);
+  }
+
+  synchronized void removeLoadListener(Runnable listener) {
+    loadListeners.remove(listener);
+  }
+
+  /** Returns the least that {@link #getMinRequestBytes} can become without a change of the load. */
+  synchronized long getMinWaitingBytes(boolean sealed) {
+    return load.getMinWaitingBytes(sealed);
   }
 
   synchronized long getMinRequestBytes(boolean sealed) {

@@ -16,25 +16,21 @@ record PollingWait(StallPolicy policy) {
     T tryOnce() throws IOException;
   }
 
-  /** Like {@link #awaitResult}, for bytes of a response, of whose arrival the policy learns. */
-  int awaitBytes(Poll<Integer> poll) throws IOException {
-    int byteCount = awaitResult(poll);
-    if (byteCount > 0) {
-      policy.recordArrival(byteCount);
-    }
-    return byteCount;
-  }
-
   <T> T awaitResult(Poll<T> poll) throws IOException {
-    for (int failedPollCount = 0; ; failedPollCount++) {
+    for (int failedPollCount = 1; ; failedPollCount++) {
       try {
         return poll.tryOnce();
       } catch (SocketTimeoutException e) {
-        Duration silence = POLL_INTERVAL.multipliedBy(failedPollCount + 1L);
-        if (silence.compareTo(getTimeout()) >= 0) {
-          throw new SocketTimeoutException("The peer was silent for " + silence.toMillis() + " ms");
-        }
+        checkSilence(failedPollCount);
       }
+    }
+  }
+
+  /** Throws if the policy does not allow a silence of {@code pollCount} intervals. */
+  void checkSilence(int pollCount) throws SocketTimeoutException {
+    Duration silence = POLL_INTERVAL.multipliedBy(pollCount);
+    if (silence.compareTo(getTimeout()) >= 0) {
+      throw new SocketTimeoutException("The peer was silent for " + silence.toMillis() + " ms");
     }
   }
 

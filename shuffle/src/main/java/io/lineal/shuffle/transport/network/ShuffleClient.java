@@ -1,6 +1,5 @@
 package io.lineal.shuffle.transport.network;
 
-import io.lineal.core.Serialization;
 import io.lineal.core.message.WorkerAddress;
 import io.lineal.protocol.Connection;
 import io.lineal.protocol.TransportSecurity;
@@ -105,9 +104,8 @@ public final class ShuffleClient implements Closeable {
     boolean isReusable = false;
     try {
       PollingWait wait = new PollingWait(policy);
-      connection.setReadTimeout(PollingWait.POLL_INTERVAL);
       connection.setWriteTimeout(wait.getTimeout().plus(PollingWait.POLL_INTERVAL));
-      connection.sendFrame(Serialization.BINARY.writeValueAsBytes(request));
+      connection.sendFrame(RequestCodec.encodeRequest(request));
       try (ShuffleResponse response = new ShuffleResponse(connection, wait)) {
         handler.readResponse(response);
       }

@@ -14,6 +14,9 @@ public sealed interface ShuffleRequest {
   /** Identifies the process, because a restarted worker can have the same port. */
   String workerId();
 
+  /** Returns at least one segment, all of one stage attempt. */
+  List<BatchId> segments();
+
   record ReadSlices(String workerId, List<BatchId> segments, Selection selection)
       implements ShuffleRequest {}
 

@@ -7,10 +7,9 @@ import io.lineal.shuffle.format.SegmentFile;
 import io.lineal.shuffle.format.SliceSink;
 import io.lineal.shuffle.format.memory.ByteRange;
 import io.lineal.shuffle.format.memory.ScratchBuffer;
-import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.ProtocolException;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The response to one request, read one segment at a time. After an exception it is unusable. */
@@ -18,14 +17,24 @@ public final class ShuffleResponse implements AutoCloseable {
 
   private static final int MAX_ADDRESS_BYTES = 4 << 10;
 
-  private final DataInputStream input;
+  /** Each read is a system call, and may send an acknowledgment. */
+  private static final int MIN_BUFFER_BYTES = 64 << 10;
+
+  /** The JDK reads through a direct buffer of the requested size, which each thread keeps. */
+  private static final int MAX_READ_BYTES = 256 << 10;
+
+  private final MonitoredInput input;
   private final PollingWait wait;
-  private final ScratchBuffer buffer = new ScratchBuffer();
+  private final ScratchBuffer scratch = new ScratchBuffer();
+
+  /** A request that still waits for its first byte takes no buffer from the pool. */
+  private ByteBuffer buffer = ByteBuffer.allocate(1).limit(0);
+
   private int peekedTag = -1;
 
   ShuffleResponse(Connection connection, PollingWait wait) {
     this.wait = wait;
-    input = new DataInputStream(new PollingStream(connection.getInput(), wait));
+    input = new MonitoredInput(connection, wait);
   }
 
   /**
@@ -37,10 +46,10 @@ public final class ShuffleResponse implements AutoCloseable {
       int tag = readTag();
       switch (tag) {
         case ResponseTag.SLICE -> {
-          long rowCount = input.readLong();
-          sink.beginSlice(readRange(input.readInt()), rowCount);
+          long rowCount = fillBuffer(Long.BYTES).getLong();
+          sink.beginSlice(readElement(Integer.MAX_VALUE), rowCount);
         }
-        case ResponseTag.PAGES -> sink.addPages(readRange(input.readInt()));
+        case ResponseTag.PAGES -> sink.addPages(readElement(Integer.MAX_VALUE));
         case ResponseTag.SEGMENT_END, ResponseTag.SEGMENT_DAMAGED -> {
           return tag == ResponseTag.SEGMENT_END;
         }
@@ -57,9 +66,9 @@ public final class ShuffleResponse implements AutoCloseable {
       peekedTag = tag;
       return null;
     }
-    ByteRange address = readRange(Math.min(input.readInt(), MAX_ADDRESS_BYTES));
+    ByteRange address = readElement(MAX_ADDRESS_BYTES);
     return Serialization.BINARY.readValue(
-        address.bytes(), 0, address.length(), WorkerAddress.class);
+        address.bytes(), address.offset(), address.length(), WorkerAddress.class);
   }
 
   /** Writes the next segment to {@code target} and returns its size. */
@@ -68,56 +77,60 @@ public final class ShuffleResponse implements AutoCloseable {
     if (tag != ResponseTag.FILE) {
       throw new ProtocolException("The peer has no copy of the segment (tag " + tag + ")");
     }
-    long byteCount = input.readLong();
+    long byteCount = fillBuffer(Long.BYTES).getLong();
     for (long offset = 0; offset < byteCount; offset += SegmentFile.EXTENT_BYTES) {
       ByteRange range = readRange((int) Math.min(SegmentFile.EXTENT_BYTES, byteCount - offset));
-      target.writeBytes(offset, range.bytes(), 0, range.length());
+      target.writeBytes(offset, range.bytes(), range.offset(), range.length());
     }
     return byteCount;
   }
 
   @Override
   public void close() {
-    buffer.close();
+    input.close();
+    scratch.close();
   }
 
   private int readTag() throws IOException {
-    int tag = peekedTag >= 0 ? peekedTag : input.readUnsignedByte();
+    int tag = peekedTag >= 0 ? peekedTag : Byte.toUnsignedInt(fillBuffer(1).get());
     peekedTag = -1;
     while (tag == ResponseTag.PENDING) {
       var _ = wait.getTimeout();
-      tag = input.readUnsignedByte();
+      tag = Byte.toUnsignedInt(fillBuffer(1).get());
     }
     return tag;
   }
 
+  /** Reads a length and as many bytes. */
+  private ByteRange readElement(int maxLength) throws IOException {
+    return readRange(Math.min(fillBuffer(Integer.BYTES).getInt(), maxLength));
+  }
+
+  /** The range is valid until the next read. */
   private ByteRange readRange(int length) throws IOException {
     if (length <= 0) {
       throw new ProtocolException("Element length " + length + " is not positive");
     }
-    byte[] bytes = buffer.getWriter().reserveBytes(length);
-    input.readFully(bytes, 0, length);
-    return new ByteRange(bytes, 0, length);
+    int offset = fillBuffer(length).position();
+    buffer.position(offset + length);
+    return new ByteRange(buffer.array(), offset, length);
   }
 
-  private static final class PollingStream extends InputStream {
-    private final InputStream source;
-    private final PollingWait wait;
-    private final byte[] oneByte = new byte[1];
-
-    PollingStream(InputStream source, PollingWait wait) {
-      this.source = source;
-      this.wait = wait;
+  /** Returns the buffer, once it has at least {@code byteCount} remaining bytes. */
+  private ByteBuffer fillBuffer(int byteCount) throws IOException {
+    if (buffer.remaining() >= byteCount) {
+      return buffer;
     }
-
-    @Override
-    public int read() throws IOException {
-      return read(oneByte, 0, 1) < 0 ? -1 : oneByte[0] & 0xFF;
+    byte[] bytes =
+        byteCount <= buffer.capacity()
+            ? buffer.array()
+            : scratch.getWriter().reserveBytes(Math.max(byteCount, MIN_BUFFER_BYTES));
+    int size = buffer.remaining();
+    System.arraycopy(buffer.array(), buffer.position(), bytes, 0, size);
+    while (size < byteCount) {
+      size += input.readBytes(bytes, size, Math.min(bytes.length - size, MAX_READ_BYTES));
     }
-
-    @Override
-    public int read(byte[] target, int offset, int length) throws IOException {
-      return wait.awaitBytes(() -> source.read(target, offset, length));
-    }
+    buffer = ByteBuffer.wrap(bytes, 0, size);
+    return buffer;
   }
 }

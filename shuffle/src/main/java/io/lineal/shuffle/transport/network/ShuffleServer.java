@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -62,8 +63,9 @@ public final class ShuffleServer implements Closeable {
     return listener.getAddress().getPort();
   }
 
-  public void addRelay(StageAttempt stage, SliceRelay relay) {
+  public synchronized void addRelay(StageAttempt stage, SliceRelay relay) {
     sliceRelays.put(stage, relay);
+    notifyAll();
   }
 
   public void removeRelay(SliceRelay relay) {
@@ -83,8 +85,7 @@ public final class ShuffleServer implements Closeable {
   private void serveConnection(Connection connection) throws IOException, InterruptedException {
     while (true) {
       ShuffleRequest request =
-          Serialization.BINARY.readValue(
-              connection.receiveFrame(MAX_REQUEST_BYTES), ShuffleRequest.class);
+          RequestCodec.decodeRequest(connection.receiveFrame(MAX_REQUEST_BYTES));
       if (!request.workerId().equals(workerId)) {
         return;
       }
@@ -104,16 +105,19 @@ public final class ShuffleServer implements Closeable {
 
   private SliceRelay.LoadedSegments loadRelayedSegments(ShuffleRequest.RelaySlices request)
       throws InterruptedException {
-    for (long count = SliceRelay.COMMAND_TIMEOUT.dividedBy(SliceRelay.POLL_INTERVAL);
-        count > 0;
-        count--) {
-      SliceRelay relay = sliceRelays.get(request.segments().getFirst().stage());
-      if (relay != null) {
-        return relay.loadSegments(request.segments(), request.selection());
-      }
-      Thread.sleep(SliceRelay.POLL_INTERVAL);
+    SliceRelay relay = awaitRelay(request.segments().getFirst().stage());
+    return relay == null
+        ? SliceRelay.NO_SEGMENTS
+        : relay.loadSegments(request.segments(), request.selection());
+  }
+
+  private synchronized @Nullable SliceRelay awaitRelay(StageAttempt stage)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + SliceRelay.COMMAND_TIMEOUT.toNanos();
+    while (!sliceRelays.containsKey(stage) && deadlineNanos - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
     }
-    return SliceRelay.NO_SEGMENTS;
+    return sliceRelays.get(stage);
   }
 
   private void sendSlices(

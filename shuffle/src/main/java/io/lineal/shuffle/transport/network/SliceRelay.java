@@ -23,8 +23,6 @@ public interface SliceRelay {
   /** The requester may have had the leader's command and segment list before this worker. */
   Duration COMMAND_TIMEOUT = Duration.ofSeconds(2);
 
-  Duration POLL_INTERVAL = Duration.ofMillis(5);
-
   /** Fetches those of the segments that are missing, and waits for them for a limited time. */
   LoadedSegments loadSegments(List<BatchId> ids, Selection selection) throws InterruptedException;
 }

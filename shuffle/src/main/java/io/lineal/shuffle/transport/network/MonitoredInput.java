@@ -1,0 +1,99 @@
+package io.lineal.shuffle.transport.network;
+
+import io.lineal.protocol.Connection;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one response without a socket timeout. One thread consults the policies of all blocked
+ * reads, and closes the connections that they give up. A timeout per read would wake the timer's
+ * thread twice for each packet, and the reader's at every poll (journal/exchange-overhead.md).
+ */
+final class MonitoredInput implements AutoCloseable {
+  private static final Set<MonitoredInput> OPEN_INPUTS = ConcurrentHashMap.newKeySet();
+
+  static {
+    Thread.ofPlatform().name("stall-monitor").daemon().start(MonitoredInput::runMonitor);
+  }
+
+  private final Connection connection;
+  private final PollingWait wait;
+
+  /** The policy is consulted only during a read, so it may use the reading thread's state. */
+  private boolean isReading;
+
+  /** The checks during the current read. The first may come at once, and so proves no silence. */
+  private int checkCount;
+
+  private @Nullable Throwable failure;
+
+  MonitoredInput(Connection connection, PollingWait wait) {
+    this.connection = connection;
+    this.wait = wait;
+    OPEN_INPUTS.add(this);
+  }
+
+  /** Blocks until some bytes have arrived, and returns their number. */
+  int readBytes(byte[] target, int offset, int maxLength) throws IOException {
+    int byteCount;
+    beginRead();
+    try {
+      byteCount = connection.getInput().read(target, offset, maxLength);
+    } finally {
+      endRead();
+    }
+    if (byteCount < 0) {
+      throw new EOFException("Peer " + connection + " closed the connection within a response");
+    }
+    wait.policy().recordArrival(byteCount);
+    return byteCount;
+  }
+
+  @Override
+  public void close() {
+    OPEN_INPUTS.remove(this);
+  }
+
+  private synchronized void beginRead() {
+    isReading = true;
+    checkCount = 0;
+  }
+
+  /** The monitor's reason replaces the exception of the closed connection. */
+  private synchronized void endRead() throws SocketTimeoutException {
+    isReading = false;
+    switch (failure) {
+      case null -> {}
+      case SocketTimeoutException e -> throw e;
+      case RuntimeException e -> throw e;
+      default -> throw (Error) failure;
+    }
+  }
+
+  private synchronized void checkRead() {
+    if (isReading && failure == null && checkCount++ > 0) {
+      try {
+        wait.checkSilence(checkCount - 1);
+      } catch (SocketTimeoutException | RuntimeException | Error e) {
+        failure = e;
+        connection.close();
+      }
+    }
+  }
+
+  private static void runMonitor() {
+    while (true) {
+      try {
+        LockSupport.parkNanos(PollingWait.POLL_INTERVAL.toNanos());
+        OPEN_INPUTS.forEach(MonitoredInput::checkRead);
+      } catch (OutOfMemoryError _) {
+        // The batch that exhausted the heap soon releases it, and all reads depend on this thread.
+      }
+    }
+  }
+}
