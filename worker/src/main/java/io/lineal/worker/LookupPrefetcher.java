@@ -2,6 +2,7 @@ package io.lineal.worker;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.PlanScans;
 import io.lineal.core.plan.StageInput;
@@ -32,9 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fills the input cache with what a job's lookups will read from the rows that this worker has
- * scanned. It runs between the worker's own scans and the lookup's start, while the worker has no
- * batch, so that it competes with no task. A lookup reads whatever is missing from the store. See
- * journal/lookup-prefetch.md. Thread-safe.
+ * scanned, so that the store takes only uploads in the last stage. A lookup reads whatever is
+ * missing from the store. See journal/lookup-prefetch.md. Thread-safe.
  */
 final class LookupPrefetcher implements AutoCloseable {
   private record Prefetch(
@@ -43,7 +43,7 @@ final class LookupPrefetcher implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(LookupPrefetcher.class.getName());
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
-  /** A batch that starts meanwhile shares the link with the rest of each running request. */
+  /** A checkpoint or a scan shares its server with the rest of each running request. */
   private static final int REQUEST_BYTES = (4 << 20) - 64;
 
   /** Two batches are usually on different servers, so a slow one does not stop the prefetch. */
@@ -54,6 +54,7 @@ final class LookupPrefetcher implements AutoCloseable {
   private final Function<TableScan, SplitCursor> splitOpener;
   private final BooleanSupplier isWorkerBusy;
   private final long maxCacheBytes;
+  private final int slotCount;
   private final Executor executor;
   private final List<Prefetch> prefetches = new ArrayList<>();
   private final Set<Integer> startedStageIds = ConcurrentHashMap.newKeySet();
@@ -61,6 +62,13 @@ final class LookupPrefetcher implements AutoCloseable {
   private final LookupPrefetchMode mode;
   private int threadCount;
   private int requestCount;
+
+  /** A scan that may fill the cache goes first, because each of its bytes saves a second read. */
+  private boolean hasLargeScan;
+
+  /** The latest batch's stage is nondeterministic, so it ends only with its checkpoints. */
+  private boolean awaitsCheckpoints;
+
   private volatile boolean isClosed;
 
   /** Nothing is added once the job has written {@code maxCacheBytes} to {@code cache}. */
@@ -70,8 +78,10 @@ final class LookupPrefetcher implements AutoCloseable {
       Function<TableScan, SplitCursor> splitOpener,
       BooleanSupplier isWorkerBusy,
       long maxCacheBytes,
+      int slotCount,
       Executor executor) {
     this.executor = executor;
+    this.slotCount = slotCount;
     this.plan = plan;
     mode = plan.settings().getValue(ShuffleSettings.LOOKUP_PREFETCH);
     this.cache = cache;
@@ -80,14 +90,16 @@ final class LookupPrefetcher implements AutoCloseable {
     this.maxCacheBytes = maxCacheBytes;
   }
 
-  /**
-   * Called once {@code tasks} of {@code stage} have given row ids to the rows at {@code location}.
-   */
-  synchronized void recordScan(StagePlan stage, String location, TaskRange tasks) {
+  /** Called once {@code tasks} of {@code stage} have given row ids to the rows of {@code first}. */
+  synchronized void recordScan(StagePlan stage, TableScan first, TaskRange tasks) {
+    // The first batch of each slot has at most half of the slot's share.
+    double batchBytes =
+        (double) first.splits().byteCount() * tasks.getTaskCount() / stage.taskCount();
+    hasLargeScan |= 2 * slotCount * batchBytes > maxCacheBytes;
     for (StagePlan later : plan.stages()) {
       if (later.id() > stage.id() && later.taskCount() == stage.taskCount()) {
         PlanScans.listScans(later).stream()
-            .filter(scan -> scan.isLookup() && scan.location().equals(location))
+            .filter(scan -> scan.isLookup() && scan.location().equals(first.location()))
             .forEach(lookup -> prefetches.add(new Prefetch(stage.id(), later, lookup, tasks)));
       }
     }
@@ -99,6 +111,7 @@ final class LookupPrefetcher implements AutoCloseable {
 
   /** A batch of {@code stage} shows that its ancestors have finished on all workers. */
   synchronized void recordBatch(StagePlan stage) {
+    awaitsCheckpoints = stage.determinism() != Determinism.DETERMINISTIC;
     if (startedStageIds.add(stage.id())) {
       addAncestors(stage);
     }
@@ -185,16 +198,20 @@ final class LookupPrefetcher implements AutoCloseable {
     }
   }
 
-  /** Until the scan's stage has finished, other workers' scans share the servers. */
   private synchronized boolean tryStartRequest(Prefetch prefetch, boolean isBusy) {
     checkNeeded(!isObsolete(prefetch));
-    int maxCount = isBusy ? 0 : 1;
-    if (finishedStageIds.contains(prefetch.scanStageId())) {
-      maxCount = !isBusy ? MAX_REQUEST_COUNT : mode == LookupPrefetchMode.ALWAYS ? 1 : 0;
-    }
-    boolean mayStart = requestCount < maxCount;
+    boolean mayStart =
+        (!isBusy || mode == LookupPrefetchMode.ALWAYS) && requestCount < getRequestLimit(prefetch);
     requestCount += mayStart ? 1 : 0;
     return mayStart;
+  }
+
+  private int getRequestLimit(Prefetch prefetch) {
+    if (finishedStageIds.contains(prefetch.scanStageId())) {
+      return awaitsCheckpoints ? 0 : MAX_REQUEST_COUNT;
+    }
+    // The worker's own scan requests show whether the servers of its files are overloaded.
+    return hasLargeScan || cache.hasStoreRequest() ? 0 : 1;
   }
 
   private synchronized void finishRequest() {

@@ -69,6 +69,7 @@ final class TableReaders implements AutoCloseable {
             this::openSplits,
             resources.cpuClock()::hasRunningBatch,
             Runtime.getRuntime().maxMemory() / PREFETCH_HEAP_DIVISOR,
+            resources.memory().getSlotCount(),
             task -> Thread.ofPlatform().name("lookup-prefetch").daemon().start(task));
     firstReader = cache::readAndKeepRange;
     lookupReader = cache::readRange;
@@ -91,7 +92,7 @@ final class TableReaders implements AutoCloseable {
 
   void recordFinishedScan(StagePlan stage, TableScan scan, TaskRange tasks) {
     if (isFirstScan(scan) && cachedLocations.contains(scan.location())) {
-      prefetcher.recordScan(stage, scan.location(), tasks);
+      prefetcher.recordScan(stage, scan, tasks);
     }
   }
 

@@ -63,7 +63,8 @@ class LookupPrefetcherTest {
   private Runnable requestListener = () -> {};
   private BooleanSupplier isWorkerBusy = () -> false;
   private final List<Runnable> threads = new ArrayList<>();
-  private String mode = "idle";
+  private String mode = "always";
+  private int slotCount = 1;
   private InputCache cache;
 
   @Test
@@ -77,8 +78,8 @@ class LookupPrefetcherTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"idle, false, 0", "idle, true, 0", "always, false, 0", "always, true, 2"})
-  void onlyTheModeAlwaysRequestsBesideABatchAfterTheScan(
+  @CsvSource({"idle, false, 0", "idle, true, 0", "always, false, 2", "always, true, 2"})
+  void onlyTheModeAlwaysRequestsBesideABatch(
       String newMode, boolean isScanFinished, int expectedCount) {
     mode = newMode;
     AtomicInteger busyCheckCount = new AtomicInteger(3);
@@ -102,20 +103,47 @@ class LookupPrefetcherTest {
     assertThat(requestedFiles).isEmpty();
   }
 
-  /** The second thread runs within the first one's request, and gives up after three polls. */
+  @Test
+  void requestsNothingWhileTheScanHasARequest() {
+    closeAfterPolls(scanTasks(Long.MAX_VALUE));
+    requestListener = this::runThreads;
+
+    cache.readAndKeepRange(LOCATION + "/0", null, 0, ByteBuffer.allocate(FILE_BYTES));
+
+    assertThat(requestedFiles).containsExactly("0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 3"})
+  void scanThatMayFillTheCacheGoesFirst(boolean isScanFinished, int expectedCount) {
+    slotCount = 16;
+    LookupPrefetcher prefetcher = scanTasks(32 * FILE_BYTES);
+    prefetcher.recordBatch(isScanFinished ? MIDDLE : SCAN);
+    closeAfterPolls(prefetcher);
+
+    runThreads();
+
+    assertThat(requestedFiles).hasSize(expectedCount);
+  }
+
+  @Test
+  void requestsNothingDuringANondeterministicStage() {
+    LookupPrefetcher prefetcher = scanTasks(Long.MAX_VALUE);
+    prefetcher.recordBatch(createStage(2, TABLE, Determinism.RANDOM));
+    closeAfterPolls(prefetcher);
+
+    runThreads();
+
+    assertThat(requestedFiles).isEmpty();
+  }
+
+  /** The second thread runs within the first one's request. */
   @ParameterizedTest
   @CsvSource({"false, 1", "true, 2"})
   void secondConcurrentRequestWaitsForTheEndOfTheScan(boolean isScanFinished, int expectedCount) {
     LookupPrefetcher prefetcher = scanTasks(Long.MAX_VALUE);
     prefetcher.recordBatch(isScanFinished ? MIDDLE : SCAN);
-    AtomicInteger pollCount = new AtomicInteger();
-    isWorkerBusy =
-        () -> {
-          if (pollCount.incrementAndGet() > 3) {
-            prefetcher.close();
-          }
-          return false;
-        };
+    closeAfterPolls(prefetcher);
     requestListener =
         () -> {
           runThreads();
@@ -181,6 +209,17 @@ class LookupPrefetcherTest {
     assertThat(requestedFiles).containsExactly("1", "3");
   }
 
+  private void closeAfterPolls(LookupPrefetcher prefetcher) {
+    AtomicInteger pollCount = new AtomicInteger();
+    isWorkerBusy =
+        () -> {
+          if (pollCount.incrementAndGet() > 3) {
+            prefetcher.close();
+          }
+          return false;
+        };
+  }
+
   private void runThreads() {
     while (!threads.isEmpty()) {
       threads.removeFirst().run();
@@ -220,15 +259,20 @@ class LookupPrefetcherTest {
             scan -> SplitCursor.openList(scan.getFileList()),
             () -> isWorkerBusy.getAsBoolean(),
             maxCacheBytes,
+            slotCount,
             threads::add);
     for (TaskRange tasks : List.of(new TaskRange(1, 3), new TaskRange(3, 4))) {
       prefetcher.recordBatch(SCAN);
-      prefetcher.recordScan(SCAN, LOCATION, tasks);
+      prefetcher.recordScan(SCAN, TABLE, tasks);
     }
     return prefetcher;
   }
 
   private static StagePlan createStage(int id, TableScan scan) {
+    return createStage(id, scan, Determinism.DETERMINISTIC);
+  }
+
+  private static StagePlan createStage(int id, TableScan scan, Determinism determinism) {
     return new StagePlan(
         id,
         "",
@@ -237,8 +281,8 @@ class LookupPrefetcherTest {
         id == 1 ? List.of() : List.of(new StageInput(id - 1, false, false)),
         new StageOutput.Result(List.of()),
         0,
-        Determinism.DETERMINISTIC,
-        Determinism.DETERMINISTIC,
+        determinism,
+        determinism,
         List.of(),
         List.of(),
         0);

@@ -61,14 +61,14 @@ public final class ShuffleSettings {
           SettingParsers.createEnumParser(CopartitionMode.class),
           "Whether DISTINCT or an aggregation is partitioned like a later join, so that most rows stay on their worker: always, never, or auto, by estimated cost.");
 
-  // ALWAYS takes the lookup's requests out of a last stage that the store limits, but slows the
-  // middle stages of workers that their CPUs limit. See journal/lookup-prefetch.md.
+  // IDLE leaves the middle stages' CPU time and links to their tasks, for a store that does not
+  // limit the last stage. See journal/lookup-prefetch.md.
   public static final SettingKey<LookupPrefetchMode> LOOKUP_PREFETCH =
       new SettingKey<>(
           "scan.lookup_prefetch",
-          "idle",
+          "always",
           SettingParsers.createEnumParser(LookupPrefetchMode.class),
-          "When a worker fetches the columns that a later stage looks up in a remote table: idle, while it has no batch; always, also beside its batches; or never.");
+          "When a worker fetches the columns that a later stage looks up in a remote table: always, beside its batches; idle, while it has no batch; or never.");
 
   static final List<SettingKey<?>> KEYS =
       List.of(LOOKUP_PREFETCH, SHUFFLE_PARTITIONS, SHUFFLE_PREFETCH, RELAY_THRESHOLD, COPARTITION);

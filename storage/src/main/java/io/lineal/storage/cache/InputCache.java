@@ -101,6 +101,10 @@ public final class InputCache implements AutoCloseable {
         && disk.getSpareBytes() >= byteCount;
   }
 
+  public boolean hasStoreRequest() {
+    return storeReads.isBusy();
+  }
+
   /** Gives back the disk space that other files need. The owner calls it periodically. */
   public void evictExcess() {
     deleteFiles(index.removeBytes(-disk.getSpareBytes()));

@@ -28,6 +28,10 @@ final class TransferMeter {
     totalBytes += byteCount;
   }
 
+  synchronized boolean isBusy() {
+    return runningCount > 0;
+  }
+
   synchronized long getBusyNanos() {
     advanceTime();
     return busyNanos;
