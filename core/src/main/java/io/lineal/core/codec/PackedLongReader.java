@@ -110,6 +110,28 @@ public final class PackedLongReader {
     }
   }
 
+  /**
+   * Sets {@code target[i]} to the value that is {@code indexes[i]} after the cursor, for each i in
+   * {@code offset .. offset + count)}. An index may be negative. The values must have been written
+   * by {@link PackedLongWriter#writeIndexable}.
+   */
+  public void gatherLongs(long[] indexes, long[] target, int offset, int count) {
+    byte[] source = bytes;
+    if (width == Long.SIZE) {
+      int start = (int) (bitPosition >>> 3);
+      for (int i = offset; i < offset + count; i++) {
+        target[i] = LittleEndian.getLong(source, start + (int) indexes[i] * Long.BYTES);
+      }
+      return;
+    }
+    long mask = getMask();
+    for (int i = offset; i < offset + count; i++) {
+      long position = bitPosition + indexes[i] * width;
+      long word = LittleEndian.getLong(source, (int) (position >>> 3)) >>> (position & 7);
+      target[i] = insertGap(base + (word & mask) * multiplier);
+    }
+  }
+
   private void advanceRun() {
     bitPosition +=
         (long) ((bytes[(int) (runBitPosition >>> 3)] >>> (runBitPosition & 7)) & 1) * width;

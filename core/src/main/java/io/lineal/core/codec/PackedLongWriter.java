@@ -34,6 +34,9 @@ public final class PackedLongWriter {
 
   private static final int MIN_WIDTH_WITH_GAP = 32;
 
+  /** This many random words include a negative one in all but 2% of the pages. */
+  private static final int SAMPLE_COUNT = 6;
+
   /** Adjacent bits that are zero in every value. */
   private record Gap(int start, int width) {
     static final Gap NONE = new Gap(0, 0);
@@ -41,9 +44,11 @@ public final class PackedLongWriter {
     /** Returns the widest gap between two set bits of {@code bits}. */
     static Gap findWidest(long bits) {
       Gap widest = NONE;
-      for (long rest = bits; (rest & (rest - 1)) != 0; rest &= rest - 1) {
-        int start = Long.numberOfTrailingZeros(rest) + 1;
-        int width = Long.numberOfTrailingZeros(rest & (rest - 1)) - start;
+      // Each step skips a sequence of set bits, and then the gap above it.
+      long rest = bits & (bits + Long.lowestOneBit(bits));
+      for (; rest != 0; rest &= rest + Long.lowestOneBit(rest)) {
+        int start = Long.SIZE - Long.numberOfLeadingZeros(bits ^ rest);
+        int width = Long.numberOfTrailingZeros(rest) - start;
         widest = width > widest.width ? new Gap(start, width) : widest;
       }
       return widest;
@@ -60,6 +65,28 @@ public final class PackedLongWriter {
 
   /** Writes {@code values[start .. end)}. */
   public static void writeLongs(long[] values, int start, int end, ByteWriter output) {
+    writeValues(values, start, end, true, output);
+  }
+
+  /** Like {@link #writeLongs} without runs, for {@link PackedLongReader#gatherLongs}. */
+  public static void writeIndexable(long[] values, int start, int end, ByteWriter output) {
+    writeValues(values, start, end, false, output);
+  }
+
+  /** Writes any number of values that all equal {@code value}. */
+  public static void writeConstant(long value, ByteWriter output) {
+    output.writeByte(0);
+    output.writeVarLong(encodeZigZag(value));
+  }
+
+  private static void writeValues(
+      long[] values, int start, int end, boolean allowsRuns, ByteWriter output) {
+    if (requiresAllBits(values, start, Math.min(end, start + SAMPLE_COUNT))) {
+      if (!allowsRuns || !tryWriteRuns(values, start, end, output)) {
+        writePlain(values, start, end, output);
+      }
+      return;
+    }
     long min = start < end ? values[start] : 0;
     long max = min;
     long setBits = 0;
@@ -69,7 +96,9 @@ public final class PackedLongWriter {
       setBits |= values[i];
     }
     long range = max - min;
-    if (getBitWidth(range) >= MIN_REPEATED_WIDTH && tryWriteRuns(values, start, end, output)) {
+    if (allowsRuns
+        && getBitWidth(range) >= MIN_REPEATED_WIDTH
+        && tryWriteRuns(values, start, end, output)) {
       return;
     }
     boolean mayHaveGap =
@@ -89,14 +118,13 @@ public final class PackedLongWriter {
       return;
     }
     if (getBitWidth(range) > MAX_PACKED_WIDTH) {
-      output.writeByte(Long.SIZE);
       writePlain(values, start, end, output);
       return;
     }
     long multiplier = findMultiplier(values, start, end, min, range);
     int width = getBitWidth(range / multiplier);
     output.writeByte(multiplier == 1 ? width : width | MULTIPLIER_FLAG);
-    output.writeVarLong((min << 1) ^ (min >> 63));
+    output.writeVarLong(encodeZigZag(min));
     if (multiplier != 1) {
       output.writeVarLong(multiplier);
     }
@@ -107,13 +135,30 @@ public final class PackedLongWriter {
     }
   }
 
+  /** Returns whether no values that include these can be packed, as with random identifiers. */
+  private static boolean requiresAllBits(long[] values, int start, int end) {
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    for (int i = start; i < end; i++) {
+      min = Math.min(min, values[i]);
+      max = Math.max(max, values[i]);
+    }
+    return min < 0 && getBitWidth(max - min) > MAX_PACKED_WIDTH;
+  }
+
+  private static long encodeZigZag(long value) {
+    return (value << 1) ^ (value >> 63);
+  }
+
   /** A frequent key fills much of its partition, so its rows are often adjacent. */
   private static boolean tryWriteRuns(long[] values, int start, int end, ByteWriter output) {
-    int runCount = 1;
+    // A sum of longs is vectorized, unlike one of ints.
+    long changeCount = 0;
     for (int i = start + 1; i < end; i++) {
       long difference = values[i] ^ values[i - 1];
-      runCount += (int) ((difference | -difference) >>> 63);
+      changeCount += (difference | -difference) >>> 63;
     }
+    int runCount = (int) changeCount + 1;
     if (4L * runCount > 3L * (end - start)) {
       return false;
     }
@@ -184,6 +229,7 @@ public final class PackedLongWriter {
   }
 
   private static void writePlain(long[] values, int start, int end, ByteWriter output) {
+    output.writeByte(Long.SIZE);
     byte[] target = output.reserveBytes((long) (end - start) * Long.BYTES);
     int position = output.getSize();
     for (int i = 0; i < end - start; i++) {

@@ -40,4 +40,9 @@ public final class BucketOrder {
   long[] getScratchArray(int index) {
     return arrays.reserveWords(index, pageStarts[getPageCount()]);
   }
+
+  /** Returns an array that each page overwrites in turn. */
+  int[] getScratchInts(int index, int count) {
+    return arrays.reserveInts(index, count);
+  }
 }

@@ -10,8 +10,11 @@ import java.util.stream.IntStream;
 public final class BucketedLongs {
   private final LongSequence[] sequences;
   private final Prefetcher prefetcher = new Prefetcher();
-  private long min = Long.MAX_VALUE;
-  private long max = Long.MIN_VALUE;
+  private boolean isEmpty = true;
+  private long firstValue;
+
+  /** Is 0 while all values are equal. */
+  private long varyingBits;
 
   public BucketedLongs(BlockArena arena, int bucketCount) {
     sequences = new LongSequence[bucketCount];
@@ -45,8 +48,8 @@ public final class BucketedLongs {
 
   /** Writes the bucket's value {@code i} to {@code target[positions[i]]}, and returns target. */
   public long[] scatterLongs(int bucket, int[] positions, long[] target) {
-    if (min == max) {
-      Arrays.fill(target, 0, getCount(bucket), min);
+    if (isConstant()) {
+      Arrays.fill(target, 0, getCount(bucket), firstValue);
     } else {
       sequences[bucket].scatterLongs(positions, target, prefetcher);
     }
@@ -77,16 +80,39 @@ public final class BucketedLongs {
    * @param count the number of values
    */
   void appendRows(long[] values, int count, int[] rows, int[] starts) {
-    long low = Long.MAX_VALUE;
-    long high = Long.MIN_VALUE;
-    for (int i = 0; i < count; i++) {
-      low = Math.min(low, values[i]);
-      high = Math.max(high, values[i]);
+    if (count == 0) {
+      return;
     }
-    min = Math.min(min, low);
-    max = Math.max(max, high);
-    appendBuckets(
-        values, rows, starts, low, Long.BYTES - Long.numberOfLeadingZeros(high - low) / Byte.SIZE);
+    long first = values[0];
+    long distanceBits = combineDistances(values, count, first);
+    firstValue = isEmpty ? first : firstValue;
+    isEmpty = false;
+    varyingBits |= distanceBits | (first ^ firstValue);
+    int width = Long.BYTES - Long.numberOfLeadingZeros(distanceBits) / Byte.SIZE;
+    long base = width == 0 ? first : first - (1L << (Byte.SIZE * width - 1));
+    appendBuckets(values, rows, starts, base, width);
+  }
+
+  /** Returns whether all values are equal. */
+  boolean isConstant() {
+    return varyingBits == 0;
+  }
+
+  long getFirstValue() {
+    return firstValue;
+  }
+
+  /**
+   * Returns a number with as many bits as the widest signed difference from {@code first}. Unlike a
+   * search for the minimum and the maximum, this loop is vectorized with AVX2.
+   */
+  private static long combineDistances(long[] values, int count, long first) {
+    long bits = 0;
+    for (int i = 0; i < count; i++) {
+      long difference = values[i] - first;
+      bits |= difference ^ (difference << 1);
+    }
+    return bits;
   }
 
   private void appendBuckets(long[] values, int[] rows, int[] starts, long base, int width) {

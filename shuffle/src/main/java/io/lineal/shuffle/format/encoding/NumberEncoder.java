@@ -60,21 +60,32 @@ final class NumberEncoder implements ColumnEncoder {
   @Override
   public void encodeBucket(BucketOrder order, ChunkList chunks) {
     BitSet nullPositions = nullFlags.sortFlags(order);
+    if (words.length == 1 && words[0].isConstant() && nullPositions.isEmpty()) {
+      for (int page = 0; page < order.getPageCount(); page++) {
+        chunks.getOutput().writeVarLong(0);
+        PackedLongWriter.writeConstant(words[0].getFirstValue(), chunks.getOutput());
+        chunks.endChunk();
+      }
+      return;
+    }
     long[][] sortedWords = new long[words.length][];
     Arrays.setAll(sortedWords, word -> words[word].sortLongs(order, word));
     for (int page = 0; page < order.getPageCount(); page++) {
       int start = order.getPageStart(page);
       int end = order.getPageStart(page + 1);
-      writeChunk(sortedWords, start, end, nullPositions.get(start, end), chunks.getOutput());
+      BitSet nulls = nullPositions.isEmpty() ? nullPositions : nullPositions.get(start, end);
+      writeChunk(sortedWords, start, end, nulls, chunks.getOutput());
       chunks.endChunk();
     }
   }
 
   private static void writeChunk(
       long[][] sortedWords, int start, int end, BitSet nulls, ByteWriter output) {
-    byte[] bitmap = nulls.toByteArray();
-    output.writeVarLong(bitmap.length);
-    output.writeBytes(bitmap, 0, bitmap.length);
+    int bitmapLength = Math.ceilDiv(nulls.length(), Byte.SIZE);
+    output.writeVarLong(bitmapLength);
+    if (bitmapLength > 0) {
+      output.writeBytes(nulls.toByteArray(), 0, bitmapLength);
+    }
     for (long[] values : sortedWords) {
       PackedLongWriter.writeLongs(values, start, removeNulls(values, start, end, nulls), output);
     }

@@ -18,6 +18,7 @@ final class StringCursor {
   private final PackedLongReader[] fieldReaders;
   private ByteReader byteReader = NO_BYTES;
   private @Nullable ByteWriter decompressedPage;
+  private @Nullable RepeatDecoder repeats;
   private boolean hasOnlyMatches;
 
   StringCursor(StringHeader header) {
@@ -35,8 +36,10 @@ final class StringCursor {
     }
     int matchCount = header.pattern() == null ? 0 : input.readVarInt();
     hasOnlyMatches = matchCount == rowCount;
+    int distinctCount = header.pattern() == null ? 0 : input.readVarInt();
+    repeats = distinctCount < matchCount ? new RepeatDecoder(input, distinctCount) : null;
     for (PackedLongReader reader : fieldReaders) {
-      reader.openValues(input, matchCount);
+      reader.openValues(input, distinctCount);
     }
     numberReader.openValues(input, rowCount);
     byteReader = input;
@@ -48,6 +51,7 @@ final class StringCursor {
     createFieldReaders();
     byteReader = NO_BYTES;
     decompressedPage = null;
+    repeats = null;
   }
 
   /** Returns whether every row of the page matches the run's pattern. */
@@ -76,8 +80,18 @@ final class StringCursor {
   int readRows(int rowCount, long[] numbers, int row, long[][] fields, int match) {
     numberReader.readLongs(numbers, row, rowCount);
     int matchCount = countMatches(numbers, row, rowCount);
+    if (repeats == null) {
+      for (int field = 0; field < fieldReaders.length; field++) {
+        fieldReaders[field].readLongs(fields[field], match, matchCount);
+      }
+      return matchCount;
+    }
+    // The last field's values replace the indexes.
+    long[] indexes = fields[fieldReaders.length - 1];
+    int distinctCount = repeats.readIndexes(indexes, match, matchCount);
     for (int field = 0; field < fieldReaders.length; field++) {
-      fieldReaders[field].readLongs(fields[field], match, matchCount);
+      fieldReaders[field].gatherLongs(indexes, fields[field], match, matchCount);
+      fieldReaders[field].skipValues(distinctCount);
     }
     return matchCount;
   }
@@ -94,8 +108,9 @@ final class StringCursor {
     }
     byteReader.skipBytes(length);
     int matchCount = countMatches(scratch, 0, rowCount);
+    int distinctCount = repeats == null ? matchCount : repeats.readIndexes(scratch, 0, matchCount);
     for (PackedLongReader reader : fieldReaders) {
-      reader.skipValues(matchCount);
+      reader.skipValues(distinctCount);
     }
   }
 

@@ -9,8 +9,9 @@ final class StringEncoding {
   static final int PLAIN = 1;
 
   /**
-   * The header holds a pattern, and a page the number of strings that match, their packed values of
-   * each field, and a PLAIN page with the other strings.
+   * The header holds a pattern, and a page the number of strings that match, their {@link
+   * RepeatEncoder references}, the distinct ones' packed values of each field, and a PLAIN page
+   * with the other strings.
    */
   static final int PATTERN = 2;
 

@@ -115,8 +115,7 @@ final class StringSequence {
     long[] lengthCodes = order.getScratchArray(words.length);
     try (ChunkCompressor compressor = usesZstd() ? new ChunkCompressor() : null) {
       for (int page = 0; page < order.getPageCount(); page++) {
-        converter.writeChunk(
-            sorted, order.getPageStart(page), order.getPageStart(page + 1), lengthCodes, output);
+        converter.writeChunk(sorted, order, page, lengthCodes, output);
         if (compressor != null) {
           compressor.compressChunk(output);
         }

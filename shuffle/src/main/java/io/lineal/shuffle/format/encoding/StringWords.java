@@ -29,6 +29,7 @@ final class StringWords {
   private final @Nullable StringPattern pattern;
   private final StringBlock block = new StringBlock();
   private final int[] mismatches = new int[StringBlock.CAPACITY];
+  private final RepeatEncoder repeats = new RepeatEncoder();
   private long externalByteCount;
 
   StringWords(BlockArena arena, @Nullable StringPattern pattern) {
@@ -88,17 +89,27 @@ final class StringWords {
     }
   }
 
-  /** Writes the rows {@code start .. end)}, and overwrites their fields and {@code lengthCodes}. */
-  void writeChunk(long[][] sorted, int start, int end, long[] lengthCodes, ByteWriter output) {
+  /** Writes the rows of one page, and overwrites their fields and {@code lengthCodes}. */
+  void writeChunk(
+      long[][] sorted, BucketOrder order, int page, long[] lengthCodes, ByteWriter output) {
+    int start = order.getPageStart(page);
+    int end = order.getPageStart(page + 1);
     if (pattern != null) {
       int matchEnd = removeUnusedFields(sorted, start, end);
       int matchCount = matchEnd - start;
       output.writeVarLong(matchCount);
-      for (int word = FIRST_FIELD_WORD; word < sorted.length; word++) {
-        PackedLongWriter.writeLongs(sorted[word], start, matchEnd, output);
+      long[][] fields = Arrays.copyOfRange(sorted, FIRST_FIELD_WORD, sorted.length);
+      int distinctCount =
+          repeats.writeReferences(fields, start, matchCount, order, lengthCodes, output);
+      for (long[] field : fields) {
+        if (distinctCount < matchCount) {
+          PackedLongWriter.writeIndexable(field, start, start + distinctCount, output);
+        } else {
+          PackedLongWriter.writeLongs(field, start, matchEnd, output);
+        }
       }
       if (matchEnd == end) {
-        PackedLongWriter.writeLongs(sorted[1], start, end, output);
+        PackedLongWriter.writeConstant(StringEncoding.MATCH_CODE, output);
         return;
       }
     }

@@ -14,12 +14,19 @@ record RunGeometry(int readerCount, int partitionCount) {
   private static final int MIN_PAGE_BYTES = 512;
 
   /** Below this size a page's fixed costs matter, so it is smaller only for smaller slices. */
-  private static final int SMALL_PAGE_BYTES = 3 << 10;
+  private static final int SMALL_PAGE_BYTES = 8 << 10;
 
   /** The frame and the directory, and then each column, add about this much to a page. */
   private static final int PAGE_OVERHEAD_BYTES = 48;
 
   private static final int COLUMN_OVERHEAD_BYTES = 16;
+
+  /**
+   * Writing, verifying, storing and opening a page takes about three times as long as sending its
+   * overhead. See journal/repeated-keys.md.
+   */
+  private static final int OVERHEAD_COST_FACTOR = 4;
+
   private static final int MAX_PAGE_BYTES = 96 << 10;
   private static final int MIN_HEADER_BYTES = 256;
   private static final int RUN_ROWS_PER_READER = 2048;
@@ -49,14 +56,15 @@ record RunGeometry(int readerCount, int partitionCount) {
   int getTargetPageRows(int runRowCount, long runByteCount, int columnCount) {
     long sliceBytes = runByteCount / readerCount;
     // A slice wastes one page and the overhead of all its pages. This size minimizes their sum.
+    long overheadBytes = PAGE_OVERHEAD_BYTES + (long) COLUMN_OVERHEAD_BYTES * columnCount;
     long balancedBytes =
-        (long)
-            Math.sqrt(
-                (double) sliceBytes * (PAGE_OVERHEAD_BYTES + COLUMN_OVERHEAD_BYTES * columnCount));
+        (long) Math.sqrt((double) sliceBytes * OVERHEAD_COST_FACTOR * overheadBytes);
+    // Every reader needs whole partitions, so a page of one partition wastes nothing.
+    long minBytes = Math.max(balancedBytes, runByteCount / partitionCount);
     long pageBytes =
         Math.clamp(
             sliceBytes / PAGES_PER_READER,
-            Math.clamp(balancedBytes, MIN_PAGE_BYTES, SMALL_PAGE_BYTES),
+            Math.clamp(minBytes, MIN_PAGE_BYTES, SMALL_PAGE_BYTES),
             MAX_PAGE_BYTES);
     if (columnCount >= MIN_WIDE_COLUMN_COUNT) {
       pageBytes = Math.max(pageBytes, (long) MIN_CHUNK_BYTES * columnCount);
