@@ -35,16 +35,19 @@ final class S3Training {
             Map.of(
                 "AWS_ENDPOINT_URL",
                 endpoint,
+                "LINEAL_S3_ENDPOINTS",
+                "listed=" + endpoint,
                 "AWS_ACCESS_KEY_ID",
                 "training",
                 "AWS_SECRET_ACCESS_KEY",
                 "training"))) {
-      String uri = "s3://training/key";
-      store.putIfAbsent(uri, REPLY);
-      store.findObject(uri);
-      store.readRange(uri, null, 0, ByteBuffer.allocate(REPLY.length));
-      store.listObjects(uri);
-      store.deleteObjects(List.of(uri));
+      for (String uri : List.of("s3://training/key", "s3://listed/key")) {
+        store.putIfAbsent(uri, REPLY);
+        store.findObject(uri);
+        store.readRange(uri, null, 0, ByteBuffer.allocate(REPLY.length));
+        store.listObjects(uri);
+        store.deleteObjects(List.of(uri));
+      }
     } finally {
       server.stop(0);
     }

@@ -47,6 +47,11 @@ class S3StoreTest extends StoreContract {
   private static MinioServer server;
   private static MinioServer secondServer;
 
+  /** A listed bucket uses PathStyleClient, and any other the SDK's client. */
+  boolean isListed() {
+    return false;
+  }
+
   private final StoreMetrics metrics = new StoreMetrics();
   private FaultyProxy proxy;
   private FaultyProxy secondProxy;
@@ -446,6 +451,12 @@ class S3StoreTest extends StoreContract {
   private S3Store createStore(String variable, String value, S3Store.Timeouts timeouts) {
     Map<String, String> environment = server.getEnvironment();
     environment.put(variable, value);
+    if (isListed()) {
+      environment.merge(
+          "LINEAL_S3_ENDPOINTS",
+          "test=" + environment.get("AWS_ENDPOINT_URL"),
+          (first, second) -> first + ";" + second);
+    }
     return new S3Store(environment, metrics, timeouts);
   }
 

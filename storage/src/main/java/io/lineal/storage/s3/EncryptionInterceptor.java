@@ -29,14 +29,19 @@ final class EncryptionInterceptor implements ExecutionInterceptor {
     }
   }
 
+  PutObjectRequest addEncryption(PutObjectRequest put) {
+    return algorithm == null
+        ? put
+        : put.toBuilder().serverSideEncryption(algorithm).ssekmsKeyId(keyId).build();
+  }
+
   @Override
   public SdkRequest modifyRequest(Context.ModifyRequest context, ExecutionAttributes attributes) {
     if (algorithm == null) {
       return context.request();
     }
     return switch (context.request()) {
-      case PutObjectRequest put ->
-          put.toBuilder().serverSideEncryption(algorithm).ssekmsKeyId(keyId).build();
+      case PutObjectRequest put -> addEncryption(put);
       case CreateMultipartUploadRequest upload ->
           upload.toBuilder().serverSideEncryption(algorithm).ssekmsKeyId(keyId).build();
       case SdkRequest other -> other;

@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
+import software.amazon.awssdk.core.SdkRequest;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
@@ -21,26 +22,33 @@ import software.amazon.awssdk.utils.IoUtils;
 
 /** Turns the page that a gateway sends with HTTP 200 into a transient failure. */
 final class GatewayPageInterceptor implements ExecutionInterceptor {
-  private static final String REQUEST_ID = "x-amz-request-id";
+  static final String REQUEST_ID = "x-amz-request-id";
 
   @Override
   public void afterTransmission(Context.AfterTransmission context, ExecutionAttributes attributes) {
-    SdkHttpResponse response = context.httpResponse();
-    boolean isPut = context.request() instanceof PutObjectRequest;
-    boolean isHead = context.request() instanceof HeadObjectRequest;
-    boolean isDeletion = context.request() instanceof DeleteObjectsRequest;
+    checkResponse(
+        context.request(),
+        context.httpResponse(),
+        context.responseBody().orElseGet(InputStream::nullInputStream));
+  }
+
+  /** Closes {@code body} if it throws. */
+  static void checkResponse(SdkRequest request, SdkHttpResponse response, InputStream body) {
+    boolean isPut = request instanceof PutObjectRequest;
+    boolean isHead = request instanceof HeadObjectRequest;
+    boolean isDeletion = request instanceof DeleteObjectsRequest;
     if (!response.isSuccessful()
-        || !(isPut || context.request() instanceof GetObjectRequest || isHead || isDeletion)) {
+        || !(isPut || request instanceof GetObjectRequest || isHead || isDeletion)) {
       return;
     }
     // A static page has an ETag. Some stores send no request id, but none confirms with a body.
     boolean isPage =
         !hasRequestId(response)
             && (isPut
-                ? hasBody(context)
+                ? hasContent(body)
                 : response.firstMatchingHeader("Content-Type").orElse("").startsWith("text/html"));
     if (isPage || (!isHead && !isDeletion && response.firstMatchingHeader("ETag").isEmpty())) {
-      context.responseBody().ifPresent(body -> IoUtils.closeQuietlyV2(body, null));
+      IoUtils.closeQuietlyV2(body, null);
       throw createException(
           !isPage ? "ETag" : REQUEST_ID + (isPut ? "" : " and the Content-Type text/html"));
     }
@@ -67,9 +75,9 @@ final class GatewayPageInterceptor implements ExecutionInterceptor {
     }
   }
 
-  private static boolean hasBody(Context.AfterTransmission context) {
+  private static boolean hasContent(InputStream body) {
     try {
-      return context.responseBody().orElse(InputStream.nullInputStream()).read() >= 0;
+      return body.read() >= 0;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -41,7 +41,7 @@ import software.amazon.awssdk.http.SdkHttpResponse;
 final class PooledHttpClient implements SdkHttpClient {
   private static final int MAX_CONNECTION_COUNT = 2048;
   private static final int WRITE_BYTES = 128 << 10;
-  private static final int MAX_ERROR_BYTES = 1 << 20;
+  static final int MAX_ERROR_BYTES = 1 << 20;
 
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(

@@ -17,12 +17,15 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
 final class S3Clients implements AutoCloseable {
 
   private final Map<URI, S3Client> clients = new ConcurrentHashMap<>();
+  private final Map<URI, ObjectClient> pathStyleClients = new ConcurrentHashMap<>();
+  private final S3Endpoints endpoints;
   private final AwsCredentialsProvider credentials;
   private final Region region;
   private final EncryptionInterceptor encryption;
   private final SdkHttpClient httpClient;
 
-  S3Clients(Map<String, String> environment, Duration socketTimeout) {
+  S3Clients(S3Endpoints endpoints, Map<String, String> environment, Duration socketTimeout) {
+    this.endpoints = endpoints;
     credentials = S3Credentials.create(environment);
     region = Region.of(Variables.getRegion(environment));
     encryption = new EncryptionInterceptor(environment);
@@ -31,6 +34,18 @@ final class S3Clients implements AutoCloseable {
 
   S3Client getClient(URI endpoint) {
     return clients.computeIfAbsent(endpoint, this::createClient);
+  }
+
+  ObjectClient getObjectClient(S3Location location) {
+    return getObjectClient(location.bucket(), endpoints.selectEndpoint(location));
+  }
+
+  ObjectClient getObjectClient(String bucket, URI endpoint) {
+    return endpoints.isListed(bucket)
+        ? pathStyleClients.computeIfAbsent(
+            endpoint,
+            _ -> new PathStyleClient(endpoint, region.id(), credentials, encryption, httpClient))
+        : new ObjectClient.SdkAdapter(getClient(endpoint));
   }
 
   @Override

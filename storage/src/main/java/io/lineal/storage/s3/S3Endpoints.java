@@ -39,6 +39,11 @@ final class S3Endpoints {
     return endpointsByBucket.getOrDefault(bucket, defaultEndpoints);
   }
 
+  /** Returns whether the bucket has its own servers, whose addresses need no resolution. */
+  boolean isListed(String bucket) {
+    return endpointsByBucket.containsKey(bucket);
+  }
+
   URI selectEndpoint(S3Location location) {
     return getEndpoints(location.bucket()).get(computeEndpointIndex(location));
   }

@@ -64,7 +64,7 @@ public final class S3Store implements Store, AutoCloseable {
 
   public S3Store(Map<String, String> environment, StoreMetrics metrics, Timeouts timeouts) {
     this.endpoints = new S3Endpoints(environment);
-    this.clients = new S3Clients(environment, timeouts.socketTimeout());
+    this.clients = new S3Clients(endpoints, environment, timeouts.socketTimeout());
     this.retrier =
         new S3Retrier(
             endpoints,
@@ -87,7 +87,7 @@ public final class S3Store implements Store, AutoCloseable {
             location,
             () -> {
               try (ResponseInputStream<GetObjectResponse> body =
-                  getClient(location).getObject(request)) {
+                  clients.getObjectClient(location).getObject(request)) {
                 ByteBuffer content =
                     ByteBuffer.allocate(Math.toIntExact(body.response().contentLength()));
                 transfers.readBody(body, content, () -> {});

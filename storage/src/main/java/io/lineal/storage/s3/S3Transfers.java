@@ -18,13 +18,11 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
@@ -32,6 +30,11 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** The requests that move data. One that lags is aborted and sent once more. */
 final class S3Transfers implements AutoCloseable {
+  /** Returns false if the server rejects a condition. */
+  private interface Upload {
+    boolean sendTo(S3Location location) throws IOException;
+  }
+
   private static final long CHECK_INTERVAL_NANOS = 100_000_000;
 
   private final S3Endpoints endpoints;
@@ -69,7 +72,7 @@ final class S3Transfers implements AutoCloseable {
         () -> {
           cancellationCheck.run();
           try (ResponseInputStream<GetObjectResponse> body =
-              getClient(location).getObject(request)) {
+              clients.getObjectClient(location).getObject(request)) {
             GetObjectResponse response = body.response();
             String range = response.contentRange();
             if (!Objects.equals(response.contentLength(), endOffset - offset)
@@ -134,7 +137,7 @@ final class S3Transfers implements AutoCloseable {
         getDetector(
             Operation.WRITE,
             candidates.size() == 1 ? endpoints.selectEndpoint(first) : first.bucket());
-    Function<S3Location, Boolean> upload = prepareUpload(content, null, null);
+    Upload upload = prepareUpload(content, null, null);
     List<S3Location> remaining = new ArrayList<>(candidates);
     boolean[] isFirstAttempt = {true};
     return retrier.runRequest(
@@ -147,7 +150,7 @@ final class S3Transfers implements AutoCloseable {
           boolean mayAbort = isFirstAttempt[0];
           isFirstAttempt[0] = false;
           try {
-            runTransfer(transfer, detector, mayAbort, () -> upload.apply(location));
+            runTransfer(transfer, detector, mayAbort, () -> upload.sendTo(location));
             return location;
           } finally {
             if (transfer.isBodyComplete()) {
@@ -162,12 +165,12 @@ final class S3Transfers implements AutoCloseable {
 
   /** A null {@code expectedVersion} requires that the object does not exist. */
   boolean putConditionally(S3Location location, byte[] content, @Nullable String expectedVersion) {
-    Function<S3Location, Boolean> upload =
+    Upload upload =
         prepareUpload(
             List.of(ByteBuffer.wrap(content)),
             expectedVersion == null ? "*" : null,
             expectedVersion);
-    return retrier.runRequest(Operation.WRITE, location, () -> upload.apply(location));
+    return retrier.runRequest(Operation.WRITE, location, () -> upload.sendTo(location));
   }
 
   /**
@@ -230,14 +233,14 @@ final class S3Transfers implements AutoCloseable {
     }
   }
 
-  /** The function returns false if the server rejects a condition. */
-  private Function<S3Location, Boolean> prepareUpload(
+  private Upload prepareUpload(
       List<ByteBuffer> content, @Nullable String ifNoneMatch, @Nullable String ifMatch) {
     long size = sumSizes(content);
     String checksum = computeChecksum(content);
     return location -> {
       try {
-        getClient(location)
+        clients
+            .getObjectClient(location)
             .putObject(
                 PutObjectRequest.builder()
                     .bucket(location.bucket())
@@ -266,22 +269,15 @@ final class S3Transfers implements AutoCloseable {
   private boolean probeServer(S3Location location) {
     metrics.recordRequest(Operation.STAT);
     try {
-      getClient(location)
-          .headObject(request -> request.bucket(location.bucket()).key(location.key()));
-      return true;
-    } catch (S3Exception e) {
-      return e.statusCode() == 404 || e.statusCode() == 403;
-    } catch (SdkException | IllegalStateException e) {
+      int status = clients.getObjectClient(location).fetchStatus(location);
+      return status == 200 || status == 404 || status == 403;
+    } catch (IOException | SdkException | IllegalStateException e) {
       return false;
     }
   }
 
   private LagDetector getDetector(Operation operation, Object servers) {
     return detectors.computeIfAbsent(List.of(operation, servers), _ -> new LagDetector());
-  }
-
-  private S3Client getClient(S3Location location) {
-    return clients.getClient(endpoints.selectEndpoint(location));
   }
 
   private static long sumSizes(List<ByteBuffer> content) {

@@ -3,6 +3,7 @@ package io.lineal.storage.s3;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.StoreMetrics.Operation;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.EncodingType;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
@@ -121,10 +123,14 @@ final class ShardMarkers {
       return retrier.runRequest(
           Operation.READ,
           new S3Location(bucket, key),
-          () ->
-              getClient(bucket, index)
-                  .getObjectAsBytes(request -> request.bucket(bucket).key(key))
-                  .asString(StandardCharsets.UTF_8));
+          () -> {
+            try (InputStream body =
+                clients
+                    .getObjectClient(bucket, endpoints.getEndpoints(bucket).get(index))
+                    .getObject(GetObjectRequest.builder().bucket(bucket).key(key).build())) {
+              return new String(body.readAllBytes(), StandardCharsets.UTF_8);
+            }
+          });
     } catch (LinealException e) {
       if ((e.getCause() instanceof S3Exception reply && S3Retrier.isMissing(reply))
           || e.getCode() == ErrorCode.ACCESS_DENIED) {

@@ -32,6 +32,11 @@ class HostedStoreTest {
   private HttpServer server;
   private S3Store store;
 
+  /** A listed bucket uses PathStyleClient, and any other the SDK's client. */
+  boolean isListed() {
+    return false;
+  }
+
   @AfterEach
   void stopServer() {
     if (server != null) {
@@ -157,6 +162,8 @@ class HostedStoreTest {
         Map.of(
             "AWS_ENDPOINT_URL",
             "http://127.0.0.1:" + server.getAddress().getPort(),
+            "LINEAL_S3_ENDPOINTS",
+            isListed() ? "bucket=http://127.0.0.1:" + server.getAddress().getPort() : "",
             "AWS_REGION",
             "us-east-1",
             "AWS_ACCESS_KEY_ID",

@@ -23,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -41,6 +42,13 @@ class S3ResponseTest {
       Content-Length: 1234\r
       \r
       """;
+
+  /** A listed bucket uses PathStyleClient, and any other the SDK's client. */
+  boolean isListed() {
+    return false;
+  }
+
+  private final List<String> requestLines = new CopyOnWriteArrayList<>();
 
   @ParameterizedTest
   @ValueSource(strings = {"OK\r\n", "GMT\r\n", "Length: 12"})
@@ -115,6 +123,20 @@ class S3ResponseTest {
         () -> assertThat(findObject(List.of(page, page, HEAD))).isNotNull(),
         () -> assertThat(findObject(List.of(page, object, HEAD))).isNotNull(),
         () -> assertThat(findObject(List.of(page, formatError("404 No", "NoSuchKey")))).isNull());
+  }
+
+  @Test
+  void signatureFollowsTheClockOfTheServer() throws IOException {
+    String refusal =
+        formatError("403 No\r\nDate: Sat, 01 Jan 2000 12:00:00 GMT", "RequestTimeTooSkewed");
+
+    byte[] content =
+        callStore(
+            List.of(refusal, HEAD.replace("1234", "1") + "x"),
+            store -> store.readObject("s3://bucket/object"));
+
+    assertThat(content).containsExactly('x');
+    assertThat(requestLines).anyMatch(line -> line.startsWith("X-Amz-Date: 20000101T"));
   }
 
   @Test
@@ -234,20 +256,25 @@ class S3ResponseTest {
         .formatted(status, body.length(), body);
   }
 
-  private static Store.ObjectInfo findObject(List<String> responses) throws IOException {
+  private Store.ObjectInfo findObject(List<String> responses) throws IOException {
     return callStore(responses, store -> store.findObject("s3://bucket/object"));
   }
 
-  private static <T> T callStore(List<String> responses, Function<Store, T> request)
-      throws IOException {
+  private <T> T callStore(List<String> responses, Function<Store, T> request) throws IOException {
     try (ServerSocket server = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
         S3Store store =
             new S3Store(
                 Map.of(
-                    "AWS_ENDPOINT_URL", "http://127.0.0.1:" + server.getLocalPort(),
-                    "AWS_REGION", "us-east-1",
-                    "AWS_ACCESS_KEY_ID", "test",
-                    "AWS_SECRET_ACCESS_KEY", "test"),
+                    "AWS_ENDPOINT_URL",
+                    "http://127.0.0.1:" + server.getLocalPort(),
+                    "LINEAL_S3_ENDPOINTS",
+                    isListed() ? "bucket=http://127.0.0.1:" + server.getLocalPort() : "",
+                    "AWS_REGION",
+                    "us-east-1",
+                    "AWS_ACCESS_KEY_ID",
+                    "test",
+                    "AWS_SECRET_ACCESS_KEY",
+                    "test"),
                 new StoreMetrics(),
                 S3Store.Timeouts.DEFAULT)) {
       Thread.ofPlatform().daemon().start(() -> serveRequests(server, new ArrayDeque<>(responses)));
@@ -255,7 +282,7 @@ class S3ResponseTest {
     }
   }
 
-  private static void serveRequests(ServerSocket server, Queue<String> responses) {
+  private void serveRequests(ServerSocket server, Queue<String> responses) {
     while (!responses.isEmpty()) {
       try (Socket socket = server.accept()) {
         List<String> lines =
@@ -263,6 +290,7 @@ class S3ResponseTest {
                 .lines()
                 .takeWhile(line -> !line.isEmpty())
                 .toList();
+        requestLines.addAll(lines);
         String response =
             lines.getFirst().matches(".*/bucket(/object |/?\\?delete).*")
                 ? responses.remove()

@@ -62,7 +62,9 @@ class ShardMarkersTest {
     }
     try (S3Clients clients =
         new S3Clients(
-            SERVERS.getFirst().getEnvironment(), S3Store.Timeouts.DEFAULT.socketTimeout())) {
+            new S3Endpoints(Map.of()),
+            SERVERS.getFirst().getEnvironment(),
+            S3Store.Timeouts.DEFAULT.socketTimeout())) {
       for (MinioServer server : SERVERS) {
         for (String key : List.of("_lineal-shard-v1", "_lineal-shard-v1.complete")) {
           clients

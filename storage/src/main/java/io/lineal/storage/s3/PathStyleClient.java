@@ -1,0 +1,203 @@
+package io.lineal.storage.s3;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.hc.client5.http.utils.DateUtils;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
+import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.AbortableInputStream;
+import software.amazon.awssdk.http.ContentStreamProvider;
+import software.amazon.awssdk.http.HttpExecuteRequest;
+import software.amazon.awssdk.http.HttpExecuteResponse;
+import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.http.SdkHttpResponse;
+import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.http.auth.spi.signer.SignRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.http.SdkHttpUtils;
+
+/**
+ * Sends requests with only the SDK's signer. The rest of its pipeline, which finds Amazon's
+ * addresses and regions, takes most of a request's CPU time in a young JVM, and needs a client for
+ * each server (journal/s3-store.md). Only the fields that this package sets are transmitted.
+ */
+final class PathStyleClient implements ObjectClient {
+  /** A smaller body is sent at once, because a refusal wastes less than a round trip of each. */
+  private static final long MIN_EXPECT_CONTINUE_BYTES = 1 << 20;
+
+  private static final Pattern ERROR_CODE = Pattern.compile("(?s)<Error\\b.*?<Code>([^<]*)</Code>");
+  private static final Pattern ERROR_MESSAGE = Pattern.compile("<Message>([^<]*)</Message>");
+  private static final AwsV4HttpSigner SIGNER = AwsV4HttpSigner.create();
+
+  private final URI endpoint;
+  private final String region;
+  private final AwsCredentialsProvider credentials;
+  private final EncryptionInterceptor encryption;
+  private final SdkHttpClient httpClient;
+
+  /** Follows the server's clock once it has refused a signature's time. */
+  private volatile Clock signingClock = Clock.systemUTC();
+
+  PathStyleClient(
+      URI endpoint,
+      String region,
+      AwsCredentialsProvider credentials,
+      EncryptionInterceptor encryption,
+      SdkHttpClient httpClient) {
+    this.endpoint = endpoint;
+    this.region = region;
+    this.credentials = credentials;
+    this.encryption = encryption;
+    this.httpClient = httpClient;
+  }
+
+  @Override
+  public ResponseInputStream<GetObjectResponse> getObject(GetObjectRequest get) throws IOException {
+    SdkHttpRequest.Builder request = createRequest(SdkHttpMethod.GET, get.bucket(), get.key());
+    putHeader(request, "If-Match", get.ifMatch());
+    putHeader(request, "Range", get.range());
+    HttpExecuteResponse response = sendRequest(request, null);
+    SdkHttpResponse head = response.httpResponse();
+    AbortableInputStream body = getBody(response);
+    if (!head.isSuccessful()) {
+      throw convertError(head, readText(body));
+    }
+    GatewayPageInterceptor.checkResponse(get, head, body);
+    GetObjectResponse.Builder result =
+        GetObjectResponse.builder()
+            .contentLength(
+                head.firstMatchingHeader("Content-Length").map(Long::valueOf).orElse(null))
+            .contentRange(head.firstMatchingHeader("Content-Range").orElse(null));
+    result.sdkHttpResponse(head);
+    return new ResponseInputStream<>(result.build(), body, Duration.ZERO);
+  }
+
+  /** The payload is not signed; see {@link UnsignedPayloadScheme}. */
+  @Override
+  public void putObject(PutObjectRequest plainPut, RequestBody content) throws IOException {
+    PutObjectRequest put = encryption.addEncryption(plainPut);
+    long size = content.optionalContentLength().orElseThrow();
+    SdkHttpRequest.Builder request = createRequest(SdkHttpMethod.PUT, put.bucket(), put.key());
+    putHeader(request, "Content-Length", Long.toString(size));
+    putHeader(request, "Content-Type", content.contentType());
+    putHeader(request, "Expect", size < MIN_EXPECT_CONTINUE_BYTES ? null : "100-continue");
+    putHeader(request, "If-Match", put.ifMatch());
+    putHeader(request, "If-None-Match", put.ifNoneMatch());
+    putHeader(request, "x-amz-checksum-crc32c", put.checksumCRC32C());
+    putHeader(request, "x-amz-server-side-encryption", put.serverSideEncryptionAsString());
+    putHeader(request, "x-amz-server-side-encryption-aws-kms-key-id", put.ssekmsKeyId());
+    HttpExecuteResponse response = sendRequest(request, content.contentStreamProvider());
+    SdkHttpResponse head = response.httpResponse();
+    InputStream body = getBody(response);
+    if (head.isSuccessful()) {
+      GatewayPageInterceptor.checkResponse(put, head, body);
+    }
+    String text = readText(body);
+    // A server can report an error after the status 200.
+    if (!head.isSuccessful() || ERROR_CODE.matcher(text).find()) {
+      throw convertError(head, text);
+    }
+  }
+
+  @Override
+  public int fetchStatus(S3Location location) throws IOException {
+    return sendRequest(createRequest(SdkHttpMethod.HEAD, location.bucket(), location.key()), null)
+        .httpResponse()
+        .statusCode();
+  }
+
+  private SdkHttpRequest.Builder createRequest(SdkHttpMethod method, String bucket, String key) {
+    return SdkHttpRequest.builder()
+        .method(method)
+        .protocol(endpoint.getScheme())
+        .host(endpoint.getHost())
+        .port(endpoint.getPort())
+        .encodedPath(
+            SdkHttpUtils.appendUri(
+                endpoint.getRawPath(), SdkHttpUtils.urlEncodeIgnoreSlashes(bucket + "/" + key)));
+  }
+
+  private static void putHeader(
+      SdkHttpRequest.Builder request, String name, @Nullable String value) {
+    if (value != null) {
+      request.putHeader(name, value);
+    }
+  }
+
+  private HttpExecuteResponse sendRequest(
+      SdkHttpRequest.Builder request, @Nullable ContentStreamProvider content) throws IOException {
+    SdkHttpRequest signed =
+        SIGNER
+            .sign(
+                SignRequest.builder(credentials.resolveCredentials())
+                    .request(request.build())
+                    .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
+                    .putProperty(AwsV4HttpSigner.REGION_NAME, region)
+                    .putProperty(AwsV4HttpSigner.SIGNING_CLOCK, signingClock)
+                    .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
+                    .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false)
+                    .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false)
+                    .build())
+            .request();
+    return httpClient
+        .prepareRequest(
+            HttpExecuteRequest.builder().request(signed).contentStreamProvider(content).build())
+        .call();
+  }
+
+  private static AbortableInputStream getBody(HttpExecuteResponse response) {
+    return response.responseBody().orElseGet(AbortableInputStream::createEmpty);
+  }
+
+  private static String readText(InputStream body) throws IOException {
+    try (body) {
+      return new String(body.readNBytes(PooledHttpClient.MAX_ERROR_BYTES), StandardCharsets.UTF_8);
+    }
+  }
+
+  /** A gateway's page has no error code. */
+  private RuntimeException convertError(SdkHttpResponse head, String text) {
+    String code = findGroup(ERROR_CODE, text);
+    if ("RequestTimeTooSkewed".equals(code)) {
+      head.firstMatchingHeader("Date").map(DateUtils::parseStandardDate).ifPresent(this::setClock);
+    }
+    S3Exception.Builder error =
+        "NoSuchKey".equals(code) ? NoSuchKeyException.builder() : S3Exception.builder();
+    return error
+        .statusCode(head.statusCode())
+        .requestId(head.firstMatchingHeader(GatewayPageInterceptor.REQUEST_ID).orElse(null))
+        .awsErrorDetails(
+            AwsErrorDetails.builder()
+                .serviceName("S3")
+                .errorCode(code)
+                .errorMessage(findGroup(ERROR_MESSAGE, text))
+                .sdkHttpResponse(head)
+                .build())
+        .build();
+  }
+
+  private void setClock(Instant serverTime) {
+    signingClock = Clock.offset(Clock.systemUTC(), Duration.between(Instant.now(), serverTime));
+  }
+
+  private static @Nullable String findGroup(Pattern pattern, String text) {
+    Matcher matcher = pattern.matcher(text);
+    return matcher.find() ? matcher.group(1) : null;
+  }
+}

@@ -1,0 +1,9 @@
+package io.lineal.storage.s3;
+
+/** The same requests to a bucket that LINEAL_S3_ENDPOINTS lists. */
+class ListedHostedStoreTest extends HostedStoreTest {
+  @Override
+  boolean isListed() {
+    return true;
+  }
+}
