@@ -13,6 +13,7 @@ import io.lineal.execution.key.FingerprintHasher;
 import io.lineal.execution.output.ClusteringWindow;
 import io.lineal.execution.output.Partitioner;
 import io.lineal.execution.output.TaskFingerprints;
+import io.lineal.execution.output.TaskPartitioner;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.Operator;
@@ -63,7 +64,10 @@ final class BatchRunner {
       PageSource pages = openTask(operator, taskIndex);
       for (Page rows = pages.nextPage(); rows != null; rows = pages.nextPage()) {
         Page page = removeTaskColumn(rows);
-        int[] pagePartitions = assignPartitions(taskIndex, page);
+        int[] pagePartitions =
+            groups != null && partitioner instanceof TaskPartitioner byTask
+                ? assignByTaskColumn(byTask, rows)
+                : assignPartitions(taskIndex, page);
         addFingerprints(fingerprints, taskIndex, rows, pagePartitions);
         if (window == null) {
           writePage(page, pagePartitions);
@@ -151,9 +155,22 @@ final class BatchRunner {
     if (groups == null) {
       fingerprints.addPage(taskIndex, page, pagePartitions);
     } else {
-      LongColumn taskIndexes = (LongColumn) page.getColumn(page.columns().length - 1).flatten();
-      fingerprints.addRows(taskIndexes.values(), removeTaskColumn(page), pagePartitions);
+      fingerprints.addRows(getTaskIndexes(page), removeTaskColumn(page), pagePartitions);
     }
+  }
+
+  private static long[] getTaskIndexes(Page fusedPage) {
+    return ((LongColumn) fusedPage.getColumn(fusedPage.columns().length - 1).flatten()).values();
+  }
+
+  private int[] assignByTaskColumn(TaskPartitioner byTask, Page fusedPage) {
+    resources.checkCancelled();
+    partitions = Columns.ensureLength(partitions, fusedPage.rowCount());
+    long[] taskIndexes = getTaskIndexes(fusedPage);
+    for (int row = 0; row < fusedPage.rowCount(); row++) {
+      partitions[row] = byTask.getPartition((int) taskIndexes[row]);
+    }
+    return partitions;
   }
 
   private ClusteringWindow createWindow(PlanNode root) {

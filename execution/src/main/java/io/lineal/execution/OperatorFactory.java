@@ -1,5 +1,6 @@
 package io.lineal.execution;
 
+import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.task.BatchContext;
 import io.lineal.core.task.RowCounts;
@@ -56,6 +57,7 @@ import org.jspecify.annotations.Nullable;
 final class OperatorFactory {
   private final BatchResources resources;
   private final PythonBatch python;
+  private final JobPlan job;
   private final int taskCount;
   private final BroadcastTables broadcastTables;
   private final BypassPolicy bypassPolicy;
@@ -73,6 +75,7 @@ final class OperatorFactory {
   OperatorFactory(
       BatchResources resources,
       PythonBatch python,
+      JobPlan job,
       int taskCount,
       BroadcastTables broadcastTables,
       BypassPolicy bypassPolicy,
@@ -82,6 +85,7 @@ final class OperatorFactory {
     this.transientColumns = transientColumns;
     this.resources = resources;
     this.python = python;
+    this.job = job;
     this.taskCount = taskCount;
     this.broadcastTables = broadcastTables;
     this.bypassPolicy = bypassPolicy;
@@ -182,7 +186,13 @@ final class OperatorFactory {
       case PlanNode.DuplicateCheck node ->
           new DuplicateCheckOperator(
               resources, createInput(node), createOperator(node.pairs()), node);
-      case PlanNode.DefaultRow node -> new DefaultRowOperator(node);
+      case PlanNode.DefaultRow node ->
+          new DefaultRowOperator(
+              resources,
+              node,
+              node.scanStageId() == 0 ? taskCount : job.getStage(node.scanStageId()).taskCount(),
+              taskCount);
+      case PlanNode.OncePerPartition node -> createOncePerPartition(node);
       case PlanNode.Buffer node -> createBuffer(node);
       case PlanNode.BufferRead _ -> {
         TaskBuffer buffer = enclosingBuffers.getLast();
@@ -307,6 +317,18 @@ final class OperatorFactory {
     Operator input = createInput(node);
     ExternalSorter sorter = new ExternalSorter(resources, node.outputTypes(), node.keys());
     return taskIndex -> sorter.sortPages(input.openTask(taskIndex));
+  }
+
+  /** A further part still reads the input, whose row count is checked only if all batches do. */
+  private Operator createOncePerPartition(PlanNode.OncePerPartition node) {
+    Operator input = createInput(node);
+    if (!resources.isFurtherSplitPart()) {
+      return input;
+    }
+    return taskIndex -> {
+      input.openTask(taskIndex).forEachPage(_ -> {});
+      return PageSource.EMPTY;
+    };
   }
 
   private Operator createUnion(PlanNode.Union node) {

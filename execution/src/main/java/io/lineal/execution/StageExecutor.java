@@ -66,7 +66,9 @@ public final class StageExecutor implements AutoCloseable {
     broadcastTables = new BroadcastTables(broadcastBudget);
     fusedPlan =
         isPartitionedByValue()
-                || (partitioning instanceof Partitioning.ByRowId && !fingerprintsInput)
+                || ((partitioning instanceof Partitioning.ByRowId
+                        || partitioning instanceof Partitioning.ByTask)
+                    && !fingerprintsInput)
             ? FusedPlan.createPlan(getFingerprintedNode(), broadcastTables)
             : null;
   }
@@ -95,6 +97,7 @@ public final class StageExecutor implements AutoCloseable {
               new OperatorFactory(
                   resources,
                   python,
+                  job,
                   stage.taskCount(),
                   broadcastTables,
                   bypassPolicy,

@@ -315,6 +315,54 @@ class OwnershipTest {
   }
 
   @Test
+  void anAlignedOutputIsReadByItsWritersWithoutAPrefetchOrRelays() {
+    Map<Integer, Long> writerIds = completeAlignedStage();
+
+    assertThat(cluster.getMessages(CoordinatorMessage.PrefetchPartitions.class)).isEmpty();
+    assertThat(cluster.getMessages(CoordinatorMessage.RelayPartitions.class)).isEmpty();
+    assertThat(cluster.assignments)
+        .hasSizeGreaterThanOrEqualTo(6)
+        .allMatch(next -> next.workerId() == writerIds.get(next.getBatch().tasks().start()));
+  }
+
+  @Test
+  void theReadersOfAnAlignedOutputWaitOnlyForTheRepairOfTheirOwnTasks() {
+    Map<Integer, Long> writerIds = completeAlignedStage();
+    List<Assignment> earlier = List.copyOf(cluster.assignments);
+
+    cluster.disconnectWorker(3);
+    cluster.advanceTime(250);
+    Assignment repair = cluster.findAssignment(next -> next.getStageId() == 1).orElseThrow();
+    completeBatches(next -> next.getStageId() == 1 && !next.equals(repair), TASK_BYTES);
+    completeBatches(earlier::contains, TASK_BYTES);
+
+    assertThat(cluster.assignments.stream().filter(next -> !next.equals(repair)))
+        .isNotEmpty()
+        .allMatch(
+            next -> next.getStageId() == 2 && writerIds.get(next.getBatch().tasks().start()) != 3);
+  }
+
+  /** Returns the worker of each task. */
+  private Map<Integer, Long> completeAlignedStage() {
+    PlanBuilder plan =
+        new PlanBuilder(TASK_COUNT)
+            .setSetting("checkpoint", "never")
+            .setSetting("shuffle.relay_threshold", "1g");
+    plan.addStage(DETERMINISTIC).setEstimatedBytes(TASK_COUNT * TASK_BYTES).partitionByTask();
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    cluster.submitJob(plan);
+    Map<Integer, Long> writerIds = new TreeMap<>();
+    while (cluster.findAssignment(next -> next.getStageId() == 1).isPresent()) {
+      Assignment assignment = cluster.findAssignment(next -> next.getStageId() == 1).orElseThrow();
+      TaskRange tasks = assignment.getBatch().tasks();
+      IntStream.range(tasks.start(), tasks.end())
+          .forEach(task -> writerIds.put(task, assignment.workerId()));
+      completeBatches(assignment::equals, TASK_BYTES);
+    }
+    return writerIds;
+  }
+
+  @Test
   void aNewProcessOwnsNoTaskOfAStageWithSpareSlots() {
     PlanBuilder plan = new PlanBuilder(TASK_COUNT).setSetting("checkpoint", "never");
     plan.addStage(DETERMINISTIC).setEstimatedBytes(TASK_COUNT * TASK_BYTES).setPartitionCount(3);

@@ -7,6 +7,7 @@ import io.lineal.core.message.BatchProgress;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.SkewSplit;
 import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.PlanScans;
 import io.lineal.core.plan.StagePlan;
@@ -41,6 +42,7 @@ final class BatchInputs implements AutoCloseable {
 
   private final CoordinatorMessage.RunBatch command;
 
+  private final JobPlan plan;
   private final StagePlan stage;
 
   private final TableReaders tableReaders;
@@ -78,7 +80,8 @@ final class BatchInputs implements AutoCloseable {
     tableReaders = job.getTableReaders();
     this.scanMemory = scanMemory;
     this.cancellationCheck = cancellationCheck;
-    stage = job.getPlan().getStage(command.batch().stage().stageId());
+    plan = job.getPlan();
+    stage = plan.getStage(command.batch().stage().stageId());
     tableReaders.recordBatch(stage);
     command
         .inputs()
@@ -212,7 +215,9 @@ final class BatchInputs implements AutoCloseable {
     TaskRange producerTasks =
         split != null && split.producerStageId() == read.stageId()
             ? split.producerTasks()
-            : producer.getAllTasks();
+            : plan.getStage(read.stageId()).hasAlignedOutput(producer.getAllTasks().end())
+                ? producer.widenToSegments(command.getPartitions())
+                : producer.getAllTasks();
     return startRead(
         read.stageId(), producerTasks, command.getPartitions(), read.columns(), read.outputTypes());
   }

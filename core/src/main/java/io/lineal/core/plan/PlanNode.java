@@ -168,8 +168,20 @@ public sealed interface PlanNode {
       List<DataType> outputTypes)
       implements PlanNode {}
 
-  /** One row per task, which is NULL except for the task's default row id. */
-  record DefaultRow(int rowIdColumn, List<DataType> outputTypes) implements PlanNode {}
+  /**
+   * One row per task of a scan, which is NULL except for that task's default row id. The rows are
+   * divided among this stage's tasks like a {@link Range}.
+   *
+   * @param scanStageId the stage of the scan, or 0 if this stage has the same tasks
+   */
+  record DefaultRow(int rowIdColumn, int scanStageId, List<DataType> outputTypes)
+      implements PlanNode {}
+
+  /**
+   * Emits its input, except in the further parts of a skew split. Each part reads the undivided
+   * inputs whole, so a union with one of them would otherwise repeat its rows.
+   */
+  record OncePerPartition(PlanNode input, List<DataType> outputTypes) implements PlanNode {}
 
   /** Stores the task's rows of {@code input}, and then emits those of {@code body}. */
   record Buffer(PlanNode input, PlanNode body, List<DataType> outputTypes) implements PlanNode {}
@@ -242,6 +254,7 @@ public sealed interface PlanNode {
     return switch (this) {
       case Scan _, Values _, Range _, ShuffleRead _, BroadcastRead _, DefaultRow _, BufferRead _ ->
           List.of();
+      case OncePerPartition node -> List.of(node.input());
       case FirstRowMark node -> List.of(node.input());
       case Speculation node -> List.of(node.optimistic(), node.exact());
       case DuplicateCheck node -> List.of(node.input(), node.pairs());

@@ -60,4 +60,16 @@ public record StagePlan(
         0,
         ErrorSite.NONE);
   }
+
+  /**
+   * Returns whether the output is <i>aligned</i>: partition {@code i} has the rows of task {@code
+   * i}, and no others. A reader then needs only the segments that contain its own tasks.
+   *
+   * @param attemptTaskCount exceeds {@code taskCount} if the further parts of a skew split write to
+   *     the partition of the first part
+   */
+  public boolean hasAlignedOutput(int attemptTaskCount) {
+    return attemptTaskCount == taskCount
+        && output.equals(new StageOutput.Shuffle(new Partitioning.ByTask(taskCount)));
+  }
 }

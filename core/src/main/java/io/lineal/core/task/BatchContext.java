@@ -17,6 +17,11 @@ public interface BatchContext {
     return getTasks().start();
   }
 
+  /** Returns whether the batch is a part of a skew split other than the first. */
+  default boolean isFurtherSplitPart() {
+    return getBatchIndex() != getTasks().start();
+  }
+
   /** Returns the value of STAGE_ATTEMPT_ID(). */
   long getStageAttemptId();
 

@@ -68,6 +68,7 @@ public final class FusedPlan {
               PlanNode.Buffer _,
               PlanNode.BufferRead _,
               PlanNode.Union _,
+              PlanNode.OncePerPartition _,
               PlanNode.FirstRowMark _ ->
               true;
           case PlanNode.Filter node -> isRepeatable(List.of(node.predicate()));
@@ -116,6 +117,8 @@ public final class FusedPlan {
           new PlanNode.Buffer(fuseNode(node.input()), fuseNode(node.body()), types);
       case PlanNode.Union node ->
           new PlanNode.Union(node.inputs().stream().map(this::fuseNode).toList(), types);
+      case PlanNode.OncePerPartition node ->
+          new PlanNode.OncePerPartition(fuseNode(node.input()), types);
       case PlanNode.Filter node ->
           new PlanNode.Filter(fuseNode(node.input()), node.predicate(), types);
       case PlanNode.Project node ->

@@ -13,7 +13,11 @@ public final class TaskPartitioner implements Partitioner {
 
   @Override
   public void assignPartitions(int taskIndex, Page page, int[] partitions) {
-    Arrays.fill(partitions, 0, page.rowCount(), taskIndex % partitionCount);
+    Arrays.fill(partitions, 0, page.rowCount(), getPartition(taskIndex));
+  }
+
+  public int getPartition(int taskIndex) {
+    return taskIndex % partitionCount;
   }
 
   @Override

@@ -85,6 +85,10 @@ public final class BatchResources implements AutoCloseable {
     return reservation;
   }
 
+  public boolean isFurtherSplitPart() {
+    return context.isFurtherSplitPart();
+  }
+
   public int getAttemptNumber() {
     return context.getAttemptNumber();
   }

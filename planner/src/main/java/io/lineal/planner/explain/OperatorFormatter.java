@@ -117,6 +117,7 @@ final class OperatorFormatter {
           "Speculation: the first input, or the second once that is refuted";
       case PlanNode.DuplicateCheck _ -> "DuplicateCheck";
       case PlanNode.DefaultRow node -> "DefaultRow with row id $" + node.rowIdColumn();
+      case PlanNode.OncePerPartition _ -> "OncePerPartition";
       case PlanNode.Buffer _ -> "Buffer the first input for the second";
       case PlanNode.BufferRead _ -> "BufferRead";
       case PlanNode.Window node ->

@@ -117,6 +117,7 @@ record DeterminismAnalysis(SourceText source, ColumnRegistry registry, Functions
           PlanNode.RowLookup _,
           PlanNode.ExceptionMerge _,
           PlanNode.DefaultRow _,
+          PlanNode.OncePerPartition _,
           PlanNode.FirstRowMark _,
           PlanNode.Speculation _,
           PlanNode.DuplicateCheck _,

@@ -8,6 +8,7 @@ import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.TableRows;
+import io.lineal.planner.statistics.Estimate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,10 +16,20 @@ import org.jspecify.annotations.Nullable;
  * What a lookup needs to repeat the first scan of {@code rows}, and to skip its exceptions.
  *
  * @param ids reads the row id and the duplicate id of what {@link ExceptionPlanner} emits
+ * @param alignedSize of {@code ids}, if they are still in the tasks that found them; null once they
+ *     are in the tasks of their scan
  * @param firstScanStageId the stage that shuffles the keys of all rows, or 0 if none does
  */
 record ExceptionIds(
-    TableRows rows, Fragment ids, int firstScanStageId, @Nullable DistinctSpeculation speculation) {
+    TableRows rows,
+    Fragment ids,
+    @Nullable Estimate alignedSize,
+    int firstScanStageId,
+    @Nullable DistinctSpeculation speculation) {
+  ExceptionIds withReturnedIds(Fragment returnedIds) {
+    return new ExceptionIds(rows, returnedIds, null, firstScanStageId, speculation);
+  }
+
   Scan extendScan(Scan second, ColumnRegistry registry) {
     return rows.extendScan(
         second,

@@ -24,6 +24,7 @@ import io.lineal.planner.logical.TableRows;
 import io.lineal.planner.statistics.Estimate;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,10 @@ final class ScanPlanner {
   private final Map<ColumnReference, IdentifiedScan> scansByRowId = new HashMap<>();
 
   private final Map<ColumnReference, ExceptionIds> exceptionsByRowId = new HashMap<>();
+
+  /** The row ids whose exceptions are in a shared plan, and so are shuffled before their lookup. */
+  private final Set<ColumnReference> reshuffledRowIds = new HashSet<>();
+
   private final Set<Scan> interleavedScans = Collections.newSetFromMap(new IdentityHashMap<>());
 
   ScanPlanner(PlannerSettings.SpeculationMode speculationMode) {
@@ -116,7 +121,10 @@ final class ScanPlanner {
         .addStep("scan " + scan.name());
   }
 
-  /** Sends the exceptions back to the tasks of their scan, each of which adds its default row. */
+  /**
+   * Ends the stage that finds the exceptions, and adds the default rows. The exceptions return to
+   * the tasks of their scan, unless another shuffle follows: then they stay in their own tasks.
+   */
   Fragment planExceptions(StageContext context, LogicalNode.Exceptions node) {
     TableRows rows = node.criteria().rows();
     ColumnReference rowId = rows.getRowId();
@@ -127,13 +135,20 @@ final class ScanPlanner {
     ColumnReference duplicateId = context.registry().createAlias(rowId);
     ExceptionPlanner planner = new ExceptionPlanner(context, node, speculation);
     Fragment found = planner.findExceptions(duplicateId);
+    Estimate size = context.estimateSize(node);
+    boolean isAligned = reshuffledRowIds.contains(rowId) && planner.getKeyStageId() != 0;
     Fragment stored =
-        shuffleByRowId(context, found, rowId, getScan(rowId), context.estimateSize(node));
+        isAligned
+            ? context
+                .graph()
+                .shuffleRows(found, Partitioning.ByTask::new, found.taskCount(), size, "")
+            : context.graph().shuffleByRowId(found, rowId, getScan(rowId).taskCount(), size);
     exceptionsByRowId.put(
         rowId,
         new ExceptionIds(
             rows,
             stored.selectColumns(List.of(rowId, duplicateId)),
+            isAligned ? size : null,
             planner.getKeyStageId(),
             speculation));
     Fragment kept =
@@ -141,21 +156,38 @@ final class ScanPlanner {
             .addFilter(Expressions.createPredicate("is_null", duplicateId))
             .selectColumns(node.columns());
     List<DataType> types = Fragment.getTypes(node.columns());
-    PlanNode defaultRow = new PlanNode.DefaultRow(Fragment.getIndex(rowId, node.columns()), types);
+    PlanNode defaultRow =
+        new PlanNode.DefaultRow(
+            Fragment.getIndex(rowId, node.columns()),
+            isAligned ? planner.getKeyStageId() : 0,
+            types);
     return kept.withRoot(
         new PlanNode.Union(List.of(kept.root(), defaultRow), types), node.columns());
   }
 
   Fragment planLookup(StageContext context, RowLookup lookup) {
+    if (Plans.listNodes(lookup.input()).stream()
+        .noneMatch(LogicalNode.Exceptions.class::isInstance)) {
+      reshuffledRowIds.add(lookup.sourceRowId());
+    }
     Fragment narrow = context.planInput(lookup.input(), List.of());
     IdentifiedScan first = getScan(lookup.sourceRowId());
     ExceptionIds exceptions = exceptionsByRowId.get(lookup.sourceRowId());
     Estimate size = context.estimateSize(lookup.input());
-    // Each other shuffle has a task count of its own, so these rows are still in their scan's task.
-    Fragment input =
-        exceptions != null && narrow.taskCount().equals(first.taskCount())
-            ? narrow
-            : shuffleByRowId(context, narrow, lookup.rowId(), first, size);
+    Fragment input;
+    if (exceptions != null && exceptions.alignedSize() != null) {
+      ExceptionReturn.Reads reads =
+          new ExceptionReturn(context, first.taskCount(), lookup.rowId())
+              .returnRows(narrow, size, exceptions.ids(), exceptions.alignedSize());
+      input = reads.values();
+      exceptions = exceptions.withReturnedIds(reads.ids());
+    } else if (exceptions != null && narrow.taskCount().equals(first.taskCount())) {
+      // Each other shuffle has a task count of its own, so these rows are still in their scan's
+      // task.
+      input = narrow;
+    } else {
+      input = context.graph().shuffleByRowId(narrow, lookup.rowId(), first.taskCount(), size);
+    }
     context.graph().addSortCost(input, size);
     Scan scan =
         exceptions == null
@@ -192,18 +224,5 @@ final class ScanPlanner {
 
   private IdentifiedScan getScan(ColumnReference rowId) {
     return Objects.requireNonNull(scansByRowId.get(rowId));
-  }
-
-  private static Fragment shuffleByRowId(
-      StageContext context,
-      Fragment rows,
-      ColumnReference rowId,
-      IdentifiedScan scan,
-      Estimate size) {
-    int rowIdIndex = Fragment.getIndex(rowId, rows.columns());
-    return context
-        .graph()
-        .shuffleRows(
-            rows, count -> new Partitioning.ByRowId(rowIdIndex, count), scan.taskCount(), size, "");
   }
 }

@@ -131,6 +131,14 @@ final class StageGraph {
         producer, Partitioning.ByTask::new, TaskCount.createForShuffle(0), size, name);
   }
 
+  /** Sends each row to the task that has read it, in a scan with {@code scanTaskCount}. */
+  Fragment shuffleByRowId(
+      Fragment producer, ColumnReference rowId, TaskCount scanTaskCount, Estimate size) {
+    int rowIdIndex = Fragment.getIndex(rowId, producer.columns());
+    return shuffleRows(
+        producer, count -> new Partitioning.ByRowId(rowIdIndex, count), scanTaskCount, size, "");
+  }
+
   Fragment shuffleRows(
       Fragment producer,
       IntFunction<Partitioning> partitioning,

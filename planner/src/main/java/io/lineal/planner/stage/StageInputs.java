@@ -55,6 +55,13 @@ final class StageInputs {
             join.build(),
             repeatable && SPLITTABLE_BUILD.contains(join.type()) && !hasVolatileCall(join.probe()));
       }
+      case PlanNode.Union union
+          when union.inputs().stream()
+              .skip(1)
+              .allMatch(PlanNode.OncePerPartition.class::isInstance) -> {
+        visitNode(union.inputs().getFirst(), splittable);
+        union.inputs().stream().skip(1).forEach(input -> visitNode(input, false));
+      }
       default -> plan.getInputs().forEach(input -> visitNode(input, splittable && isRowWise(plan)));
     }
   }

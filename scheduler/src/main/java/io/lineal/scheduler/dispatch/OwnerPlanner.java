@@ -143,9 +143,12 @@ final class OwnerPlanner {
     if (producers.isEmpty() || workers.getConnectedWorkerCount() == 1) {
       return List.of();
     }
+    // An aligned input can be read from any worker with a few requests, so it counts last.
     StageState largest =
         producers.stream()
-            .max(Comparator.comparingLong(producer -> producer.getPlan().estimatedBytes()))
+            .max(
+                Comparator.comparing((StageState producer) -> !isAligned(producer))
+                    .thenComparingLong(producer -> producer.getPlan().estimatedBytes()))
             .orElseThrow();
     if (!isSampled(largest) || workers.getConnectedWorkerCount() == 0) {
       return null;
@@ -153,6 +156,11 @@ final class OwnerPlanner {
     StageState scan = findPairedScan(stage);
     if (scan != null) {
       return scan.isSealed() ? removeSmallRanges(listWriters(scan, stage), stage) : null;
+    }
+    if (isAligned(largest)) {
+      // The tasks that other workers took from an owner would each be a small batch.
+      List<OwnedRange> plan = plans.getOrDefault(largest.getId(), List.of());
+      return !plan.isEmpty() ? plan : largest.isSealed() ? listWriters(largest, stage) : null;
     }
     for (StageState other : job.state.getStages()) {
       List<OwnedRange> plan = plans.getOrDefault(other.getId(), List.of());
@@ -185,6 +193,13 @@ final class OwnerPlanner {
         .filter(input -> !input.broadcast())
         .map(StageInput::stageId)
         .map(job.state::getStage);
+  }
+
+  /** See {@link StagePlan#hasAlignedOutput}. Before the stage starts, it has no skew split. */
+  static boolean isAligned(StageState producer) {
+    AttemptState attempt = producer.findAttempt();
+    StagePlan plan = producer.getPlan();
+    return plan.hasAlignedOutput(attempt == null ? plan.taskCount() : attempt.getTaskCount());
   }
 
   static boolean isSampled(StageState producer) {

@@ -119,7 +119,10 @@ final class Ownership {
     }
   }
 
-  /** Returns whether the worker has prefetched its part of each input that is not readable. */
+  /**
+   * Returns whether the worker has prefetched its part of each input that is not readable, or needs
+   * none of its unreadable segments.
+   */
   boolean hasInput(StageRun run, Worker worker, TaskRange tasks) {
     for (StageInput input : run.stage.getPlan().inputs()) {
       StageRun producer = job.findRun(input.stageId());
@@ -127,7 +130,9 @@ final class Ownership {
         return false;
       }
       Prefetch prefetch = input.broadcast() ? null : prefetches.get(producer);
-      boolean prefetched = prefetch != null && prefetch.hasPartitions(worker, tasks);
+      boolean prefetched =
+          (prefetch != null && prefetch.hasPartitions(worker, tasks))
+              || (!input.broadcast() && canReadAlignedInput(producer, tasks));
       if (!prefetched
           && (!replicas.isReadable(producer)
               || replicas.exceedsDirectReadLimit(
@@ -136,6 +141,12 @@ final class Ownership {
       }
     }
     return true;
+  }
+
+  private boolean canReadAlignedInput(StageRun producer, TaskRange tasks) {
+    return producer.attempt.isSealed()
+        && OwnerPlanner.isAligned(producer.stage)
+        && replicas.getStage(producer).areServed(tasks);
   }
 
   /** An attempt that an earlier leader began has no owners. */
@@ -199,10 +210,16 @@ final class Ownership {
     return null;
   }
 
-  /** Returns the owners that read their partitions of the producer, or null if not yet known. */
+  /**
+   * Returns the owners that read their partitions of the producer, or null if they are not yet
+   * known or, for an aligned output, have nothing to prefetch.
+   */
   private @Nullable List<OwnedRange> findReaders(StageRun producer, StageState consumer) {
     if (isBroadcast(producer, consumer)) {
       return List.of();
+    }
+    if (OwnerPlanner.isAligned(producer.stage)) {
+      return null;
     }
     StageRun run = job.findRun(consumer.getId());
     return run != null && run.claims.pending.owners.getOwners().isEmpty()

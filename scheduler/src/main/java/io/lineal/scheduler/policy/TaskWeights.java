@@ -1,6 +1,7 @@
 package io.lineal.scheduler.policy;
 
 import io.lineal.core.message.SkewSplit;
+import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.PlanScans;
 import io.lineal.core.plan.StageInput;
 import io.lineal.core.plan.StagePlan;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The estimated input bytes of each task of a stage attempt, at least 1. */
 public final class TaskWeights {
@@ -40,6 +42,7 @@ public final class TaskWeights {
     Map<Integer, Integer> partCounts = new HashMap<>();
     splits.values().forEach(split -> partCounts.merge(split.partition(), 1, Integer::sum));
     Map<Integer, long[]> inputBytes = estimateInputBytes(job, plan);
+    listForwardedInputs(plan.root()).forEach(inputBytes::remove);
     if (inputBytes.isEmpty()) {
       return new TaskWeights(ScanWeights.estimateWeights(plan, weights.length), 0);
     }
@@ -64,6 +67,19 @@ public final class TaskWeights {
     RescanWeights.correctWeights(job, plan, scanWeights);
     Arrays.setAll(weights, taskIndex -> weights[taskIndex] + scanWeights[taskIndex]);
     return new TaskWeights(weights, shuffleBytes / Math.max(1, Arrays.stream(weights).sum()));
+  }
+
+  /** A stage that forwards the row ids of a producer reads only a small part of its bytes. */
+  private static Stream<Integer> listForwardedInputs(PlanNode root) {
+    return root.getInputs().stream()
+        .filter(PlanNode.OncePerPartition.class::isInstance)
+        .flatMap(TaskWeights::listShuffleInputs);
+  }
+
+  private static Stream<Integer> listShuffleInputs(PlanNode node) {
+    return node instanceof PlanNode.ShuffleRead read
+        ? Stream.of(read.stageId())
+        : node.getInputs().stream().flatMap(TaskWeights::listShuffleInputs);
   }
 
   /** Returns the part of the weight that comes from shuffles; a row lookup scans the rest. */

@@ -333,6 +333,20 @@ public final class StageReplicas {
     return !holders.isEmpty();
   }
 
+  /** Returns whether workers serve all segments that contain any of {@code tasks}. */
+  public boolean areServed(TaskRange tasks) {
+    for (int taskIndex = tasks.start(); taskIndex < tasks.end(); ) {
+      Segment segment = attempt.findSegment(taskIndex);
+      if (segment == null
+          || isUnreadable(segment)
+          || getHolders(segment).stream().noneMatch(Worker::isServing)) {
+        return false;
+      }
+      taskIndex = segment.getTasks().end();
+    }
+    return true;
+  }
+
   public boolean hasUnreadableSegments() {
     return !unreadableSegments.isEmpty();
   }

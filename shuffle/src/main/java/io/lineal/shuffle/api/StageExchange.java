@@ -73,6 +73,11 @@ public final class StageExchange {
     return segmentList.getAllTasks();
   }
 
+  /** See {@link SegmentList#widenToSegments}. */
+  public TaskRange widenToSegments(TaskRange tasks) {
+    return segmentList.widenToSegments(tasks);
+  }
+
   /**
    * Starts to fetch one input of the batch {@code reader}.
    *

@@ -91,6 +91,16 @@ public final class SegmentList {
   }
 
   /**
+   * Widens {@code tasks} to the ends of the segments that contain them. The result stays valid for
+   * {@link #listSegments}, because a recomputation divides segments but never merges them.
+   */
+  public synchronized TaskRange widenToSegments(TaskRange tasks) {
+    Integer start = byFirstTask.floorKey(tasks.start());
+    Integer end = byFirstTask.ceilingKey(tasks.end());
+    return new TaskRange(start == null ? 0 : start, end == null ? taskCount : end);
+  }
+
+  /**
    * Returns the current segments of {@code tasks}, which cover each task exactly once (invariant
    * 3).
    */

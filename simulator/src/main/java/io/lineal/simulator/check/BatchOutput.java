@@ -3,7 +3,9 @@ package io.lineal.simulator.check;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.SkewSplit;
+import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.StagePlan;
 import io.lineal.core.task.HashSum;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
@@ -35,7 +37,8 @@ public final class BatchOutput {
    * @param draw the execution's random choices, or 0 for a deterministic stage
    */
   public BatchOutput(
-      CoordinatorMessage.RunBatch assignment, List<BatchOutput> inputs, long draw, PlanNode root) {
+      CoordinatorMessage.RunBatch assignment, List<BatchOutput> inputs, long draw, JobPlan plan) {
+    PlanNode root = plan.getStage(assignment.batch().stage().stageId()).root();
     isRefuted =
         (root.containsSpeculation()
                 && assignment.batch().stage().attempt() == PlanNode.Speculation.OPTIMISTIC_ATTEMPT)
@@ -43,7 +46,15 @@ public final class BatchOutput {
     this.assignment = assignment;
     this.inputs = List.copyOf(inputs);
     Map<Integer, Long> sumsByStage = new HashMap<>();
-    inputs.forEach(input -> sumsByStage.merge(input.getStageId(), input.valueSum, Long::sum));
+    Map<Integer, Map<Integer, Long>> partitionSumsByStage = new HashMap<>();
+    for (BatchOutput input : inputs) {
+      if (isReadByTask(plan, getStageId(), input.getStageId())) {
+        input.addValuesTo(
+            partitionSumsByStage.computeIfAbsent(input.getStageId(), _ -> new HashMap<>()));
+      } else {
+        sumsByStage.merge(input.getStageId(), input.valueSum, Long::sum);
+      }
+    }
     long product =
         sumsByStage.values().stream().reduce(1L, (left, sum) -> left * (sum % MODULUS) % MODULUS);
     long seed = mixBits(mixBits(draw) + getStageId());
@@ -52,11 +63,34 @@ public final class BatchOutput {
     Arrays.setAll(
         values,
         offset -> {
-          long factor =
-              Math.floorMod(mixBits(seed + getPartition(tasks.start() + offset)), MODULUS);
+          int partition = getPartition(tasks.start() + offset);
+          long factor = Math.floorMod(mixBits(seed + partition), MODULUS);
+          for (Map<Integer, Long> sums : partitionSumsByStage.values()) {
+            Violation.checkThat(
+                sums.containsKey(partition) || assignment.skewSplit() != null,
+                "P2: %s has not read the task that wrote its partition %d",
+                getBatch(),
+                partition);
+            factor = factor * (sums.getOrDefault(partition, 0L) % MODULUS) % MODULUS;
+          }
           return factor * product % MODULUS;
         });
     this.valueSum = Arrays.stream(values).sum();
+  }
+
+  /** Returns whether each task of a stage gets only the rows of the producer's equal partition. */
+  public static boolean isReadByTask(JobPlan plan, int stageId, int producerId) {
+    StagePlan producer = plan.getStage(producerId);
+    return producer.hasAlignedOutput(producer.taskCount())
+        && plan.getStage(stageId).inputs().stream()
+            .noneMatch(input -> input.stageId() == producerId && input.broadcast());
+  }
+
+  private void addValuesTo(Map<Integer, Long> sumsByPartition) {
+    TaskRange tasks = getBatch().tasks();
+    for (int taskIndex = tasks.start(); taskIndex < tasks.end(); taskIndex++) {
+      sumsByPartition.merge(getPartition(taskIndex), getValue(taskIndex), Long::sum);
+    }
   }
 
   int getPartition(int taskIndex) {

@@ -9,6 +9,7 @@ import io.lineal.core.message.PartitionSizes;
 import io.lineal.core.message.SkewSplit;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.OutputFiles;
@@ -148,7 +149,9 @@ final class SimulatedBatch {
       TaskRange range =
           split != null && split.producerStageId() == input.stageId()
               ? split.producerTasks()
-              : list.getAllTasks();
+              : readsAlignedInput(input.stageId(), list)
+                  ? list.widenToSegments(assignment.getPartitions())
+                  : list.getAllTasks();
       BitSet consumed = consumedTasks.computeIfAbsent(input, _ -> new BitSet());
       Set<String> awaitedIds = new LinkedHashSet<>();
       for (SegmentLocation entry : readPrefetched(input, list.listSegments(range), consumed)) {
@@ -179,6 +182,12 @@ final class SimulatedBatch {
 
       scheduleStep(firstStep ? drawStepMillis() : STALL_MILLIS, () -> readInputs(false));
     }
+  }
+
+  private boolean readsAlignedInput(int producerId, SegmentList list) {
+    JobPlan plan = client.getPlan().plan();
+    return BatchOutput.isReadByTask(plan, id.stage().stageId(), producerId)
+        && plan.getStage(producerId).hasAlignedOutput(list.getAllTasks().end());
   }
 
   private void computeRows() {
@@ -307,10 +316,7 @@ final class SimulatedBatch {
     int stageId = id.stage().stageId();
     BatchOutput output =
         new BatchOutput(
-            assignment,
-            inputs,
-            plan.isRandom(stageId) ? world.random.nextLong() : 0,
-            plan.plan().getStage(stageId).root());
+            assignment, inputs, plan.isRandom(stageId) ? world.random.nextLong() : 0, plan.plan());
     OutputFiles files;
     if (assignment.outputDirectory() != null) {
       // A restored log repeats execution ids, so real names have a random part.

@@ -53,6 +53,12 @@ public final class PlanBuilder {
       return this;
     }
 
+    /** Keeps each task's rows in the partition with its index. */
+    public Stage partitionByTask() {
+      output = new StageOutput.Shuffle(new Partitioning.ByTask(partitionCount));
+      return this;
+    }
+
     /** Must equal the partition count of each input that is not broadcast. */
     public Stage setTaskCount(int count) {
       taskCount = count;

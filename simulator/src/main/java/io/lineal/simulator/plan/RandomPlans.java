@@ -119,6 +119,9 @@ public final class RandomPlans {
     if (draw == 7) {
       stage.markMislabelled();
     }
+    if (draw % 4 == 3) {
+      stage.partitionByTask();
+    }
     boolean partitioned = false;
     for (int producerId : producerIds.stream().toArray()) {
       boolean broadcast = random.nextInt(5) == 0;

@@ -44,10 +44,13 @@ class EnrichmentDifferentialTest {
   @Test
   void matchesDuckDb() throws SQLException {
     int exceptionPlanCount = 0;
+    int alignedPlanCount = 0;
     for (int seed = FIRST_SEED; seed < FIRST_SEED + QUERY_COUNT; seed++) {
-      exceptionPlanCount +=
-          Explainer.formatText(checkQuery(seed)).contains("ExceptionMerge") ? 1 : 0;
+      String plan = Explainer.formatText(checkQuery(seed));
+      exceptionPlanCount += plan.contains("ExceptionMerge") ? 1 : 0;
+      alignedPlanCount += plan.contains("OncePerPartition") ? 1 : 0;
     }
+    assertThat(alignedPlanCount).isGreaterThan(QUERY_COUNT / 20);
     assertThat(exceptionPlanCount).isGreaterThan(QUERY_COUNT / 10);
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.StageInput;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.Catalog;
 import io.lineal.functions.FunctionRegistry;
@@ -36,6 +37,9 @@ class ExceptionRowsTest {
       SELECT tag, s.k, salt, url, b.id FROM s LEFT JOIN best b ON s.k = b.k AND s.id = b.id
       """;
 
+  private static final String UNTAGGED_QUERY =
+      SALTED_QUERY.replace("rand() * 2", "rand()").replace("SELECT tag,", "SELECT");
+
   @TempDir static Path directory;
   private static Catalog catalog;
 
@@ -67,6 +71,55 @@ class ExceptionRowsTest {
     assertThat(draw.determinism()).isEqualTo(Determinism.RANDOM);
     assertThat(Arrays.stream(rowCounts).flatMapToLong(Arrays::stream).sum())
         .isEqualTo(200 + 30 + 3);
+  }
+
+  @Test
+  void drawReadsTheExceptionsInTheirTasksAndTheLookupReadsOneShuffle() {
+    JobPlan plan = planQuery(SALTED_QUERY, "exceptions");
+    StagePlan search = findStage(plan, "deduplicate");
+
+    long[][] rowCounts = PlanRunner.countShuffledRows(plan, search.id(), directory);
+
+    assertThat(search.hasAlignedOutput(search.taskCount())).isTrue();
+    for (int task = 0; task < search.taskCount(); task++) {
+      assertThat(rowCounts[task][task])
+          .isPositive()
+          .isEqualTo(Arrays.stream(rowCounts[task]).sum());
+    }
+    assertThat(plan.stages().getLast().inputs()).hasSize(1);
+  }
+
+  /** Both halves of a split read all ids, and a repeated one would fail the lookup. */
+  @Test
+  void skewSplitOfTheLastJoinEmitsEachIdOnce() {
+    JobPlan plan = planQuery(UNTAGGED_QUERY, "exceptions");
+    StagePlan lastJoin = plan.getStage(plan.stages().size() - 1);
+
+    assertThat(Explainer.formatStage(lastJoin)).contains("OncePerPartition");
+    assertThat(lastJoin.inputs())
+        .contains(
+            new StageInput(findStage(plan, "s: ").id(), false, true),
+            new StageInput(findStage(plan, "deduplicate").id(), false, false));
+    assertThat(
+            PlanRunner.runPlanWithSplits(plan, 1, directory).stream()
+                .map(Object::toString)
+                .sorted()
+                .toList())
+        .isEqualTo(runQuery(planQuery(UNTAGGED_QUERY, "never")));
+  }
+
+  @Test
+  void idsHaveTheirOwnShuffleIfAHintFixesThePartitionsOfTheLastJoin() {
+    String sql =
+        """
+        WITH u AS (SELECT DISTINCT * FROM clicks),
+        matched AS (SELECT DISTINCT u.k, u.id FROM u JOIN hot h ON u.k = h.k)
+        SELECT u.*, m.id FROM u
+        LEFT JOIN (SELECT /*+ REPARTITION(5, k, id) */ * FROM matched) m ON u.k = m.k AND u.id = m.id
+        """;
+
+    assertThat(planQuery(sql, "exceptions").stages().getLast().inputs()).hasSize(2);
+    givesTheSameRows(true, sql);
   }
 
   @Test

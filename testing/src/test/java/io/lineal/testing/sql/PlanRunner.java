@@ -193,9 +193,10 @@ final class PlanRunner {
           pieces.stream()
               .map(pages -> pages.subList(pages.size() * part / 2, pages.size() * (part + 1) / 2))
               .toList();
-      runBatch(
-          executor,
-          new Batch(stage, new TaskRange(0, stage.taskCount()), Map.of(splitStageId, halves)));
+      Batch batch =
+          new Batch(stage, new TaskRange(0, stage.taskCount()), Map.of(splitStageId, halves));
+      batch.isFurtherSplitPart = part > 0;
+      runBatch(executor, batch);
     }
   }
 
@@ -284,6 +285,7 @@ final class PlanRunner {
     private final int batchIndex = batchCount++;
     private final Map<Integer, List<List<Page>>> splitInputs;
     private final MemoryBudget budget = new MemoryBudget(memoryBytes);
+    private boolean isFurtherSplitPart;
 
     Batch(StagePlan stage, TaskRange tasks, Map<Integer, List<List<Page>>> splitInputs) {
       this.splitInputs = splitInputs;
@@ -299,6 +301,11 @@ final class PlanRunner {
     @Override
     public int getBatchIndex() {
       return batchIndex;
+    }
+
+    @Override
+    public boolean isFurtherSplitPart() {
+      return isFurtherSplitPart;
     }
 
     @Override
