@@ -16,6 +16,7 @@ import io.lineal.shuffle.transport.fetch.PrefetchEnvironment;
 import io.lineal.shuffle.transport.fetch.PrefetchThrottle;
 import io.lineal.shuffle.transport.fetch.ShuffleInput;
 import io.lineal.shuffle.transport.fetch.StagePrefetches;
+import io.lineal.shuffle.transport.network.SliceRelay;
 import io.lineal.shuffle.transport.store.LocalSegment;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,6 +112,38 @@ class RelayTest {
     startRelays(ROWS);
 
     checkGroups(BOTH_ROWS, COLUMNS);
+  }
+
+  @Test
+  void twoInputsWithOneSelectionAskEachRelayOnce() throws InterruptedException {
+    startRelays(ROWS);
+    AtomicInteger requestCount = new AtomicInteger();
+    CountDownLatch arrival = new CountDownLatch(1);
+    CountDownLatch opening = new CountDownLatch(1);
+    nodes
+        .getFirst()
+        .server
+        .addRelay(
+            ShuffleFixture.STAGE,
+            (_, _) -> {
+              requestCount.incrementAndGet();
+              arrival.countDown();
+              opening.await();
+              return SliceRelay.NO_SEGMENTS;
+            });
+    TaskRange partitions = new TaskRange(3, 4);
+    ShuffleInput first =
+        fixture.openInput(nodes.getLast(), ALL_TASKS, partitions, COLUMNS, prefetches.getLast());
+    assertThat(arrival.await(1, TimeUnit.MINUTES)).isTrue();
+    try (ShuffleInput second =
+        fixture.openInput(nodes.getLast(), ALL_TASKS, partitions, COLUMNS, prefetches.getLast())) {
+      first.close();
+      opening.countDown();
+
+      assertThat(fixture.readRows(second, 3, COLUMNS))
+          .isEqualTo(fixture.getExpectedRowsByPartition(COLUMNS).get(3));
+    }
+    assertThat(requestCount).hasValue(1);
   }
 
   @Test

@@ -18,8 +18,7 @@ public record BatchId(StageAttempt stage, ExecutionId executionId, TaskRange tas
     return other instanceof BatchId that
         && executionId.epoch() == that.executionId.epoch()
         && executionId.sequence() == that.executionId.sequence()
-        && tasks.start() == that.tasks.start()
-        && tasks.end() == that.tasks.end()
+        && tasks.equals(that.tasks)
         && stage.equals(that.stage);
   }
 
@@ -29,7 +28,6 @@ public record BatchId(StageAttempt stage, ExecutionId executionId, TaskRange tas
             * (31 * stage.hashCode()
                 + 31 * Long.hashCode(executionId.epoch())
                 + Long.hashCode(executionId.sequence()))
-        + 31 * tasks.start()
-        + tasks.end();
+        + tasks.hashCode();
   }
 }

@@ -63,6 +63,13 @@ public final class PageFrames {
         partitions[partitions.length - 1]);
   }
 
+  /** Returns the row count of a verified page. */
+  public static int readRowCount(ByteRange page) {
+    ByteReader input = new ByteReader(page.bytes(), page.offset() + Frames.HEADER_BYTES);
+    var _ = readLengths(input);
+    return input.readVarInt();
+  }
+
   /** Verifies adjacent frames and returns the sum of their row counts. */
   public static long verifyFrames(ByteRange frames) {
     long rowCount = 0;

@@ -55,7 +55,9 @@ final class FetchState {
     segments.sort(Comparator.comparingInt(segment -> segment.tasks().start()));
     SegmentList.checkCoverage(
         segments.stream().map(FetchedSegment::tasks).toList(), request.producerTasks());
-    return segments.stream().flatMap(segment -> segment.slices().stream()).toList();
+    List<Slice> slices = new ArrayList<>();
+    segments.forEach(segment -> slices.addAll(segment.slices()));
+    return slices;
   }
 
   long countSlices() {
@@ -69,9 +71,13 @@ final class FetchState {
 
   boolean isListed(WorkerAddress worker, Collection<BatchId> ids) {
     group.checkFailure();
-    List<SegmentLocation> locations = findCurrentLocations(ids);
-    return locations.stream().allMatch(location -> worker.equals(location.worker()))
-        && locations.stream().map(SegmentLocation::id).toList().equals(List.copyOf(ids));
+    for (BatchId id : ids) {
+      SegmentLocation location = request.segmentList().findSegment(id.tasks().start());
+      if (location == null || !location.id().equals(id) || !worker.equals(location.worker())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   SliceReader createReader() {
@@ -104,8 +110,15 @@ final class FetchState {
   }
 
   List<SegmentLocation> findCurrentLocations(Collection<BatchId> ids) {
-    return ids.stream()
-        .flatMap(id -> request.segmentList().listSegments(id.tasks()).stream())
-        .toList();
+    List<SegmentLocation> locations = new ArrayList<>(ids.size());
+    for (BatchId id : ids) {
+      SegmentLocation location = request.segmentList().findSegment(id.tasks().start());
+      if (location != null && location.id().tasks().equals(id.tasks())) {
+        locations.add(location);
+      } else {
+        locations.addAll(request.segmentList().listSegments(id.tasks()));
+      }
+    }
+    return locations;
   }
 }

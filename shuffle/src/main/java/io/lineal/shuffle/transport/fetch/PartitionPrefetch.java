@@ -44,9 +44,6 @@ public final class PartitionPrefetch implements AutoCloseable {
   /** No event tells that a batch waits for the store, or that a slot has stayed free. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
-  /** Nor does one tell that the garbage collector has dropped the cache. */
-  private static final Duration IDLE_INTERVAL = Duration.ofSeconds(5);
-
   /** The segments that no request has asked one peer for, and the one request in flight to it. */
   private static final class Peer {
     final Set<BatchId> ids = new LinkedHashSet<>();
@@ -201,7 +198,11 @@ public final class PartitionPrefetch implements AutoCloseable {
         }
         long minWaitingBytes =
             Math.max(environment.throttle().getMinWaitingBytes(sealed), getMinRelayedBytes(sealed));
-        var _ = wakeup.awaitEvent(hasReadyPeer(minWaitingBytes) ? POLL_INTERVAL : IDLE_INTERVAL);
+        if (hasReadyPeer(minWaitingBytes)) {
+          var _ = wakeup.awaitEvent(POLL_INTERVAL);
+        } else {
+          wakeup.awaitEvent();
+        }
       }
       if ((behind && needsOverlap) || (refusal != null && refusal != PageStore.Refusal.NO_MEMORY)) {
         listener.accept(Outcome.ABANDONED);

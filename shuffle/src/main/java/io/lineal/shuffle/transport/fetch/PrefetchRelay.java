@@ -6,6 +6,7 @@ import io.lineal.shuffle.format.PageFrames;
 import io.lineal.shuffle.format.Selection;
 import io.lineal.shuffle.format.SliceSink;
 import io.lineal.shuffle.format.memory.ByteRange;
+import io.lineal.shuffle.format.read.Extent;
 import io.lineal.shuffle.format.read.Slice;
 import io.lineal.shuffle.routing.PrefetchedSegments;
 import io.lineal.shuffle.routing.SegmentList;
@@ -16,7 +17,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * Serves a prefetch to other workers. It sends only whole slices of exactly the requested
@@ -27,15 +27,23 @@ public final class PrefetchRelay implements SliceRelay {
       implements LoadedSegments {
     @Override
     public boolean tryReadSlices(BatchId id, SliceSink sink) throws IOException {
-      for (Slice slice : slicesById.getOrDefault(id, List.of())) {
-        List<ByteRange> pages = slice.extents().stream().map(page -> page.loadFrame(0)).toList();
-        sink.beginSlice(
-            slice.header().loadFrame(0), pages.stream().mapToLong(PageFrames::verifyFrames).sum());
+      List<Slice> slices = slicesById.get(id);
+      if (slices == null) {
+        return false;
+      }
+      for (Slice slice : slices) {
+        List<ByteRange> pages = new ArrayList<>(slice.extents().size());
+        long rowCount = 0;
+        for (Extent extent : slice.extents()) {
+          pages.add(extent.loadFrame(0));
+          rowCount += PageFrames.readRowCount(pages.getLast());
+        }
+        sink.beginSlice(slice.header().loadFrame(0), rowCount);
         for (ByteRange page : pages) {
           sink.addPages(page);
         }
       }
-      return slicesById.containsKey(id);
+      return true;
     }
 
     @Override
@@ -58,9 +66,12 @@ public final class PrefetchRelay implements SliceRelay {
     if (!prefetch.covers(selection)) {
       return NO_SEGMENTS;
     }
-    prefetch.awaitSegments(awaitLocations(ids), request -> !request.isOverdue());
-    List<PrefetchedSegments.Entry<List<SliceCache.CachedSlice>>> entries =
-        ids.stream().map(prefetch.cache.segments::findSegment).filter(Objects::nonNull).toList();
+    List<PrefetchedSegments.Entry<List<SliceCache.CachedSlice>>> entries = new ArrayList<>();
+    List<BatchId> missingIds = collectEntries(ids, entries);
+    if (!missingIds.isEmpty()) {
+      prefetch.awaitSegments(awaitLocations(missingIds), request -> !request.isOverdue());
+      var _ = collectEntries(missingIds, entries);
+    }
     ReadEnvironment reads = environment.reads();
     FetchBuffer buffer = new FetchBuffer(reads.pool(), reads.budget(), reads.segments());
     try {
@@ -69,6 +80,21 @@ public final class PrefetchRelay implements SliceRelay {
       buffer.close();
       return NO_SEGMENTS;
     }
+  }
+
+  /** Adds the cached segments to {@code entries}, and returns those that are not on this worker. */
+  private List<BatchId> collectEntries(
+      List<BatchId> ids, List<PrefetchedSegments.Entry<List<SliceCache.CachedSlice>>> entries) {
+    List<BatchId> missingIds = new ArrayList<>();
+    for (BatchId id : ids) {
+      var entry = prefetch.cache.segments.findSegment(id);
+      if (entry != null) {
+        entries.add(entry);
+      } else if (environment.reads().segments().findSegment(id) == null) {
+        missingIds.add(id);
+      }
+    }
+    return missingIds;
   }
 
   /** Returns the current entries that start with the same tasks, once the list has them. */

@@ -7,11 +7,12 @@ import io.lineal.core.message.WorkerAddress;
 import io.lineal.shuffle.format.Selection;
 import io.lineal.shuffle.transport.network.ShuffleClient;
 import io.lineal.shuffle.transport.network.ShuffleRequest;
+import io.lineal.shuffle.transport.network.StallMonitor;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -37,7 +38,8 @@ final class PrefetchRequest {
   private final boolean isRelayed;
   private final long relayTimeoutNanos;
   private final RequestDelays delays;
-  private final CountDownLatch end = new CountDownLatch(1);
+  private final List<Wakeup> waiters = new CopyOnWriteArrayList<>();
+  private volatile boolean ended;
   private long receivedBytes;
 
   /** {@code isListed} says whether a segment should still be fetched from {@code peer}. */
@@ -103,18 +105,40 @@ final class PrefetchRequest {
   }
 
   void markEnded() {
-    end.countDown();
+    ended = true;
+    waiters.forEach(Wakeup::run);
   }
 
+  /** Another thread also calls {@code isNeeded}, which must not block. */
   void awaitEnd(BooleanSupplier isNeeded) {
+    if (ended) {
+      return;
+    }
+    Wakeup wakeup = new Wakeup();
+    Runnable check = () -> wakeUnlessNeeded(isNeeded, wakeup);
+    waiters.add(wakeup);
+    StallMonitor.addCheck(check);
     try {
-      boolean ended = false;
       while (!ended && isNeeded.getAsBoolean()) {
-        ended = end.await(Transfer.CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        wakeup.awaitEvent();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new LinealException(ErrorCode.CANCELLED, "Interrupted while awaiting a prefetch", e);
+    } finally {
+      StallMonitor.removeCheck(check);
+      waiters.remove(wakeup);
+    }
+  }
+
+  private static void wakeUnlessNeeded(BooleanSupplier isNeeded, Wakeup wakeup) {
+    try {
+      if (!isNeeded.getAsBoolean()) {
+        wakeup.run();
+      }
+    } catch (RuntimeException | Error _) {
+      // The waiter's own call throws the failure of its read.
+      wakeup.run();
     }
   }
 }

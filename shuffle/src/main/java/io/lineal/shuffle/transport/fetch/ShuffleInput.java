@@ -11,7 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,9 +24,9 @@ public final class ShuffleInput implements TaskInput {
    * Adjacent partitions that are fetched together.
    *
    * @param prefetch null to fetch them from the sources
-   * @param ownsPrefetch whether the prefetch serves only this input, which closes it
+   * @param release runs once, when this input no longer needs the prefetch
    */
-  record Part(TaskRange partitions, @Nullable PartitionPrefetch prefetch, boolean ownsPrefetch) {}
+  record Part(TaskRange partitions, @Nullable PartitionPrefetch prefetch, Runnable release) {}
 
   private final ReadRequest request;
   private final List<Part> parts;
@@ -46,6 +46,7 @@ public final class ShuffleInput implements TaskInput {
   private int partIndex;
   private long memoryLimitBytes = 16 << 20;
   private boolean closed;
+  private final AtomicBoolean arePrefetchesReleased = new AtomicBoolean();
 
   /** Fetches from the sources. */
   public ShuffleInput(
@@ -53,7 +54,7 @@ public final class ShuffleInput implements TaskInput {
     this(
         environment,
         request,
-        List.of(new Part(request.createSelection().partitions(), null, false)),
+        List.of(new Part(request.createSelection().partitions(), null, () -> {})),
         cancellationCheck);
   }
 
@@ -79,7 +80,7 @@ public final class ShuffleInput implements TaskInput {
               group));
     }
     fetchers.forEach(SegmentFetcher::startFetching);
-    group.addFinalStep(this::closePrefetches);
+    group.addFinalStep(this::releasePrefetches);
   }
 
   @Override
@@ -159,15 +160,13 @@ public final class ShuffleInput implements TaskInput {
       closed = true;
       reader = null;
       group.cancelSteps(buffer::close);
-      closePrefetches();
+      releasePrefetches();
     }
   }
 
-  private void closePrefetches() {
-    for (Part part : parts) {
-      if (part.ownsPrefetch()) {
-        Objects.requireNonNull(part.prefetch()).close();
-      }
+  private void releasePrefetches() {
+    if (!arePrefetchesReleased.getAndSet(true)) {
+      parts.forEach(part -> part.release().run());
     }
   }
 

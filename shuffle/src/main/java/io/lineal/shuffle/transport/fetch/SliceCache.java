@@ -1,6 +1,5 @@
 package io.lineal.shuffle.transport.fetch;
 
-import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.message.BatchId;
 import io.lineal.shuffle.format.PageFrames;
 import io.lineal.shuffle.format.Selection;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The slices that one prefetch has received. They are verified on arrival, and count only once
@@ -29,6 +29,28 @@ final class SliceCache implements AutoCloseable {
   record CachedSlice(int index, byte[] header) {}
 
   private record LoadedPage(int index, Extent extent) {}
+
+  /** The pages of one slice that a read has selected. */
+  private static final class LoadedPages {
+    private final List<LoadedPage> pages = new ArrayList<>(4);
+    private boolean isSorted = true;
+
+    void addPage(int index, Extent extent) {
+      isSorted &= pages.isEmpty() || pages.getLast().index() < index;
+      pages.add(new LoadedPage(index, extent));
+    }
+
+    List<Extent> listExtents() {
+      if (!isSorted) {
+        pages.sort(Comparator.comparingInt(LoadedPage::index));
+      }
+      List<Extent> extents = new ArrayList<>(pages.size());
+      for (LoadedPage page : pages) {
+        extents.add(page.extent());
+      }
+      return extents;
+    }
+  }
 
   /** Receives the slices of one segment, on one thread. */
   final class Receiver implements SliceSink {
@@ -98,10 +120,13 @@ final class SliceCache implements AutoCloseable {
       FetchBuffer buffer)
       throws IOException {
     List<Integer> indexes = selection.columns().stream().map(columns::indexOf).toList();
-    Map<Integer, List<LoadedPage>> pagesBySlice = new HashMap<>();
-    entries.forEach(
-        entry ->
-            entry.slices().forEach(slice -> pagesBySlice.put(slice.index(), new ArrayList<>())));
+    // Null for the slices of other segments, which may also arrive during the pass.
+    @Nullable LoadedPages[] pagesBySlice = new LoadedPages[sliceCount.get()];
+    for (PrefetchedSegments.Entry<List<CachedSlice>> entry : entries) {
+      for (CachedSlice slice : entry.slices()) {
+        pagesBySlice[slice.index()] = new LoadedPages();
+      }
+    }
     try (ScratchBuffer scratch = new ScratchBuffer()) {
       UnaryOperator<ByteRange> projection =
           frame ->
@@ -111,39 +136,34 @@ final class SliceCache implements AutoCloseable {
       pages.readPages(
           selection.partitions(),
           (sliceIndex, pageIndex, frame) -> {
-            List<LoadedPage> loaded = pagesBySlice.get(sliceIndex);
+            LoadedPages loaded = sliceIndex < pagesBySlice.length ? pagesBySlice[sliceIndex] : null;
             if (loaded != null) {
-              loaded.add(new LoadedPage(pageIndex, buffer.storePages(projection.apply(frame))));
+              loaded.addPage(pageIndex, buffer.storePages(projection.apply(frame)));
             }
           });
-    }
-    Map<BatchId, List<Slice>> result = new HashMap<>();
-    for (PrefetchedSegments.Entry<List<CachedSlice>> entry : entries) {
-      List<Slice> slices = new ArrayList<>();
-      result.put(entry.id(), slices);
-      for (CachedSlice slice : entry.slices()) {
-        List<LoadedPage> loaded = Objects.requireNonNull(pagesBySlice.get(slice.index()));
-        if (!loaded.isEmpty()) {
-          loaded.sort(Comparator.comparingInt(LoadedPage::index));
-          slices.add(
-              new Slice(
-                  loadHeader(slice.header(), indexes, buffer),
-                  loaded.stream().map(LoadedPage::extent).toList()));
+      Map<BatchId, List<Slice>> result = HashMap.newHashMap(entries.size());
+      for (PrefetchedSegments.Entry<List<CachedSlice>> entry : entries) {
+        List<Slice> slices = new ArrayList<>(entry.slices().size());
+        result.put(entry.id(), slices);
+        for (CachedSlice slice : entry.slices()) {
+          List<Extent> extents = Objects.requireNonNull(pagesBySlice[slice.index()]).listExtents();
+          if (!extents.isEmpty()) {
+            ByteRange header = new ByteRange(slice.header(), 0, slice.header().length);
+            slices.add(
+                new Slice(
+                    indexes.size() == columns.size()
+                        ? new Extent.InMemory(header)
+                        : buffer.storeHeader(projection.apply(header)),
+                    extents));
+          }
         }
       }
+      return result;
     }
-    return result;
   }
 
   @Override
   public void close() {
     pages.close();
-  }
-
-  private Extent loadHeader(byte[] header, List<Integer> indexes, FetchBuffer buffer) {
-    ByteRange frame = new ByteRange(header, 0, header.length);
-    return indexes.size() == columns.size()
-        ? new Extent.InMemory(frame)
-        : buffer.storeHeader(PageFrames.projectFrames(frame, indexes, new ByteWriter()));
   }
 }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class StagePrefetches {
   private final ShuffleServer server;
   private final PrefetchEnvironment environment;
+  private final BatchPrefetches batchPrefetches;
   private @Nullable PartitionPrefetch ownedPrefetch;
   private @Nullable RelayRoutes routes;
   private @Nullable PartitionPrefetch relayedPrefetch;
@@ -30,6 +31,7 @@ public final class StagePrefetches {
   public StagePrefetches(PrefetchEnvironment environment, ShuffleServer server) {
     this.environment = environment;
     this.server = server;
+    batchPrefetches = new BatchPrefetches(environment);
   }
 
   /** {@code columns} are all that any consumer reads, in rising order. */
@@ -79,14 +81,10 @@ public final class StagePrefetches {
     List<ShuffleInput.Part> parts = new ArrayList<>();
     if (ownedPrefetch != null && ownedPrefetch.covers(selection)) {
       ownedPrefetch.stopIfBehind();
-      parts.add(new ShuffleInput.Part(selection.partitions(), ownedPrefetch, false));
+      parts.add(new ShuffleInput.Part(selection.partitions(), ownedPrefetch, () -> {}));
     } else {
       for (PrefetchPart part : dividePartitions(selection.partitions())) {
-        parts.add(
-            new ShuffleInput.Part(
-                part.partitions(),
-                new PartitionPrefetch(environment, part, selection.columns()),
-                true));
+        parts.add(batchPrefetches.openPart(part, selection.columns()));
       }
     }
     return parts.isEmpty()

@@ -13,6 +13,12 @@ final class Wakeup implements Runnable {
     events.release();
   }
 
+  /** Waits until an event has occurred since the last call. */
+  void awaitEvent() throws InterruptedException {
+    events.acquire();
+    events.drainPermits();
+  }
+
   /** Returns whether an event has occurred since the last call, or else within {@code timeout}. */
   boolean awaitEvent(Duration timeout) throws InterruptedException {
     boolean occurred = events.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS);

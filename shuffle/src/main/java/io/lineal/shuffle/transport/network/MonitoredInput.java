@@ -4,23 +4,14 @@ import io.lineal.protocol.Connection;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one response without a socket timeout. One thread consults the policies of all blocked
- * reads, and closes the connections that they give up. A timeout per read would wake the timer's
- * thread twice for each packet, and the reader's at every poll (journal/exchange-overhead.md).
+ * Reads one response without a socket timeout. The {@link StallMonitor} consults the policy while a
+ * read is blocked, and closes the connection if the policy gives it up.
  */
 final class MonitoredInput implements AutoCloseable {
-  private static final Set<MonitoredInput> OPEN_INPUTS = ConcurrentHashMap.newKeySet();
-
-  static {
-    Thread.ofPlatform().name("stall-monitor").daemon().start(MonitoredInput::runMonitor);
-  }
-
+  private final Runnable check = this::checkRead;
   private final Connection connection;
   private final PollingWait wait;
 
@@ -35,7 +26,7 @@ final class MonitoredInput implements AutoCloseable {
   MonitoredInput(Connection connection, PollingWait wait) {
     this.connection = connection;
     this.wait = wait;
-    OPEN_INPUTS.add(this);
+    StallMonitor.addCheck(check);
   }
 
   /** Blocks until some bytes have arrived, and returns their number. */
@@ -56,7 +47,7 @@ final class MonitoredInput implements AutoCloseable {
 
   @Override
   public void close() {
-    OPEN_INPUTS.remove(this);
+    StallMonitor.removeCheck(check);
   }
 
   private synchronized void beginRead() {
@@ -82,17 +73,6 @@ final class MonitoredInput implements AutoCloseable {
       } catch (SocketTimeoutException | RuntimeException | Error e) {
         failure = e;
         connection.close();
-      }
-    }
-  }
-
-  private static void runMonitor() {
-    while (true) {
-      try {
-        LockSupport.parkNanos(PollingWait.POLL_INTERVAL.toNanos());
-        OPEN_INPUTS.forEach(MonitoredInput::checkRead);
-      } catch (OutOfMemoryError _) {
-        // The batch that exhausted the heap soon releases it, and all reads depend on this thread.
       }
     }
   }
