@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -258,6 +259,23 @@ class S3StoreTest extends StoreContract {
       assertThat(uri).isEqualTo(candidates.get(1));
       assertThat(shardedStore.readObject(uri)).asString().isEqualTo("abc");
     }
+  }
+
+  @Test
+  void smallObjectFollowsALargeOneWithoutAProbe() {
+    List<Long> probeCounts = new ArrayList<>();
+    // A loaded machine can pause for longer than an upload counts as recent.
+    for (int i = 0; i < 5; i++) {
+      String uri = ObjectPlacement.selectUri(directStore, 0, "s3://sharded/large-" + i, "");
+      directStore.putObject(uri, List.of(ByteBuffer.allocate(1 << 20)));
+      long previousCount = metrics.getRequestCount(StoreMetrics.Operation.STAT);
+      directStore.putEquivalentObject(
+          ObjectPlacement.listCandidateUris(directStore, 0, "s3://sharded/small-" + i, ""),
+          wrapText("abc"));
+      probeCounts.add(metrics.getRequestCount(StoreMetrics.Operation.STAT) - previousCount);
+    }
+
+    assertThat(probeCounts).contains(0L);
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.StoreMetrics.Operation;
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -37,6 +38,11 @@ final class S3Transfers implements AutoCloseable {
 
   private static final long CHECK_INTERVAL_NANOS = 100_000_000;
 
+  /** The probes for a smaller object cost the servers more than its upload. */
+  private static final long MIN_PROBED_BYTES = 128 << 10;
+
+  private static final long RECENT_UPLOAD_NANOS = 1_000_000_000;
+
   private final S3Endpoints endpoints;
   private final S3Clients clients;
   private final S3Retrier retrier;
@@ -46,6 +52,9 @@ final class S3Transfers implements AutoCloseable {
 
   /** By the operation and the servers that a second request could use. */
   private final Map<List<Object>, LagDetector> detectors = new ConcurrentHashMap<>();
+
+  /** When each server last confirmed an upload of at least {@link #MIN_PROBED_BYTES}. */
+  private final Map<URI, Long> uploadNanosByServer = new ConcurrentHashMap<>();
 
   S3Transfers(S3Endpoints endpoints, S3Clients clients, S3Retrier retrier, StoreMetrics metrics) {
     this.endpoints = endpoints;
@@ -138,19 +147,26 @@ final class S3Transfers implements AutoCloseable {
             Operation.WRITE,
             candidates.size() == 1 ? endpoints.selectEndpoint(first) : first.bucket());
     Upload upload = prepareUpload(content, null, null);
+    long size = sumSizes(content);
     List<S3Location> remaining = new ArrayList<>(candidates);
     boolean[] isFirstAttempt = {true};
     return retrier.runRequest(
         Operation.WRITE,
         first,
         () -> {
-          S3Location location = ServerSelector.selectCandidate(remaining, this::probeServer);
+          S3Location location =
+              isFirstAttempt[0] && size < MIN_PROBED_BYTES && hasRecentUpload(first)
+                  ? first
+                  : ServerSelector.selectCandidate(remaining, this::probeServer);
           serverCheck.accept(location);
-          Transfer transfer = new Transfer(sumSizes(content), System.nanoTime());
+          Transfer transfer = new Transfer(size, System.nanoTime());
           boolean mayAbort = isFirstAttempt[0];
           isFirstAttempt[0] = false;
           try {
             runTransfer(transfer, detector, mayAbort, () -> upload.sendTo(location));
+            if (size >= MIN_PROBED_BYTES) {
+              uploadNanosByServer.put(endpoints.selectEndpoint(location), System.nanoTime());
+            }
             return location;
           } finally {
             if (transfer.isBodyComplete()) {
@@ -263,6 +279,11 @@ final class S3Transfers implements AutoCloseable {
         throw e;
       }
     };
+  }
+
+  private boolean hasRecentUpload(S3Location location) {
+    Long uploadNanos = uploadNanosByServer.get(endpoints.selectEndpoint(location));
+    return uploadNanos != null && System.nanoTime() - uploadNanos < RECENT_UPLOAD_NANOS;
   }
 
   /** The object is usually missing, and a client that may not list gets 403 for that. */

@@ -106,9 +106,14 @@ public final class BatchManifests {
     int maxFileCount =
         Math.ceilDiv(
             MAX_METRICS_COUNT, files.getFirst().metrics().size() + ENTRY_OVERHEAD_METRICS_COUNT);
+    // A server that has just stored a file needs no probe.
+    int serverNumber = store.getServerIndex(files.getLast().uri());
     return files.stream()
         .gather(Gatherers.windowFixed(maxFileCount))
-        .map(window -> encoder.writeEntries(window.stream().map(converter::convertFile).iterator()))
+        .map(
+            window ->
+                encoder.writeEntries(
+                    window.stream().map(converter::convertFile).iterator(), serverNumber))
         .toList();
   }
 

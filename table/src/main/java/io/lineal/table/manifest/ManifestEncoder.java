@@ -51,7 +51,8 @@ public final class ManifestEncoder {
         (PartitionSpecParser.toJson(spec) + spec.partitionType()).getBytes(StandardCharsets.UTF_8));
   }
 
-  public OutputManifest writeEntries(Iterator<DataFile> files) {
+  /** {@code serverNumber} is the preferred server of a sharded bucket. */
+  public OutputManifest writeEntries(Iterator<DataFile> files, int serverNumber) {
     InMemoryOutputFile output = createBuffer();
     ManifestWriter<DataFile> writer = openWriter(output);
     long fileBytes = 0;
@@ -70,7 +71,8 @@ public final class ManifestEncoder {
         manifest.addedFilesCount(),
         manifest.addedRowsCount(),
         fileBytes,
-        manifest.partitions().stream().map(PartitionSummaries::encodeSummary).toList());
+        manifest.partitions().stream().map(PartitionSummaries::encodeSummary).toList(),
+        serverNumber);
   }
 
   /** Writes one manifest with the entries of {@code parts}, whose bytes are {@code contents}. */
@@ -86,7 +88,8 @@ public final class ManifestEncoder {
         parts.stream().mapToInt(OutputManifest::fileCount).sum(),
         parts.stream().mapToLong(OutputManifest::rowCount).sum(),
         parts.stream().mapToLong(OutputManifest::fileBytes).sum(),
-        PartitionSummaries.mergeSummaries(spec, parts));
+        PartitionSummaries.mergeSummaries(spec, parts),
+        ThreadLocalRandom.current().nextInt());
   }
 
   /** Iceberg selects the file format by the extension. */
@@ -103,13 +106,14 @@ public final class ManifestEncoder {
       int fileCount,
       long rowCount,
       long fileBytes,
-      List<PartitionSummary> partitions) {
+      List<PartitionSummary> partitions,
+      int serverNumber) {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     String prefix =
         Uris.resolveUri(directoryUri, new UUID(random.nextLong(), random.nextLong()).toString());
     AvroContainer.embedChecksum(prefix, content);
     List<String> candidateUris =
-        ObjectPlacement.listCandidateUris(store, random.nextInt(), prefix, "-m0.avro");
+        ObjectPlacement.listCandidateUris(store, serverNumber, prefix, "-m0.avro");
     String uri =
         StoreErrors.fetchResult(
             prefix,
