@@ -6,6 +6,8 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -14,6 +16,8 @@ interface ObjectClient {
   ResponseInputStream<GetObjectResponse> getObject(GetObjectRequest request) throws IOException;
 
   void putObject(PutObjectRequest request, RequestBody body) throws IOException;
+
+  ListObjectsV2Response listObjects(ListObjectsV2Request request) throws IOException;
 
   /** Returns the HTTP status of a HEAD request. */
   int fetchStatus(S3Location location) throws IOException;
@@ -27,6 +31,11 @@ interface ObjectClient {
     @Override
     public void putObject(PutObjectRequest request, RequestBody body) {
       client.putObject(request, body);
+    }
+
+    @Override
+    public ListObjectsV2Response listObjects(ListObjectsV2Request request) {
+      return client.listObjectsV2(request);
     }
 
     @Override

@@ -27,6 +27,8 @@ import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
 import software.amazon.awssdk.http.auth.spi.signer.SignRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -69,7 +71,8 @@ final class PathStyleClient implements ObjectClient {
 
   @Override
   public ResponseInputStream<GetObjectResponse> getObject(GetObjectRequest get) throws IOException {
-    SdkHttpRequest.Builder request = createRequest(SdkHttpMethod.GET, get.bucket(), get.key());
+    SdkHttpRequest.Builder request =
+        createRequest(SdkHttpMethod.GET, get.bucket() + "/" + get.key());
     putHeader(request, "If-Match", get.ifMatch());
     putHeader(request, "Range", get.range());
     HttpExecuteResponse response = sendRequest(request, null);
@@ -93,7 +96,8 @@ final class PathStyleClient implements ObjectClient {
   public void putObject(PutObjectRequest plainPut, RequestBody content) throws IOException {
     PutObjectRequest put = encryption.addEncryption(plainPut);
     long size = content.optionalContentLength().orElseThrow();
-    SdkHttpRequest.Builder request = createRequest(SdkHttpMethod.PUT, put.bucket(), put.key());
+    SdkHttpRequest.Builder request =
+        createRequest(SdkHttpMethod.PUT, put.bucket() + "/" + put.key());
     putHeader(request, "Content-Length", Long.toString(size));
     putHeader(request, "Content-Type", content.contentType());
     putHeader(request, "Expect", size < MIN_EXPECT_CONTINUE_BYTES ? null : "100-continue");
@@ -116,13 +120,31 @@ final class PathStyleClient implements ObjectClient {
   }
 
   @Override
+  public ListObjectsV2Response listObjects(ListObjectsV2Request list) throws IOException {
+    SdkHttpRequest.Builder request = createRequest(SdkHttpMethod.GET, list.bucket());
+    putParameter(request, "list-type", "2");
+    putParameter(request, "prefix", list.prefix());
+    putParameter(request, "delimiter", list.delimiter());
+    putParameter(request, "encoding-type", list.encodingTypeAsString());
+    putParameter(request, "continuation-token", list.continuationToken());
+    HttpExecuteResponse response = sendRequest(request, null);
+    if (!response.httpResponse().isSuccessful()) {
+      throw convertError(response.httpResponse(), readText(getBody(response)));
+    }
+    try (InputStream body = getBody(response)) {
+      return ListingParser.parsePage(body);
+    }
+  }
+
+  @Override
   public int fetchStatus(S3Location location) throws IOException {
-    return sendRequest(createRequest(SdkHttpMethod.HEAD, location.bucket(), location.key()), null)
+    return sendRequest(
+            createRequest(SdkHttpMethod.HEAD, location.bucket() + "/" + location.key()), null)
         .httpResponse()
         .statusCode();
   }
 
-  private SdkHttpRequest.Builder createRequest(SdkHttpMethod method, String bucket, String key) {
+  private SdkHttpRequest.Builder createRequest(SdkHttpMethod method, String path) {
     return SdkHttpRequest.builder()
         .method(method)
         .protocol(endpoint.getScheme())
@@ -130,13 +152,20 @@ final class PathStyleClient implements ObjectClient {
         .port(endpoint.getPort())
         .encodedPath(
             SdkHttpUtils.appendUri(
-                endpoint.getRawPath(), SdkHttpUtils.urlEncodeIgnoreSlashes(bucket + "/" + key)));
+                endpoint.getRawPath(), SdkHttpUtils.urlEncodeIgnoreSlashes(path)));
   }
 
   private static void putHeader(
       SdkHttpRequest.Builder request, String name, @Nullable String value) {
     if (value != null) {
       request.putHeader(name, value);
+    }
+  }
+
+  private static void putParameter(
+      SdkHttpRequest.Builder request, String name, @Nullable String value) {
+    if (value != null) {
+      request.putRawQueryParameter(name, value);
     }
   }
 

@@ -342,12 +342,14 @@ public final class S3Store implements Store, AutoCloseable {
             .bucket(prefix.bucket())
             .prefix(prefix.key())
             .delimiter(delimiter)
-            // XML cannot represent every character of a key. The SDK decodes the reply.
+            // XML cannot represent every character of a key. The client decodes the reply.
             .encodingType(EncodingType.URL)
             .continuationToken(token)
             .build();
     return retrier.runRequest(
-        Operation.LIST, prefix, () -> clients.getClient(endpoint).listObjectsV2(request));
+        Operation.LIST,
+        prefix,
+        () -> clients.getObjectClient(prefix.bucket(), endpoint).listObjects(request));
   }
 
   /**

@@ -139,6 +139,40 @@ class S3ResponseTest {
     assertThat(requestLines).anyMatch(line -> line.startsWith("X-Amz-Date: 20000101T"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "page",
+        "<html><p>No route</p></html>",
+        "<Error><Code>InternalError</Code></Error>",
+        "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>d/"
+      })
+  void foreignOrIncompleteListingIsRetried(String body) throws IOException {
+    String header = "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n";
+    String listing =
+        """
+        <ListBucketResult xmlns="http://s3.amazonaws.com/doc/2006-03-01/">
+          <Prefix>d/</Prefix><IsTruncated>false</IsTruncated>
+          <Contents>
+            <Key>d/a+b%2B%C3%A4</Key><LastModified>1970-01-01T00:00:01.002Z</LastModified>
+            <ETag>&#34;v1&#34;</ETag><Size>5000000000</Size><Owner><ID>1</ID></Owner>
+          </Contents>
+          <CommonPrefixes><Prefix>d/x%3D1/</Prefix></CommonPrefixes>
+          <EncodingType>url</EncodingType>
+        </ListBucketResult>""";
+
+    Store.DirectoryListing directory =
+        callStore(
+            List.of(header + body, header + listing),
+            store -> store.listDirectory("s3://bucket/d"));
+
+    assertThat(directory.objects())
+        .containsExactly(
+            new Store.ObjectInfo("s3://bucket/d/a b+ä", 5_000_000_000L, "\"v1\"", 1002));
+    assertThat(directory.directoryUris()).containsExactly("s3://bucket/d/x=1");
+  }
+
   @Test
   void notFoundWithARequestIdNeedsNoSecondRequest() throws IOException {
     assertThat(findObject(List.of(formatError("404 No\r\nx-amz-request-id: 1", ""), HEAD, HEAD)))
@@ -292,7 +326,7 @@ class S3ResponseTest {
                 .toList();
         requestLines.addAll(lines);
         String response =
-            lines.getFirst().matches(".*/bucket(/object |/?\\?delete).*")
+            lines.getFirst().matches(".*/bucket(/object |/?\\?(delete|.*list-type)).*")
                 ? responses.remove()
                 : formatError("404 Not Found", "NoSuchKey");
         socket.getOutputStream().write(response.getBytes(US_ASCII));
