@@ -36,7 +36,8 @@ class MessageChannelTest {
                   new SegmentSource.Segment(
                       new ExecutionId(1, index),
                       new TaskRange(150 * index, 150 * index + 150),
-                      index % 7 == 0))));
+                      index % 7 == 0)),
+              index % 3 == 0));
     }
     sources.add(
         new SegmentSource(

@@ -10,6 +10,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.SegmentSource;
 import io.lineal.core.message.WorkerMessage.FetchError;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskRange;
@@ -23,6 +24,7 @@ import io.lineal.shuffle.transport.fetch.ShuffleInput;
 import io.lineal.shuffle.transport.fetch.StagePrefetches;
 import io.lineal.shuffle.transport.store.LocalSegment;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -240,6 +242,30 @@ class PartitionPrefetchTest {
     replacement.server.close();
 
     checkRows(ALL_TASKS, OWNED_PARTITIONS, PREFETCHED_COLUMNS);
+  }
+
+  @Test
+  void aSourceWithFurtherBatchesIsNotAskedForLittleBeforeTheSeal() throws Exception {
+    BatchId id = segments.getFirst().getId();
+    SegmentSource source =
+        new SegmentSource(
+            writer.address,
+            List.of(new SegmentSource.Segment(id.executionId(), id.tasks(), false)),
+            true);
+    fixture.segmentList.applyUpdate(
+        new CoordinatorMessage.UpdateSegments(id.stage(), ALL_TASKS.end(), false, List.of(source)));
+    // A request would now fail, and a prefetch repeats none.
+    Path hiddenFile = Files.move(segments.getFirst().getFile(), directory.resolve("hidden"));
+    writeSegment(fixture.startNode(), new TaskRange(2, 4));
+    startPrefetch(1 << 30);
+    while (budget.getReservedBytes() == 0) {
+      Thread.sleep(10);
+    }
+
+    Files.move(hiddenFile, segments.getFirst().getFile());
+    writeSegment(owner, new TaskRange(4, 6));
+
+    assertThat(completion.await(1, TimeUnit.MINUTES)).isTrue();
   }
 
   boolean mayRetainPages() {

@@ -8,6 +8,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.PartitionSizes;
 import io.lineal.core.message.RelayGrid;
+import io.lineal.core.message.SegmentSource;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.plan.Determinism;
@@ -48,6 +49,21 @@ class OwnershipTest {
 
     completeBatches(assignment -> assignment.getStageId() == 1, TASK_BYTES);
     assertThat(cluster.assignments).hasSizeGreaterThanOrEqualTo(6).allMatch(this::isOwned);
+  }
+
+  @Test
+  void segmentListsSayWhichSourcesHaveFurtherBatches() {
+    submitJob(DETERMINISTIC);
+    completeBatches(_ -> cluster.getStage(1).completedTaskCount() < TASK_COUNT / 2, TASK_BYTES);
+    cluster.advanceTime(250);
+    assertThat(cluster.getMessages(CoordinatorMessage.UpdateSegments.class).getLast().sources())
+        .isNotEmpty()
+        .allMatch(SegmentSource::producing);
+
+    completeBatches(assignment -> assignment.getStageId() == 1, TASK_BYTES);
+    assertThat(cluster.getMessages(CoordinatorMessage.UpdateSegments.class).getLast().sources())
+        .isNotEmpty()
+        .noneMatch(SegmentSource::producing);
   }
 
   @Test

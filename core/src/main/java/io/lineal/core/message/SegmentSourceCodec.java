@@ -14,9 +14,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A {@link SegmentSource} as one flat array: the worker's id, host and port or else null, and five
- * values per segment. Every worker decodes every segment of a job, and nested records would take
- * three reflective constructor calls each. See journal/exchange-overhead.md.
+ * A {@link SegmentSource} as one flat array: its flag, the worker's id, host and port or else null,
+ * and five values per segment. Every worker decodes every segment of a job, and nested records
+ * would take three reflective constructor calls each. See journal/exchange-overhead.md.
  */
 final class SegmentSourceCodec {
   static final class Serializer extends JsonSerializer<SegmentSource> {
@@ -24,6 +24,7 @@ final class SegmentSourceCodec {
     public void serialize(SegmentSource source, JsonGenerator output, SerializerProvider provider)
         throws IOException {
       output.writeStartArray();
+      output.writeBoolean(source.producing());
       WorkerAddress worker = source.worker();
       if (worker == null) {
         output.writeNull();
@@ -47,6 +48,7 @@ final class SegmentSourceCodec {
     @Override
     public SegmentSource deserialize(JsonParser input, DeserializationContext context)
         throws IOException {
+      boolean producing = readBoolean(input);
       WorkerAddress worker =
           input.nextToken() == JsonToken.VALUE_NULL
               ? null
@@ -56,10 +58,14 @@ final class SegmentSourceCodec {
         ExecutionId executionId = new ExecutionId(input.getLongValue(), readLong(input));
         int start = readInt(input);
         TaskRange tasks = new TaskRange(start, start + readInt(input));
-        input.nextToken();
-        segments.add(new SegmentSource.Segment(executionId, tasks, input.getBooleanValue()));
+        segments.add(new SegmentSource.Segment(executionId, tasks, readBoolean(input)));
       }
-      return new SegmentSource(worker, segments);
+      return new SegmentSource(worker, segments, producing);
+    }
+
+    private static boolean readBoolean(JsonParser input) throws IOException {
+      input.nextToken();
+      return input.getBooleanValue();
     }
 
     private static int readInt(JsonParser input) throws IOException {

@@ -78,8 +78,18 @@ final class SegmentDirectory {
     List<SegmentSource> sources = new ArrayList<>();
     entriesByHolder.forEach(
         (holder, entries) ->
-            sources.add(new SegmentSource(holder == null ? null : holder.getAddress(), entries)));
+            sources.add(
+                holder == null
+                    ? new SegmentSource(null, entries)
+                    : new SegmentSource(holder.getAddress(), entries, isProducing(holder))));
     return new CoordinatorMessage.UpdateSegments(
         attempt.getId(), attempt.getTaskCount(), complete, sources);
+  }
+
+  private boolean isProducing(Worker worker) {
+    return worker.getExecutions().values().stream()
+        .anyMatch(
+            execution ->
+                !execution.isCancelled() && execution.getBatch().stage().equals(attempt.getId()));
   }
 }

@@ -25,6 +25,7 @@ public final class SegmentList {
   private final List<SegmentLocation> changes = new ArrayList<>();
 
   private final Set<WorkerAddress> replacedWorkers = new HashSet<>();
+  private final Set<WorkerAddress> producingWorkers = new HashSet<>();
   private final BitSet listedTasks = new BitSet();
   private final Set<Runnable> changeListeners = new HashSet<>();
   private Set<String> bypassedWorkerIds = Set.of();
@@ -38,13 +39,25 @@ public final class SegmentList {
       listedTasks.clear();
     }
     for (SegmentSource source : update.sources()) {
+      WorkerAddress worker = source.worker();
+      if (worker != null) {
+        var _ = source.producing() ? producingWorkers.add(worker) : producingWorkers.remove(worker);
+      }
       for (SegmentSource.Segment segment : source.segments()) {
         TaskRange tasks = segment.tasks();
         BatchId id = new BatchId(update.stage(), segment.executionId(), tasks);
         replaceEntries(new SegmentLocation(id, source.worker(), segment.checkpointed()));
       }
     }
+    if (isSealed()) {
+      producingWorkers.clear();
+    }
     changeListeners.forEach(Runnable::run);
+  }
+
+  /** Returns whether the worker had further batches when its latest segment was listed. */
+  public synchronized boolean isProducing(WorkerAddress worker) {
+    return producingWorkers.contains(worker);
   }
 
   /** {@code listener} runs under this list's lock, so it must only wake a thread. */

@@ -44,11 +44,22 @@ public final class PartitionPrefetch implements AutoCloseable {
   /** No event tells that a batch waits for the store, or that a slot has stayed free. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
+  /**
+   * A source with further batches must be asked again, and the job waits for its core. A request
+   * costs it about as much as this many bytes.
+   */
+  private static final long MIN_PRODUCER_BYTES = 128 << 10;
+
   /** The segments that no request has asked one peer for, and the one request in flight to it. */
   private static final class Peer {
+    final WorkerAddress address;
     final Set<BatchId> ids = new LinkedHashSet<>();
     long taskCount;
     @Nullable PrefetchRequest request;
+
+    Peer(WorkerAddress address) {
+      this.address = address;
+    }
 
     void addSegment(BatchId id) {
       taskCount += ids.add(id) ? id.tasks().getTaskCount() : 0;
@@ -264,7 +275,14 @@ public final class PartitionPrefetch implements AutoCloseable {
   }
 
   private boolean isReady(Peer peer, long minBytes) {
-    return peer.request == null && !peer.ids.isEmpty() && estimateBytes(peer.taskCount) >= minBytes;
+    if (peer.request != null || peer.ids.isEmpty()) {
+      return false;
+    }
+    long byteCount = estimateBytes(peer.taskCount);
+    return byteCount >= minBytes
+        && (byteCount >= MIN_PRODUCER_BYTES
+            || isRelayed()
+            || !segmentList.isProducing(peer.address));
   }
 
   private synchronized void requestIfReady(WorkerAddress address, long minBytes) {
@@ -346,7 +364,7 @@ public final class PartitionPrefetch implements AutoCloseable {
   }
 
   private Peer getPeer(WorkerAddress address) {
-    return peers.computeIfAbsent(address, _ -> new Peer());
+    return peers.computeIfAbsent(address, Peer::new);
   }
 
   private @Nullable WorkerAddress findPeer(SegmentLocation location) {
