@@ -49,7 +49,8 @@ record CopartitionPlanner(StageContext context, Aggregate aggregate) {
                     scan,
                     columns,
                     UnaryOperator.identity(),
-                    context.estimateSize(aggregate.input()))
+                    context.estimateSize(aggregate.input()),
+                    List.of())
                 .root();
     List<Expression> boundKeys =
         Lists.map(laterKeys, key -> Fragment.bindExpression(key, producer.columns()));

@@ -16,14 +16,21 @@ import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.LogicalNode.Scan;
+import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.TableRows;
 import io.lineal.planner.statistics.Estimate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Plans the one shuffle of a table's keys, and the stage that finds the exceptions among them. */
 final class ExceptionPlanner {
+  /** One task merges the listed keys with the frequent ones, and the scan waits for it. */
+  private static final long MAX_LISTED_KEY_BYTES = 1 << 20;
+
   private final StageContext context;
   private final LogicalNode.Exceptions node;
   private final ExceptionCriteria criteria;
@@ -74,6 +81,9 @@ final class ExceptionPlanner {
       addMark(Expressions.createPredicate("<=>", condition, Expressions.TRUE), List.of(condition));
     }
     for (int i : Lists.findIndexes(criteria.matches(), match -> match.nearest() == null)) {
+      if (listsPartitionKeys(i)) {
+        continue;
+      }
       ColumnReference mark = createMark();
       rows = joinOther(rows, i, mark);
       addMark(mark, criteria.matches().get(i).getExpressions());
@@ -136,7 +146,7 @@ final class ExceptionPlanner {
 
   /** Spread rows cannot meet their matches, so they are exceptions unless a key is NULL. */
   private Fragment shuffleByPartitionKeys(Fragment input, Estimate size) {
-    List<ColumnReference> columns = List.copyOf(Expressions.getColumns(criteria.partitionKeys()));
+    List<ColumnReference> columns = getPartitionColumns();
     ColumnReference isSpread = createMark();
     List<Assignment> literals = new ArrayList<>();
     List<ColumnReference> keys = assignColumns(criteria.partitionKeys(), literals);
@@ -178,7 +188,59 @@ final class ExceptionPlanner {
             scan.columns(),
             sample ->
                 sample.addFilter(Expressions.combineConjuncts(rows.conjuncts())).addProject(values),
-            size);
+            size,
+            IntStream.range(0, criteria.matches().size())
+                .filter(this::listsPartitionKeys)
+                .mapToObj(this::planListedKeys)
+                .toList());
+  }
+
+  private List<ColumnReference> getPartitionColumns() {
+    return List.copyOf(Expressions.getColumns(criteria.partitionKeys()));
+  }
+
+  /**
+   * Returns whether the partition keys alone decide a match with a small input, such as a table of
+   * hot visitors. All rows with such a key are exceptions, so they are spread like those of a
+   * frequent key. That evens out the exceptions per partition, and saves the join.
+   */
+  private boolean listsPartitionKeys(int matchIndex) {
+    Match match = criteria.matches().get(matchIndex);
+    LogicalNode other = node.others().get(matchIndex);
+    List<ColumnReference> columns = getPartitionColumns();
+    return !columns.isEmpty()
+        && match.nearest() == null
+        && match.residual().isEmpty()
+        && match.otherKeys().isEmpty()
+        && match.keys().size() == columns.size()
+        && match.keys().stream().noneMatch(EquiCondition::nullSafe)
+        && Lists.map(match.keys(), EquiCondition::left).containsAll(columns)
+        && Plans.listAllNodes(List.of(other)).stream().allMatch(this::isSmallAndRepeatable);
+  }
+
+  /** The scan would otherwise wait for the operator, or be rolled back with it. */
+  private boolean isSmallAndRepeatable(LogicalNode operator) {
+    return Plans.isRepeatable(operator)
+        && context.estimateSize(operator).getByteCount() <= MAX_LISTED_KEY_BYTES;
+  }
+
+  /** Returns a broadcast of the other input's value of each partition column. */
+  private Fragment planListedKeys(int matchIndex) {
+    List<EquiCondition> keys = criteria.matches().get(matchIndex).keys();
+    Map<Expression, Expression> otherKeys =
+        Lists.zipToMap(Lists.map(keys, EquiCondition::left), Lists.map(keys, EquiCondition::right));
+    List<Assignment> values =
+        Lists.map(
+            getPartitionColumns(),
+            column ->
+                new Assignment(
+                    context.registry().createAlias(column),
+                    Objects.requireNonNull(otherKeys.get(column))));
+    LogicalNode other = node.others().get(matchIndex);
+    return context
+        .graph()
+        .broadcastRows(
+            context.planInput(other, List.of()).addProject(values), context.estimateSize(other));
   }
 
   private Fragment markSurvivors(Fragment input) {

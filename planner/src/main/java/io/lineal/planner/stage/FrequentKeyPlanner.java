@@ -35,12 +35,14 @@ record FrequentKeyPlanner(StageContext context) {
    *
    * @param computeKeys converts the sampled {@code columns} of {@code scan} to the keys
    * @param size of the rows that are partitioned
+   * @param listedKeys broadcasts of further keys, which count as frequent
    */
   Fragment planFrequentKeys(
       TableScan scan,
       List<ColumnReference> columns,
       UnaryOperator<Fragment> computeKeys,
-      Estimate size) {
+      Estimate size,
+      List<Fragment> listedKeys) {
     TableScan sampledScan = sampleFiles(scan);
     double byteCount = (double) sampledScan.splits().byteCount();
     double rowCount = size.rowCount() * (byteCount + 1) / (double) (scan.splits().byteCount() + 1);
@@ -64,7 +66,7 @@ record FrequentKeyPlanner(StageContext context) {
                 .addFilter(Expressions.createPredicate("<=", draw, bound))
                 .selectColumns(columns)
                 .addStep("sample " + scan.tableName()));
-    return countKeys(sample, new Estimate(fraction * rowCount, size.columns()));
+    return countKeys(sample, new Estimate(fraction * rowCount, size.columns()), listedKeys);
   }
 
   private int countPartitions(Estimate size) {
@@ -75,7 +77,7 @@ record FrequentKeyPlanner(StageContext context) {
     return Math.min(partitionCount, MAX_PARTITIONS_PER_SLOT * context.sizing().slotCount());
   }
 
-  private Fragment countKeys(Fragment sample, Estimate size) {
+  private Fragment countKeys(Fragment sample, Estimate size, List<Fragment> listedKeys) {
     List<ColumnReference> keys = sample.columns();
     Aggregation count =
         context
@@ -92,6 +94,13 @@ record FrequentKeyPlanner(StageContext context) {
                     ">=", count.column(), Expressions.createBigint(SAMPLE_ROWS_PER_PARTITION)))
             .selectColumns(keys)
             .addStep("find frequent keys");
+    if (!listedKeys.isEmpty()) {
+      // The stage has one task, so each broadcast row occurs once.
+      List<Fragment> inputs = Lists.concat(List.of(frequentKeys), listedKeys);
+      frequentKeys =
+          frequentKeys.withRoot(
+              new PlanNode.Union(Lists.map(inputs, Fragment::root), Fragment.getTypes(keys)), keys);
+    }
     return context
         .graph()
         .broadcastRows(

@@ -150,6 +150,23 @@ class ExceptionRowsTest {
         .isBetween(500L, 800L);
   }
 
+  /** Key 3 has 4% of the rows, which is too few to count as frequent among 7 partitions. */
+  @Test
+  void spreadsTheRowsOfAListedKey() {
+    String sql =
+        SALTED_QUERY.replace(
+            "SELECT DISTINCT * FROM clicks",
+            "SELECT DISTINCT id, if(k >= 960, 3, k) AS k, url FROM clicks");
+    JobPlan plan = planQuery(sql, "exceptions");
+
+    long[][] rowCounts =
+        PlanRunner.countShuffledRows(plan, findStage(plan, "deduplicate").id(), directory);
+
+    // The 7 tasks share 600 hot rows, 30 best matches and 500 duplicates.
+    assertThat(Arrays.stream(rowCounts).flatMapToLong(Arrays::stream).max().orElseThrow())
+        .isLessThan(300L);
+  }
+
   @Test
   void asOfJoinIgnoresTheRowsThatAJoinBackHasDropped() {
     String sql =
