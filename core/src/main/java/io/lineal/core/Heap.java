@@ -123,6 +123,15 @@ public final class Heap {
         : allocateObject(4L * length, () -> new int[length]);
   }
 
+  /** Returns {@code start, start + 1, ...}, such as the indexes of an array's elements. */
+  public static int[] allocateSequence(int start, int length) {
+    int[] values = allocateInts(length);
+    for (int i = 0; i < length; i++) {
+      values[i] = start + i;
+    }
+    return values;
+  }
+
   public static int[] copyArray(int[] array, int length) {
     return 4L * length < LARGE_BYTES
         ? Arrays.copyOf(array, length)

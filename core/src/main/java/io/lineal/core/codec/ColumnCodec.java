@@ -15,7 +15,6 @@ import io.lineal.core.pattern.StringPattern;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Self-describing encoding of one column of any type. */
@@ -163,7 +162,7 @@ public final class ColumnCodec {
     if (count == arrays.elements().rowCount()) {
       return arrays.elements();
     }
-    return arrays.elements().gatherRows(IntStream.range(start, start + count).toArray(), 0, count);
+    return arrays.elements().gatherRows(Heap.allocateSequence(start, count), 0, count);
   }
 
   private static void writeHeader(int tag, Column column, ByteWriter output) {

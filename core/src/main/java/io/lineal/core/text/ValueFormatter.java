@@ -1,5 +1,6 @@
 package io.lineal.core.text;
 
+import io.lineal.core.Heap;
 import io.lineal.core.column.ArrayColumn;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
@@ -19,7 +20,6 @@ import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Formats values as {@code CAST(value AS STRING)} does. Not thread-safe. */
 public final class ValueFormatter {
@@ -97,7 +97,7 @@ public final class ValueFormatter {
 
   private void appendMap(DataType mapType, ArrayColumn map, int row, TextBuffer output) {
     int start = map.offsets()[row];
-    int[] entryRows = IntStream.range(start, map.offsets()[row + 1]).toArray();
+    int[] entryRows = Heap.allocateSequence(start, map.offsets()[row + 1] - start);
     StructColumn entries =
         (StructColumn) map.elements().gatherRows(entryRows, 0, entryRows.length).flatten();
     output.appendByte('{');

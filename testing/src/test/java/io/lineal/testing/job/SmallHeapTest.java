@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each query handles more than the heap in long values. Exhausting the heap ends the process. */
 class SmallHeapTest {
@@ -72,6 +73,25 @@ class SmallHeapTest {
 
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.errorOutput()).contains("OUT_OF_MEMORY", "COLLECT_LIST");
+  }
+
+  /** The sizes differ in which of the writer's arrays is the first to find no room. */
+  @ParameterizedTest
+  @ValueSource(ints = {3_000_000, 3_600_000, 4_200_000, 5_000_000})
+  void survivesTheWriteOfAnArrayThatNearlyFillsTheHeap(int length, @TempDir Path directory)
+      throws IOException {
+    Path script =
+        Files.writeString(
+            directory.resolve("job.sql"),
+            "CREATE TABLE t AS SELECT sequence(1L, id) AS a FROM range(%d, %d)"
+                .formatted(length, length + 1));
+
+    LinealCommand.Result result =
+        COMMAND.runCommand(
+            "run", script.toString(), "--warehouse=" + directory, "--worker-cores=1");
+
+    assertThat(result.exitCode()).as(result.errorOutput()).isIn(0, 1);
+    assertThat(result.errorOutput().contains("OUT_OF_MEMORY")).isEqualTo(result.exitCode() == 1);
   }
 
   @Test

@@ -103,13 +103,19 @@ final class Shredder {
   }
 
   private void writeLeaf(Column column, Entries entries) {
-    int[] rows = Arrays.stream(entries.rows()).filter(row -> row >= 0).toArray();
+    int[] rows = Heap.allocateInts(entries.rows().length);
+    int valueCount = 0;
+    for (int row : entries.rows()) {
+      if (row >= 0) {
+        rows[valueCount++] = row;
+      }
+    }
     leaves
         .next()
         .addEntries(
             entries.repetitions(),
             entries.definitions(),
-            column.gatherRows(rows, 0, rows.length),
+            column.gatherRows(rows, 0, valueCount),
             rowCount);
   }
 
