@@ -86,6 +86,7 @@ public final class StageExecutor implements AutoCloseable {
                 context.getStageAttemptId())
             .withBatchIndex(context.getBatchIndex())
             .withPython(python);
+    broadcastTables.beginBatch();
     try (python;
         BatchResources resources = new BatchResources(context, functions, environment)) {
       FingerprintHasher hasher = createFingerprintHasher();
@@ -109,6 +110,8 @@ public final class StageExecutor implements AutoCloseable {
       TaskResults results = runTasks(runner, hasher, context);
       python.finishCalls();
       return results;
+    } finally {
+      broadcastTables.endBatch();
     }
   }
 

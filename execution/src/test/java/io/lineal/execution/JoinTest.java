@@ -242,6 +242,56 @@ class JoinTest {
     assertThat(stage.getBroadcastOpenCount()).isOne();
   }
 
+  @Test
+  void idleStagesKeepOnlyTheBroadcastTablesThatFitTheBudget() {
+    MemoryBudget budget = new MemoryBudget(3 << 20);
+    List<StageExecutor> executors = new ArrayList<>();
+    List<Integer> buildCounts = new ArrayList<>();
+    for (int job = 0; job < 80; job++) {
+      TestStage stage = new TestStage(directory);
+      PlanNode.Join join = createSmallBroadcastJoin(stage);
+      executors.add(stage.createExecutor(join, budget));
+      for (TaskRange tasks : List.of(new TaskRange(0, 2), new TaskRange(2, 4))) {
+        assertThat(stage.runBatch(executors.getLast(), join, tasks).results().rowCounts())
+            .containsExactly(100, 100);
+        assertThat(budget.getReservedBytes()).isLessThanOrEqualTo(budget.getLimitBytes());
+      }
+      buildCounts.add(stage.getBroadcastOpenCount());
+    }
+    executors.forEach(StageExecutor::close);
+
+    assertThat(buildCounts).as("per stage, then per batch").startsWith(1).endsWith(2).isSorted();
+    assertThat(budget.getReservedBytes()).isZero();
+  }
+
+  @Test
+  void aSmallBroadcastJoinsPerTaskOnlyWhileTheBudgetIsFarExceeded() {
+    MemoryBudget budget = new MemoryBudget(3 << 20);
+    TestStage stage = new TestStage(directory);
+    PlanNode.Join join = createSmallBroadcastJoin(stage);
+    try (StageExecutor executor = stage.createExecutor(join, budget)) {
+      budget.forceReserve(2 * budget.getLimitBytes());
+      assertThat(stage.runBatch(executor, join, new TaskRange(0, 2)).results().rowCounts())
+          .containsExactly(100, 100);
+      assertThat(stage.getBroadcastOpenCount()).isEqualTo(3);
+
+      budget.release(2 * budget.getLimitBytes());
+      assertThat(stage.runBatch(executor, join, new TaskRange(2, 4)).results().rowCounts())
+          .containsExactly(100, 100);
+      assertThat(stage.getBroadcastOpenCount()).isEqualTo(4);
+    }
+  }
+
+  private static PlanNode.Join createSmallBroadcastJoin(TestStage stage) {
+    RandomRows random = new RandomRows(1);
+    return createJoin(
+        stage.addShuffle(random, TWO_INTS, Collections.nCopies(4, createIntRows(100, i -> i))),
+        stage.addBroadcast(random, TWO_INTS, createIntRows(1_500, i -> i)),
+        JoinType.INNER,
+        List.of(new PlanNode.JoinKey(0, 0, false)),
+        null);
+  }
+
   private static List<List<Object>> createIntRows(int rowCount, IntUnaryOperator getKey) {
     return IntStream.range(0, rowCount)
         .mapToObj(i -> List.<Object>of((long) getKey.applyAsInt(i), (long) i))

@@ -76,6 +76,10 @@ public final class MemoryReservation {
     reservedBytes = byteCount;
   }
 
+  public long getReservedBytes() {
+    return reservedBytes;
+  }
+
   public void release() {
     forceResize(0);
   }
