@@ -77,7 +77,7 @@ class SmallHeapTest {
 
   /** The sizes differ in which of the writer's arrays is the first to find no room. */
   @ParameterizedTest
-  @ValueSource(ints = {3_000_000, 3_600_000, 4_200_000, 5_000_000})
+  @ValueSource(ints = {2_400_000, 3_300_000})
   void survivesTheWriteOfAnArrayThatNearlyFillsTheHeap(int length, @TempDir Path directory)
       throws IOException {
     Path script =

@@ -1,5 +1,6 @@
 package io.lineal.format.parquet.write;
 
+import io.lineal.core.Heap;
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.codec.LittleEndian;
 import io.lineal.core.column.BytesColumn;
@@ -41,9 +42,9 @@ final class BytesDictionary {
 
   /** Ends the use of the dictionary, and returns a copy of its first {@code count} entries. */
   BytesColumn extractEntries(int count) {
-    byte[] bytes = Arrays.copyOf(content.getBytes(), offsets[count]);
+    byte[] bytes = Heap.copyArray(content.getBytes(), offsets[count]);
     content.releaseBytes();
-    return new BytesColumn(count, bytes, Arrays.copyOf(offsets, count + 1), null);
+    return new BytesColumn(count, bytes, Heap.copyArray(offsets, count + 1), null);
   }
 
   int addValue(byte[] bytes, int start, int end) {

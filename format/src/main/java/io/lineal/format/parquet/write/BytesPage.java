@@ -1,5 +1,6 @@
 package io.lineal.format.parquet.write;
 
+import io.lineal.core.Heap;
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.codec.LittleEndian;
 import io.lineal.core.codec.Prefetcher;
@@ -134,7 +135,7 @@ final class BytesPage {
   }
 
   private void writeLengths(ByteWriter output) {
-    long[] lengths = new long[count];
+    long[] lengths = Heap.allocateLongs(count);
     for (int i = 0; i < count; i++) {
       lengths[i] = (long) offsets[i + 1] - offsets[i];
     }

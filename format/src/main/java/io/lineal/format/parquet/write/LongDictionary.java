@@ -1,6 +1,6 @@
 package io.lineal.format.parquet.write;
 
-import java.util.Arrays;
+import io.lineal.core.Heap;
 
 /** Assigns consecutive ids to distinct 64-bit keys. */
 final class LongDictionary {
@@ -85,8 +85,8 @@ final class LongDictionary {
   }
 
   private void growTable() {
-    keys = Arrays.copyOf(keys, 2 * size);
-    slots = new int[keys.length * SLOTS_PER_KEY];
+    keys = Heap.copyArray(keys, 2 * size);
+    slots = Heap.allocateInts(keys.length * SLOTS_PER_KEY);
     for (int id = 0; id < size; id++) {
       int slot = getFirstSlot(keys[id], slots.length);
       while (slots[slot] != 0) {
