@@ -7,6 +7,7 @@ import io.lineal.protocol.TransportSecurity;
 import io.lineal.shuffle.format.memory.BlockPool;
 import io.lineal.shuffle.routing.TransferCost;
 import io.lineal.shuffle.transport.fetch.ReadEnvironment;
+import io.lineal.shuffle.transport.network.LargePageReceiver;
 import io.lineal.shuffle.transport.network.ShuffleClient;
 import io.lineal.shuffle.transport.network.ShuffleServer;
 import io.lineal.shuffle.transport.store.LocalSegments;
@@ -15,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 
 /** The shuffle services of one worker, with a real server on the loopback interface. */
 final class ShuffleNode implements AutoCloseable {
@@ -42,9 +44,10 @@ final class ShuffleNode implements AutoCloseable {
         new ReadEnvironment(
             address,
             segments,
-            new ShuffleClient(TransportSecurity.NONE),
+            new ShuffleClient(TransportSecurity.NONE, new LargePageReceiver(budget, segments)),
             new BlockPool(),
             budget,
+            new Semaphore(1),
             new TransferCost(true),
             failures::add);
   }

@@ -18,6 +18,7 @@ import io.lineal.shuffle.routing.TransferCost;
 import io.lineal.shuffle.transport.fetch.ReadEnvironment;
 import io.lineal.shuffle.transport.fetch.ReadRequest;
 import io.lineal.shuffle.transport.fetch.ShuffleInput;
+import io.lineal.shuffle.transport.network.LargePageReceiver;
 import io.lineal.shuffle.transport.network.ShuffleClient;
 import io.lineal.shuffle.transport.store.Checkpoints;
 import io.lineal.shuffle.transport.store.LocalSegment;
@@ -30,6 +31,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -123,13 +125,15 @@ public class ShuffleBenchmark {
   public void readBatch(Blackhole blackhole) {
     int taskCount = partitionCount / SEGMENT_COUNT;
     int firstTask = random.nextInt(SEGMENT_COUNT) * taskCount;
+    MemoryBudget budget = new MemoryBudget(MEMORY_BYTES);
     ReadEnvironment environment =
         new ReadEnvironment(
             SELF,
             segments,
-            new ShuffleClient(TransportSecurity.NONE),
+            new ShuffleClient(TransportSecurity.NONE, new LargePageReceiver(budget, segments)),
             pool,
-            new MemoryBudget(MEMORY_BYTES),
+            budget,
+            new Semaphore(1),
             new TransferCost(true),
             blackhole::consume);
     List<Integer> columns = IntStream.range(0, ClickPages.TYPES.size()).boxed().toList();

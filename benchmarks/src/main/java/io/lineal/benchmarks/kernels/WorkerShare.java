@@ -19,6 +19,7 @@ import io.lineal.shuffle.routing.TransferCost;
 import io.lineal.shuffle.transport.fetch.ReadEnvironment;
 import io.lineal.shuffle.transport.fetch.ReadRequest;
 import io.lineal.shuffle.transport.fetch.ShuffleInput;
+import io.lineal.shuffle.transport.network.LargePageReceiver;
 import io.lineal.shuffle.transport.network.ShuffleClient;
 import io.lineal.shuffle.transport.store.Checkpoints;
 import io.lineal.shuffle.transport.store.LocalSegment;
@@ -33,6 +34,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 
 /**
@@ -217,9 +219,10 @@ public final class WorkerShare {
         new ReadEnvironment(
             SELF,
             segments,
-            new ShuffleClient(TransportSecurity.NONE),
+            new ShuffleClient(TransportSecurity.NONE, new LargePageReceiver(budget, segments)),
             pool,
             budget,
+            new Semaphore(1),
             new TransferCost(true),
             System.out::println);
     BatchId reader = new BatchId(STAGE, new ExecutionId(2, 0), partitions);

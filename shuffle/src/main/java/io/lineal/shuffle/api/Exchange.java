@@ -16,6 +16,7 @@ import io.lineal.shuffle.routing.TransferCost;
 import io.lineal.shuffle.transport.fetch.PeerCopies;
 import io.lineal.shuffle.transport.fetch.PrefetchThrottle;
 import io.lineal.shuffle.transport.fetch.ReadEnvironment;
+import io.lineal.shuffle.transport.network.LargePageReceiver;
 import io.lineal.shuffle.transport.network.ShuffleClient;
 import io.lineal.shuffle.transport.network.ShuffleServer;
 import io.lineal.shuffle.transport.store.CheckpointQueue;
@@ -29,6 +30,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -53,6 +55,9 @@ public final class Exchange implements AutoCloseable {
 
   private static final int MIN_UPLOAD_COUNT = 3;
 
+  /** A read of a checkpoint buffers up to 2 MiB, and as much for the selected columns. */
+  private static final long BYTES_PER_LARGE_READ = 8 << 20;
+
   final LocalSegments segments;
   final ShuffleClient client;
   final BlockPool pool = new BlockPool();
@@ -61,6 +66,7 @@ public final class Exchange implements AutoCloseable {
   final CheckpointQueue uploads;
   final MemoryCopies memoryCopies;
   final PeerCopies downloads;
+  private final Semaphore largeCheckpointReads;
   private final Config config;
   private final Store store;
   final ShuffleServer server;
@@ -76,7 +82,12 @@ public final class Exchange implements AutoCloseable {
         new TransferCost(
             !Addresses.resolveAddress(config.bindAddress()).getAddress().isLoopbackAddress());
     prefetchThrottle = new PrefetchThrottle(config.prefetchBudget(), transferCost);
-    client = new ShuffleClient(config.security());
+    client =
+        new ShuffleClient(config.security(), new LargePageReceiver(config.fetchBudget(), segments));
+    largeCheckpointReads =
+        new Semaphore(
+            Math.clamp(
+                config.fetchBudget().getLimitBytes() / BYTES_PER_LARGE_READ, 2, Integer.MAX_VALUE));
     memoryCopies = new MemoryCopies(config.fetchBudget());
     uploads = new CheckpointQueue(Math.max(MIN_UPLOAD_COUNT, config.slotCount() / 2), segments);
     downloads = new PeerCopies(client, segments);
@@ -97,7 +108,14 @@ public final class Exchange implements AutoCloseable {
         this,
         job,
         new ReadEnvironment(
-            self, segments, client, pool, config.fetchBudget(), transferCost, reporter::accept),
+            self,
+            segments,
+            client,
+            pool,
+            config.fetchBudget(),
+            largeCheckpointReads,
+            transferCost,
+            reporter::accept),
         new Checkpoints(
             store, ObjectPlacement.selectDirectories(store, job.checkpointDirectories())),
         reporter);

@@ -7,12 +7,14 @@ import io.lineal.shuffle.format.memory.BlockPool;
 import io.lineal.shuffle.routing.TransferCost;
 import io.lineal.shuffle.transport.network.ShuffleClient;
 import io.lineal.shuffle.transport.store.LocalSegments;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /**
  * The resources that all reads of one worker share.
  *
  * @param budget bounds the fetched pages in memory; the rest go to disk
+ * @param largeCheckpointReads has a permit for each read of a checkpoint with a large buffer
  * @param failureListener receives each copy that a reader gives up on, from any thread
  */
 public record ReadEnvironment(
@@ -21,5 +23,6 @@ public record ReadEnvironment(
     ShuffleClient client,
     BlockPool pool,
     MemoryBudget budget,
+    Semaphore largeCheckpointReads,
     TransferCost transferCost,
     Consumer<WorkerMessage.FetchFailed> failureListener) {}

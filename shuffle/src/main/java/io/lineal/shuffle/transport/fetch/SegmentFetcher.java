@@ -182,9 +182,11 @@ final class SegmentFetcher {
 
   private void readCheckpoint(BatchId id) {
     SegmentBytes source = request.checkpoints().openCheckpoint(id);
-    try (SliceReader reader = state.createReader()) {
+    try (LargeReadPermit permit =
+            new LargeReadPermit(environment.largeCheckpointReads(), state.group);
+        SliceReader reader = state.createReader()) {
       SliceCollector collector = state.createCollector();
-      reader.readSlices(id, source, collector);
+      reader.readSlices(id, source, collector, permit);
       state.addSegment(id, collector.finishSlices());
       checkpointReadCount.incrementAndGet();
     } catch (IOException | CorruptFrameException e) {

@@ -29,12 +29,14 @@ public final class ShuffleClient implements Closeable {
   public static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(30);
 
   private final TransportSecurity security;
+  private final LargePageReceiver largePages;
   private final ConnectionPool<Connection> pool =
       new ConnectionPool<>(System::nanoTime, Connection::close);
   private final Map<WorkerAddress, CompletableFuture<Connection>> earlyAttempts = new HashMap<>();
 
-  public ShuffleClient(TransportSecurity security) {
+  public ShuffleClient(TransportSecurity security, LargePageReceiver largePages) {
     this.security = security;
+    this.largePages = largePages;
   }
 
   /**
@@ -106,7 +108,7 @@ public final class ShuffleClient implements Closeable {
       PollingWait wait = new PollingWait(policy);
       connection.setWriteTimeout(wait.getTimeout().plus(PollingWait.POLL_INTERVAL));
       connection.sendFrame(RequestCodec.encodeRequest(request));
-      try (ShuffleResponse response = new ShuffleResponse(connection, wait)) {
+      try (ShuffleResponse response = new ShuffleResponse(connection, wait, largePages)) {
         handler.readResponse(response);
       }
       isReusable = true;

@@ -25,6 +25,7 @@ public final class ShuffleResponse implements AutoCloseable {
 
   private final MonitoredInput input;
   private final PollingWait wait;
+  private final LargePageReceiver largePages;
   private final ScratchBuffer scratch = new ScratchBuffer();
 
   /** A request that still waits for its first byte takes no buffer from the pool. */
@@ -32,8 +33,9 @@ public final class ShuffleResponse implements AutoCloseable {
 
   private int peekedTag = -1;
 
-  ShuffleResponse(Connection connection, PollingWait wait) {
+  ShuffleResponse(Connection connection, PollingWait wait, LargePageReceiver largePages) {
     this.wait = wait;
+    this.largePages = largePages;
     input = new MonitoredInput(connection, wait);
   }
 
@@ -49,7 +51,7 @@ public final class ShuffleResponse implements AutoCloseable {
           long rowCount = fillBuffer(Long.BYTES).getLong();
           sink.beginSlice(readElement(Integer.MAX_VALUE), rowCount);
         }
-        case ResponseTag.PAGES -> sink.addPages(readElement(Integer.MAX_VALUE));
+        case ResponseTag.PAGES -> readPages(sink);
         case ResponseTag.SEGMENT_END, ResponseTag.SEGMENT_DAMAGED -> {
           return tag == ResponseTag.SEGMENT_END;
         }
@@ -89,6 +91,15 @@ public final class ShuffleResponse implements AutoCloseable {
   public void close() {
     input.close();
     scratch.close();
+  }
+
+  private void readPages(SliceSink sink) throws IOException {
+    int length = fillBuffer(Integer.BYTES).getInt();
+    if (length < LargePageReceiver.MIN_PAGE_BYTES) {
+      sink.addPages(readRange(length));
+    } else {
+      largePages.receivePage(this::readRange, length, sink);
+    }
   }
 
   private int readTag() throws IOException {

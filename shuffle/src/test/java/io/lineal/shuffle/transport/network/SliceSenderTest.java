@@ -2,12 +2,14 @@ package io.lineal.shuffle.transport.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.task.MemoryBudget;
 import io.lineal.protocol.Connection;
 import io.lineal.protocol.Listener;
 import io.lineal.protocol.TransportSecurity;
 import io.lineal.shuffle.format.SegmentFile;
 import io.lineal.shuffle.format.SliceSink;
 import io.lineal.shuffle.format.memory.ByteRange;
+import io.lineal.shuffle.transport.store.LocalSegments;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -63,7 +65,11 @@ class SliceSenderTest {
         Connection connection =
             Connection.connectTo(listener.getAddress(), TransportSecurity.NONE, TIMEOUT);
         ShuffleResponse response =
-            new ShuffleResponse(connection, new PollingWait(() -> TIMEOUT))) {
+            new ShuffleResponse(
+                connection,
+                new PollingWait(() -> TIMEOUT),
+                new LargePageReceiver(
+                    new MemoryBudget(550_000), new LocalSegments(directory, 0)))) {
       assertThat(response.readSlices(sink)).isTrue();
     }
     assertThat(Arrays.mismatch(received.toByteArray(), content)).isEqualTo(-1);
