@@ -42,6 +42,7 @@ final class LookupPrefetcher implements AutoCloseable {
 
   private static final System.Logger LOG = System.getLogger(LookupPrefetcher.class.getName());
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration DISK_POLL_INTERVAL = Duration.ofMillis(200);
 
   /** A checkpoint or a scan shares its server with the rest of each running request. */
   private static final int REQUEST_BYTES = (4 << 20) - 64;
@@ -53,7 +54,8 @@ final class LookupPrefetcher implements AutoCloseable {
   private final InputCache cache;
   private final Function<TableScan, SplitCursor> splitOpener;
   private final BooleanSupplier isWorkerBusy;
-  private final long maxCacheBytes;
+  private final LongSupplier segmentBytes;
+  private final long largeScanBytes;
   private final int slotCount;
   private final Executor executor;
   private final List<Prefetch> prefetches = new ArrayList<>();
@@ -71,13 +73,17 @@ final class LookupPrefetcher implements AutoCloseable {
 
   private volatile boolean isClosed;
 
-  /** Nothing is added once the job has written {@code maxCacheBytes} to {@code cache}. */
+  /**
+   * @param segmentBytes the prefetch leaves the disk room for as many bytes again
+   * @param largeScanBytes the worker's share of a table from which the prefetch follows the scan
+   */
   LookupPrefetcher(
       JobPlan plan,
       InputCache cache,
       Function<TableScan, SplitCursor> splitOpener,
       BooleanSupplier isWorkerBusy,
-      long maxCacheBytes,
+      LongSupplier segmentBytes,
+      long largeScanBytes,
       int slotCount,
       Executor executor) {
     this.executor = executor;
@@ -87,7 +93,8 @@ final class LookupPrefetcher implements AutoCloseable {
     this.cache = cache;
     this.splitOpener = splitOpener;
     this.isWorkerBusy = isWorkerBusy;
-    this.maxCacheBytes = maxCacheBytes;
+    this.segmentBytes = segmentBytes;
+    this.largeScanBytes = largeScanBytes;
   }
 
   /** Called once {@code tasks} of {@code stage} have given row ids to the rows of {@code first}. */
@@ -95,7 +102,7 @@ final class LookupPrefetcher implements AutoCloseable {
     // The first batch of each slot has at most half of the slot's share.
     double batchBytes =
         (double) first.splits().byteCount() * tasks.getTaskCount() / stage.taskCount();
-    hasLargeScan |= 2 * slotCount * batchBytes > maxCacheBytes;
+    hasLargeScan |= 2 * slotCount * batchBytes > largeScanBytes;
     for (StagePlan later : plan.stages()) {
       if (later.id() > stage.id() && later.taskCount() == stage.taskCount()) {
         PlanScans.listScans(later).stream()
@@ -183,18 +190,21 @@ final class LookupPrefetcher implements AutoCloseable {
     }
   }
 
+  /** A full disk gets room again when the first shuffle is released. */
   private long runRequest(Prefetch prefetch, LongSupplier request) {
-    while (!tryStartRequest(prefetch, isWorkerBusy.getAsBoolean())) {
-      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-    }
-    try {
-      if (!cache.hasRoom(REQUEST_BYTES, maxCacheBytes)) {
-        close();
+    while (true) {
+      if (!tryStartRequest(prefetch, isWorkerBusy.getAsBoolean())) {
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        continue;
       }
-      checkNeeded(!isClosed);
-      return request.getAsLong();
-    } finally {
-      finishRequest();
+      try {
+        if (cache.hasRoom(REQUEST_BYTES + segmentBytes.getAsLong())) {
+          return request.getAsLong();
+        }
+      } finally {
+        finishRequest();
+      }
+      LockSupport.parkNanos(DISK_POLL_INTERVAL.toNanos());
     }
   }
 
@@ -221,7 +231,7 @@ final class LookupPrefetcher implements AutoCloseable {
   private static void checkNeeded(boolean isNeeded) {
     if (!isNeeded) {
       throw new LinealException(
-          ErrorCode.CANCELLED, "The lookup has started, the job has ended, or the cache is full");
+          ErrorCode.CANCELLED, "The lookup has started, or the job has ended");
     }
   }
 

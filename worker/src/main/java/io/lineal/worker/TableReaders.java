@@ -39,11 +39,8 @@ final class TableReaders implements AutoCloseable {
   /** The leader treats a disk as nearly full when less than an eighth of its segments is free. */
   private static final int SEGMENT_RESERVE_DIVISOR = 4;
 
-  /**
-   * Beyond this fraction of the heap's size, prefetched bytes could evict segments from the page
-   * cache.
-   */
-  private static final int PREFETCH_HEAP_DIVISOR = 4;
+  /** The page cache holds about this fraction of the heap's size, whatever the disk's speed. */
+  private static final int PAGE_CACHE_HEAP_DIVISOR = 4;
 
   private final Store store;
   private final SplitReader splitReader;
@@ -68,7 +65,8 @@ final class TableReaders implements AutoCloseable {
             cache,
             this::openSplits,
             resources.cpuClock()::hasRunningBatch,
-            Runtime.getRuntime().maxMemory() / PREFETCH_HEAP_DIVISOR,
+            resources.exchange()::sumSegmentBytes,
+            Runtime.getRuntime().maxMemory() / PAGE_CACHE_HEAP_DIVISOR,
             resources.memory().getSlotCount(),
             task -> Thread.ofPlatform().name("lookup-prefetch").daemon().start(task));
     firstReader = cache::readAndKeepRange;

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -39,6 +40,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LookupPrefetcherTest {
   private static final int TASK_COUNT = 4;
   private static final int FILE_BYTES = 1 << 20;
+  private static final long SPARE_BYTES = 1L << 30;
   private static final String LOCATION = "s3://bucket/t";
   private static final TableScan TABLE =
       new TableScan(
@@ -65,6 +67,7 @@ class LookupPrefetcherTest {
   private final List<Runnable> threads = new ArrayList<>();
   private String mode = "always";
   private int slotCount = 1;
+  private LongSupplier segmentBytes = () -> 0;
   private InputCache cache;
 
   @Test
@@ -185,13 +188,16 @@ class LookupPrefetcherTest {
   }
 
   @Test
-  void addsNothingBeyondItsLimit() {
-    scanTasks(7 * FILE_BYTES);
-    cache.readAndKeepRange("s3://bucket/t/first", null, 0, ByteBuffer.allocate(3 * FILE_BYTES));
+  void waitsUntilTheDiskHasRoomForACopyOfTheSegments() {
+    AtomicInteger pollCount = new AtomicInteger();
+    segmentBytes = () -> pollCount.incrementAndGet() <= 2 ? SPARE_BYTES : 0;
+    List<Integer> pollCounts = new ArrayList<>();
+    requestListener = () -> pollCounts.add(pollCount.get());
+    scanTasks(Long.MAX_VALUE);
 
     runThreads();
 
-    assertThat(requestedFiles).containsExactly("first", "1");
+    assertThat(pollCounts).containsExactly(3, 4, 5);
   }
 
   @Test
@@ -227,7 +233,7 @@ class LookupPrefetcherTest {
   }
 
   /** Returns a prefetcher whose threads have yet to run, after two batches of the first scan. */
-  private LookupPrefetcher scanTasks(long maxCacheBytes) {
+  private LookupPrefetcher scanTasks(long largeScanBytes) {
     RangeReader store =
         (uri, _, _, target) -> {
           requestedFiles.add(uri.substring(LOCATION.length() + 1));
@@ -243,7 +249,7 @@ class LookupPrefetcherTest {
 
           @Override
           public long getSpareBytes() {
-            return Long.MAX_VALUE;
+            return SPARE_BYTES;
           }
         };
     cache = new InputCache(store, disk, () -> 0);
@@ -258,7 +264,8 @@ class LookupPrefetcherTest {
             cache,
             scan -> SplitCursor.openList(scan.getFileList()),
             () -> isWorkerBusy.getAsBoolean(),
-            maxCacheBytes,
+            () -> segmentBytes.getAsLong(),
+            largeScanBytes,
             slotCount,
             threads::add);
     for (TaskRange tasks : List.of(new TaskRange(1, 3), new TaskRange(3, 4))) {

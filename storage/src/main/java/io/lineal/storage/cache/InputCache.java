@@ -91,13 +91,10 @@ public final class InputCache implements AutoCloseable {
     return isFetched ? startOffset + length : startOffset;
   }
 
-  /**
-   * Returns whether {@code byteCount} further bytes would be kept, and the bytes written so far
-   * would then be at most {@code maxTotalBytes}.
-   */
-  public boolean hasRoom(int byteCount, long maxTotalBytes) {
-    return diskWrites.getTotalBytes() + byteCount <= maxTotalBytes
-        && isFasterThanStore(diskWrites, 2)
+  /** Returns whether {@code byteCount} further bytes would be kept, and then read from the disk. */
+  public boolean hasRoom(long byteCount) {
+    return isFasterThanStore(diskWrites, 2)
+        && isFasterThanStore(diskReads, 1)
         && disk.getSpareBytes() >= byteCount;
   }
 

@@ -149,17 +149,16 @@ class InputCacheTest {
   }
 
   @Test
-  void hasNoRoomBeyondItsLimitOrOnASmallOrSlowDisk() {
+  void hasNoRoomOnASmallOrSlowDisk() {
     assertRange(cache::readAndKeepRange, "a", 0, 1000);
-    assertThat(cache.hasRoom(500, 1500)).isTrue();
-    assertThat(cache.hasRoom(501, 1500)).isFalse();
-    diskCapacityBytes = 1499;
-    assertThat(cache.hasRoom(500, 1500)).isFalse();
+    diskCapacityBytes = 1500;
+    assertThat(cache.hasRoom(500)).isTrue();
+    assertThat(cache.hasRoom(501)).isFalse();
 
     diskCapacityBytes = Long.MAX_VALUE;
     writeNanosPerRange = 1_000_000_000;
     assertRange(cache::readAndKeepRange, "a", 1000, 1000);
-    assertThat(cache.hasRoom(500, Long.MAX_VALUE)).isFalse();
+    assertThat(cache.hasRoom(500)).isFalse();
   }
 
   @Test
