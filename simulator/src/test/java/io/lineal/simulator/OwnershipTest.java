@@ -402,6 +402,29 @@ class OwnershipTest {
         .noneMatch(assignment -> newWorkerIds.contains(assignment.workerId()));
   }
 
+  @Test
+  void eachWorkerScansAndLooksUpOneRangeOfARemoteTable() {
+    PlanBuilder plan = new PlanBuilder(TASK_COUNT).setSetting("checkpoint", "never");
+    plan.addStage(DETERMINISTIC).addPairedScan().setEstimatedBytes(TASK_COUNT * TASK_BYTES);
+    plan.addStage(DETERMINISTIC, 1).addPairedScan().writeTable("output", 0);
+    cluster.submitJob(plan);
+
+    assertFirstBatchesAreInOneThirdPerWorker(1);
+    completeBatches(assignment -> assignment.getStageId() == 1, TASK_BYTES);
+    assertFirstBatchesAreInOneThirdPerWorker(2);
+  }
+
+  private void assertFirstBatchesAreInOneThirdPerWorker(int stageId) {
+    assertThat(cluster.assignments)
+        .hasSizeGreaterThanOrEqualTo(6)
+        .allSatisfy(
+            assignment -> {
+              assertThat(assignment.getStageId()).isEqualTo(stageId);
+              assertThat(assignment.getBatch().tasks().start() / (TASK_COUNT / 3) + 1L)
+                  .isEqualTo(assignment.workerId());
+            });
+  }
+
   private void submitJob(Determinism determinism) {
     PlanBuilder plan = new PlanBuilder(TASK_COUNT).setSetting("checkpoint", "never");
     plan.addStage(determinism).setEstimatedBytes(TASK_COUNT * TASK_BYTES);

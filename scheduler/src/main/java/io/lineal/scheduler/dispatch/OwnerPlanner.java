@@ -42,6 +42,9 @@ final class OwnerPlanner {
   /** Relative to the range of the mean task; the last batches of a stage are about a third. */
   private static final double MIN_RANGE_SHARE = 0.2;
 
+  /** A range with this part of a slot's tasks is also kept, such as one stolen from an owner. */
+  private static final double MIN_SLOT_SHARE = 0.05;
+
   /** A slot reads this much shuffle input in less time than a new process loads its code. */
   private static final long SHORT_STAGE_BYTES_PER_SLOT = 32L << 20;
 
@@ -70,9 +73,15 @@ final class OwnerPlanner {
     return plan;
   }
 
-  /** Makes a later attempt of the stage plan again, for the workers that exist then. */
+  /**
+   * Makes a later attempt of the stage plan again, for the workers that exist then. The owners of a
+   * refuted scan keep their ranges, because they have cached them.
+   */
   void forgetPlan(int stageId) {
-    plans.remove(stageId);
+    StageState stage = job.state.getStage(stageId);
+    if (!stage.wasRefuted() || listProducers(stage.getPlan()).findAny().isPresent()) {
+      plans.remove(stageId);
+    }
   }
 
   boolean mayPrefetch() {
@@ -140,8 +149,10 @@ final class OwnerPlanner {
 
   private @Nullable List<OwnedRange> createPlan(StagePlan stage) {
     List<StageState> producers = listProducers(stage).toList();
-    if (producers.isEmpty() || workers.getConnectedWorkerCount() == 1) {
+    if (workers.getConnectedWorkerCount() == 1) {
       return List.of();
+    } else if (producers.isEmpty()) {
+      return fillsInputCache(stage) ? divideScan(stage) : List.of();
     }
     // An aligned input can be read from any worker with a few requests, so it counts last.
     StageState largest =
@@ -186,6 +197,24 @@ final class OwnerPlanner {
     boolean small =
         mode == ShuffleSettings.PrefetchMode.AUTO && totalBytes <= StageRun.SMALL_STAGE_BYTES;
     return !small && mayPrefetch() ? dividePartitions(bytes) : List.of();
+  }
+
+  /** The mode ALWAYS takes local tables along this path, for tests. */
+  private boolean fillsInputCache(StagePlan stage) {
+    return listRowIdScans(stage.root())
+        .anyMatch(
+            location ->
+                !location.startsWith("file:") || mode == ShuffleSettings.PrefetchMode.ALWAYS);
+  }
+
+  /**
+   * Adjacent batches of one worker share their footers and boundary pages in its cache, and become
+   * one range of the lookup. See journal/lookup-prefetch.md.
+   */
+  private List<OwnedRange> divideScan(StagePlan stage) {
+    long[] bytes = new long[stage.taskCount()];
+    Arrays.fill(bytes, stage.estimatedBytes() / bytes.length);
+    return dividePartitions(bytes);
   }
 
   Stream<StageState> listProducers(StagePlan stage) {
@@ -288,13 +317,15 @@ final class OwnerPlanner {
   /**
    * A repair spreads single tasks over all workers. As ranges, each would be a batch and a file.
    */
-  private static List<OwnedRange> removeSmallRanges(List<OwnedRange> ranges, StagePlan stage) {
+  private List<OwnedRange> removeSmallRanges(List<OwnedRange> ranges, StagePlan stage) {
     double typicalTaskCount =
         ranges.stream().mapToDouble(range -> Math.pow(range.tasks().getTaskCount(), 2)).sum()
             / stage.taskCount();
-    return ranges.stream()
-        .filter(range -> range.tasks().getTaskCount() >= MIN_RANGE_SHARE * typicalTaskCount)
-        .toList();
+    double minTaskCount =
+        Math.min(
+            MIN_RANGE_SHARE * typicalTaskCount,
+            MIN_SLOT_SHARE * stage.taskCount() / workers.getPlanningSlotCount());
+    return ranges.stream().filter(range -> range.tasks().getTaskCount() >= minTaskCount).toList();
   }
 
   /** A hash has the same relative position among any number of partitions. */

@@ -95,7 +95,7 @@ public final class PlanBuilder {
 
     /** The first attempt's rows are wrong, which task 0 of the job's only output detects. */
     public Stage markRefuted() {
-      root = new PlanNode.Speculation(NO_OPERATOR, NO_OPERATOR, List.of());
+      root = new PlanNode.Speculation(root, root, List.of());
       return this;
     }
 
@@ -104,7 +104,7 @@ public final class PlanBuilder {
       TableScan scan =
           new TableScan(
               "clicks",
-              "file:///tables/clicks",
+              "s3://tables/clicks",
               null,
               FileFormat.PARQUET,
               Map.of(),

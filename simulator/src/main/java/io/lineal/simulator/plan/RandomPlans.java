@@ -41,6 +41,9 @@ public final class RandomPlans {
       unreadIds.set(stageId);
     }
     int outputCount = random.nextInt(3) == 0 ? random.nextInt(2, 4) : 1;
+    if (shuffleCount >= 3) {
+      builder.getStage(1).addPairedScan();
+    }
     if (outputCount == 1 && shuffleCount == 3) {
       builder.getStage(1).markRefuted();
     }
@@ -53,6 +56,9 @@ public final class RandomPlans {
         producerIds.or(unreadIds);
       }
       PlanBuilder.Stage stage = addStage(builder, random, producerIds, unreadIds);
+      if (last && shuffleCount >= 3) {
+        stage.addPairedScan();
+      }
       if (last && random.nextInt(6) == 0) {
         stage.writeResult(commitGroup);
       } else {
