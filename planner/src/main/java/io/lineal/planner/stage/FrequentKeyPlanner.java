@@ -30,6 +30,11 @@ record FrequentKeyPlanner(StageContext context) {
 
   private static final int MIN_SAMPLED_FILE_COUNT = 8;
 
+  // A larger table gets a longer stride, because the scan waits for the slowest sampled file. A key
+  // that fills two strides is always found, so a missed one has less than four slots' shares.
+  private static final int SLOTS_PER_SAMPLED_FILE = 2;
+  private static final int MIN_FILE_COUNT_LIMIT = 64;
+
   /**
    * Returns a broadcast of the keys. It samples by row position, which every run agrees on.
    *
@@ -43,13 +48,15 @@ record FrequentKeyPlanner(StageContext context) {
       UnaryOperator<Fragment> computeKeys,
       Estimate size,
       List<Fragment> listedKeys) {
-    TableScan sampledScan = sampleFiles(scan);
+    TableScan sampledScan =
+        scan.withSplits(sampleFiles(scan.getFileList(), context.sizing().slotCount()));
     double byteCount = (double) sampledScan.splits().byteCount();
     double rowCount = size.rowCount() * (byteCount + 1) / (double) (scan.splits().byteCount() + 1);
     // A sample has few rows, so an explicit scan.tasks would only add empty tasks.
     TaskCount taskCount = TaskCount.createForScan(0);
     taskCount.markBroadcast();
-    taskCount.raiseEstimate(context.sizing().countForSample(byteCount));
+    taskCount.raiseEstimate(
+        context.sizing().countForSample(byteCount, sampledScan.splits().fileCount()));
     ColumnReference draw = context.registry().createColumn("", DataType.BIGINT, List.of());
     List<ColumnReference> drawnColumns = Lists.append(columns, draw);
     PlanNode drawKey =
@@ -109,15 +116,18 @@ record FrequentKeyPlanner(StageContext context) {
   }
 
   /** Takes one file of each run, at a varying offset, since tables often repeat with a period. */
-  private static TableScan sampleFiles(TableScan scan) {
-    FileList files = scan.getFileList();
-    int stride = Math.clamp(files.fileCount() / MIN_SAMPLED_FILE_COUNT, 1, MAX_FILE_STRIDE);
+  static FileList sampleFiles(FileList files, int slotCount) {
+    int fileCountLimit = Math.max(MIN_FILE_COUNT_LIMIT, slotCount / SLOTS_PER_SAMPLED_FILE);
+    int stride =
+        Math.max(
+            Math.clamp(files.fileCount() / MIN_SAMPLED_FILE_COUNT, 1, MAX_FILE_STRIDE),
+            Math.ceilDiv(files.fileCount(), fileCountLimit));
     Random offsets = new Random(0);
     FileList.Builder sample = new FileList.Builder();
     files
         .streamFiles()
         .gather(Gatherers.windowFixed(stride))
         .forEachOrdered(run -> sample.addFile(run.get(offsets.nextInt(run.size()))));
-    return scan.withSplits(sample.buildList().withDeleteGroups(files.deleteGroups()));
+    return sample.buildList().withDeleteGroups(files.deleteGroups());
   }
 }

@@ -35,9 +35,13 @@ record TaskSizing(int slotCount) {
   /**
    * Returns the task count for a sample of the keys in files of {@code byteCount}. The round trips
    * to the store outweigh its work, and every later stage waits for it, so it runs in one wave.
+   * Dividing a small file would only add requests.
    */
-  int countForSample(double byteCount) {
-    return Math.max(countForOneWave(byteCount), limitCount(byteCount / MAX_SAMPLED_BYTES_PER_TASK));
+  int countForSample(double byteCount, int fileCount) {
+    int usefulCount = Math.max(fileCount, limitCount(byteCount / MAX_INPUT_BYTES_PER_TASK));
+    return Math.max(
+        Math.min(countForOneWave(byteCount), usefulCount),
+        limitCount(byteCount / MAX_SAMPLED_BYTES_PER_TASK));
   }
 
   /** Returns at most one task per slot. */
