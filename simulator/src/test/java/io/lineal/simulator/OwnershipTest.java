@@ -46,6 +46,7 @@ class OwnershipTest {
         .hasSize(3)
         .allMatch(count -> count > 150 && count < 250);
     assertThat(ranges.get(1L).end()).isEqualTo(ranges.get(2L).start());
+    assertThat(ranges.values()).allMatch(range -> range.start() % 8 == 0);
 
     completeBatches(assignment -> assignment.getStageId() == 1, TASK_BYTES);
     assertThat(cluster.assignments).hasSizeGreaterThanOrEqualTo(6).allMatch(this::isOwned);

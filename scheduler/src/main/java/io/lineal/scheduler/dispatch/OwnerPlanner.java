@@ -48,6 +48,12 @@ final class OwnerPlanner {
   /** A slot reads this much shuffle input in less time than a new process loads its code. */
   private static final long SHORT_STAGE_BYTES_PER_SLOT = 32L << 20;
 
+  /** Rounding a range to whole steps then changes it by at most 3%. */
+  private static final int MIN_STEPS_PER_RANGE = 16;
+
+  /** Longer pages occur only in small shuffles. */
+  private static final int MAX_STEP = 32;
+
   private final WorkerPool workers;
   private final JobRun job;
   private final ShuffleSettings.PrefetchMode mode;
@@ -343,20 +349,35 @@ final class OwnerPlanner {
     return scaled;
   }
 
-  /** Gives each worker one range, whose bytes are in proportion to the worker's throughput. */
+  /**
+   * Gives each worker one range, whose bytes are in proportion to the worker's throughput. Ranges
+   * end at multiples of a power of two, as pages do, so that two owners rarely fetch one page.
+   */
   private List<OwnedRange> dividePartitions(long[] bytes) {
     job.getRuns().forEach(run -> run.speedSamples.updateSpeeds());
     List<Worker> owners = selectOwners(bytes.length, Arrays.stream(bytes).sum());
     double remainingSpeed = owners.stream().mapToDouble(this::getThroughput).sum();
     long remainingBytes = Arrays.stream(bytes).sum() + bytes.length;
     List<OwnedRange> ranges = new ArrayList<>();
+    int step =
+        Integer.highestOneBit(
+            Math.clamp(bytes.length / Math.max(1, owners.size()) / MIN_STEPS_PER_RANGE, 1, MAX_STEP));
     int end = 0;
     for (Worker owner : owners) {
       double targetBytes = (double) remainingBytes * getThroughput(owner) / remainingSpeed;
       int start = end;
-      while (end < bytes.length && 2 * targetBytes >= (double) (bytes[end] + 1)) {
-        targetBytes -= (double) (bytes[end] + 1);
-        remainingBytes -= bytes[end++] + 1;
+      while (end < bytes.length) {
+        int stepEnd = Math.min(end + step, bytes.length);
+        long stepBytes = stepEnd - end;
+        for (int partition = end; partition < stepEnd; partition++) {
+          stepBytes += bytes[partition];
+        }
+        if (2 * targetBytes < (double) stepBytes) {
+          break;
+        }
+        targetBytes -= (double) stepBytes;
+        remainingBytes -= stepBytes;
+        end = stepEnd;
       }
       remainingSpeed -= getThroughput(owner);
       if (start < end) {
