@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 /** One signature of a function. A family configures it and ends with an implement method. */
 public final class Overload {
   private final String signature;
+
+  /** Each batch resolves its calls again. Threads may race, since a record's fields are final. */
+  private @Nullable SignaturePattern parsedSignature;
+
   private FunctionProperties properties;
   private final @Nullable EmptyResult emptyResult;
   private final List<String> aliases = new ArrayList<>();
@@ -202,7 +206,11 @@ public final class Overload {
   }
 
   private @Nullable Binding bindPattern(List<Expression> arguments) {
-    SignaturePattern pattern = SignaturePattern.parse(signature);
+    SignaturePattern pattern = parsedSignature;
+    if (pattern == null) {
+      pattern = SignaturePattern.parse(signature);
+      parsedSignature = pattern;
+    }
     List<DataType> types = pattern.bindParameters(arguments);
     if (types == null) {
       return null;

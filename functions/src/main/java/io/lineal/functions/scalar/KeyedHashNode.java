@@ -83,6 +83,10 @@ public final class KeyedHashNode implements Node {
     private void addRowHashes(
         FlatColumn values, int @Nullable [] ids, long[] first, long[] second) {
       boolean[] nulls = values.nulls();
+      if (nulls == null && values instanceof LongColumn longs) {
+        hash.addLongs(longs.values(), ids, first, second);
+        return;
+      }
       for (int row = 0; row < first.length; row++) {
         int index = ids == null ? row : ids[row];
         if (nulls != null && nulls[index]) {

@@ -31,6 +31,7 @@ final class UniversalHash {
 
   private final String seed;
   private final long[] keys = new long[KEY_COUNT];
+  private int derivedKeyCount;
 
   /** Hashes the chunk hashes of a longer value. */
   private @Nullable UniversalHash nextLevel;
@@ -38,10 +39,16 @@ final class UniversalHash {
   /** Derives the keys with SHA-256, so different seeds give independent ones. */
   UniversalHash(String seed) {
     this.seed = seed;
-    for (int start = 0; start < KEY_COUNT; start += 4) {
+    deriveKeys(BLOCK_KEYS);
+  }
+
+  /** Each batch derives its keys again, and only values of several blocks need most of them. */
+  private void deriveKeys(int count) {
+    for (int start = derivedKeyCount; start < count; start += 4) {
       byte[] digest =
           Digests.computeDigestBytes((seed + ":" + start).getBytes(StandardCharsets.UTF_8));
       ByteBuffer.wrap(digest).asLongBuffer().get(keys, start, Math.min(4, KEY_COUNT - start));
+      derivedKeyCount = start + 4;
     }
   }
 
@@ -52,6 +59,20 @@ final class UniversalHash {
 
   void addLong(long value, long[] first, long[] second, int row) {
     addWord(value, LOW_WORD_KEYS, first, second, row);
+  }
+
+  /** Adds {@code values[ids[row]]}, or without ids {@code values[row]}, to each row's sums. */
+  void addLongs(long[] values, int @Nullable [] ids, long[] first, long[] second) {
+    // The sums could alias the keys, so a loop of addLong would load those for each row.
+    long firstHigh = keys[LOW_WORD_KEYS];
+    long firstLow = keys[LOW_WORD_KEYS + 1];
+    long secondHigh = keys[LOW_WORD_KEYS + 2];
+    long secondLow = keys[LOW_WORD_KEYS + 3];
+    for (int row = 0; row < first.length; row++) {
+      long word = values[ids == null ? row : ids[row]];
+      first[row] += multiplyShift(word, firstHigh, firstLow);
+      second[row] += multiplyShift(word, secondHigh, secondLow);
+    }
   }
 
   void addInt128(long high, long low, long[] first, long[] second, int row) {
@@ -66,6 +87,9 @@ final class UniversalHash {
     }
     addWord(length, LENGTH_KEYS, first, second, row);
     if (length > BLOCK_BYTES) {
+      if (derivedKeyCount < KEY_COUNT) {
+        deriveKeys(KEY_COUNT);
+      }
       addBlocks(bytes, start, start + length - BLOCK_BYTES, first, second, row);
     } else if (length >= Long.BYTES) {
       long high = LittleEndian.getLong(bytes, start + length - Long.BYTES);
@@ -137,9 +161,13 @@ final class UniversalHash {
     second[row] += hashWord(word, key + 2);
   }
 
-  /** Multiply-shift: the high half of the product with a 128-bit key, modulo 2^128. */
   private long hashWord(long word, int key) {
-    return word * keys[key] + Math.unsignedMultiplyHigh(word, keys[key + 1]);
+    return multiplyShift(word, keys[key], keys[key + 1]);
+  }
+
+  /** Returns the high half of the product with a 128-bit key, modulo 2^128. */
+  private static long multiplyShift(long word, long highKey, long lowKey) {
+    return word * highKey + Math.unsignedMultiplyHigh(word, lowKey);
   }
 
   /** Returns a word that differs between all values of one {@code length} below 8. */
