@@ -49,11 +49,15 @@ public sealed interface PatternPart {
     }
 
     void unpackWords(long[] field, int offset, int shift, StringBlock block) {
+      unpackWords(field, offset, shift, block.words, block.count);
+    }
+
+    void unpackWords(long[] field, int offset, int shift, long[] words, int count) {
       if (variableBits == 0) {
-        Arrays.fill(block.words, 0, block.count, constantBits);
+        Arrays.fill(words, 0, count, constantBits);
       } else {
-        expandWords(field, offset, shift, block.words, block.count);
-        restoreLetters(block.words, block.count);
+        expandWords(field, offset, shift, words, count);
+        restoreLetters(words, count);
       }
     }
 

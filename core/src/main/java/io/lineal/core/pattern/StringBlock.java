@@ -35,6 +35,7 @@ public final class StringBlock {
   int count;
 
   private byte[] buffer = new byte[0];
+  private long[][] wordArrays = new long[0][];
 
   /** Returns a block for code that calls no other user of it until {@link #releaseBytes}. */
   public static StringBlock getThreadBlock() {
@@ -119,6 +120,14 @@ public final class StringBlock {
       starts[i] = i * rowBytes;
     }
     System.arraycopy(starts, 0, positions, 0, rowCount);
+  }
+
+  /** Returns at least {@code arrayCount} arrays of one word per string. */
+  long[][] reserveWordArrays(int arrayCount) {
+    if (wordArrays.length < arrayCount) {
+      wordArrays = new long[arrayCount][CAPACITY];
+    }
+    return wordArrays;
   }
 
   void addStartsToEnds() {

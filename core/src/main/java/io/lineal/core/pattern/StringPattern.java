@@ -29,6 +29,7 @@ public final class StringPattern {
   private final int textLength;
   private final int optionalLength;
   private final int readableBytes;
+  private final int fixedLength;
 
   public StringPattern(List<PatternPart> parts) {
     this.parts = List.copyOf(parts);
@@ -54,6 +55,9 @@ public final class StringPattern {
     }
     textLength = offset;
     readableBytes = textLength + digitBytes + Long.BYTES;
+    boolean hasWholeWords =
+        IntStream.range(0, placements.length).allMatch(i -> placements[i].offset() == Long.BYTES * i);
+    fixedLength = hasWholeWords && optionalLength == 0 && digitBytes == 0 ? textLength : -1;
   }
 
   public List<PatternPart> getParts() {
@@ -67,6 +71,11 @@ public final class StringPattern {
 
   public int getFieldCount() {
     return fieldCount;
+  }
+
+  /** Returns the length of all strings if {@link #formatWords} applies, and otherwise -1. */
+  public int getFixedLength() {
+    return fixedLength;
   }
 
   /** Returns the number of bytes from a string's start that parsing and formatting may access. */
@@ -136,6 +145,20 @@ public final class StringPattern {
     }
     computeLengths(fields, offset, count, block.ends, 0);
     block.addStartsToEnds();
+  }
+
+  /**
+   * Returns the text of {@code count} strings of a {@link #getFixedLength fixed length}. Element
+   * {@code [w][i]} has the bytes of string {@code offset + i} from {@code 8 * w}, big-endian.
+   */
+  public long[][] formatWords(long[][] fields, int offset, int count, StringBlock block) {
+    long[][] words = block.reserveWordArrays(placements.length);
+    for (int i = 0; i < placements.length; i++) {
+      Placement placement = placements[i];
+      ((Text) placement.part())
+          .unpackWords(fields[placement.field()], offset, placement.shift(), words[i], count);
+    }
+    return words;
   }
 
   /**

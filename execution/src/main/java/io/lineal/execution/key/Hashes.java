@@ -1,6 +1,7 @@
 package io.lineal.execution.key;
 
 import io.lineal.core.codec.LittleEndian;
+import java.util.Arrays;
 
 /**
  * The hash functions. Partitions and fingerprints depend on them, so all workers of a job must
@@ -11,6 +12,7 @@ import io.lineal.core.codec.LittleEndian;
  * or in one spill partition.
  */
 public final class Hashes {
+  static final int BLOCK_BYTES = 16;
   static final long ROW_SEED = 0x243F6A8885A308D3L;
   static final long NULL_HASH = 0x13198A2E03707344L;
 
@@ -98,6 +100,44 @@ public final class Hashes {
     return absorbBlock(state, bytes, Math.max(start, end - 16), end - 8);
   }
 
+  /**
+   * Hashes {@code count} strings of one {@code length}, at least {@link #BLOCK_BYTES}, like {@link #hashBytes}.
+   *
+   * @param words element {@code [w][i]} has the bytes of string i from {@code 8 * w}, big-endian
+   */
+  static void hashWords(long[][] words, int length, int count, long[] target, int offset) {
+    Arrays.fill(target, offset, offset + count, BYTES_SEED + length * COMBINE_MULTIPLIER);
+    for (int start = 0; start < length - 16; start += 16) {
+      absorbWords(words[start / Long.BYTES], words[start / Long.BYTES + 1], count, target, offset);
+    }
+    long[] first = alignWords(words, length - 16, count);
+    absorbWords(first, alignWords(words, length - 8, count), count, target, offset);
+  }
+
+  /** Returns the words that start at byte {@code start}, which replace those that contain it. */
+  private static long[] alignWords(long[][] words, int start, int count) {
+    long[] result = words[start / Long.BYTES];
+    int shift = Byte.SIZE * (start % Long.BYTES);
+    if (shift > 0) {
+      long[] next = words[start / Long.BYTES + 1];
+      for (int i = 0; i < count; i++) {
+        result[i] = result[i] << shift | next[i] >>> (Long.SIZE - shift);
+      }
+    }
+    return result;
+  }
+
+  private static void absorbWords(
+      long[] firstWords, long[] secondWords, int count, long[] states, int offset) {
+    for (int i = 0; i < count; i++) {
+      states[offset + i] =
+          absorbPair(
+              states[offset + i],
+              Long.reverseBytes(firstWords[i]),
+              Long.reverseBytes(secondWords[i]));
+    }
+  }
+
   /** Returns fewer than 8 bytes as a little-endian integer. */
   public static long readShortValue(byte[] bytes, int start, int length) {
     if (start <= bytes.length - Long.BYTES) {
@@ -111,8 +151,13 @@ public final class Hashes {
   }
 
   private static long absorbBlock(long state, byte[] bytes, int firstOffset, int secondOffset) {
-    long first = LittleEndian.getLong(bytes, firstOffset) ^ BYTES_MASK;
-    long second = LittleEndian.getLong(bytes, secondOffset) ^ state;
+    return absorbPair(
+        state, LittleEndian.getLong(bytes, firstOffset), LittleEndian.getLong(bytes, secondOffset));
+  }
+
+  private static long absorbPair(long state, long firstWord, long secondWord) {
+    long first = firstWord ^ BYTES_MASK;
+    long second = secondWord ^ state;
     return (first * second) ^ Math.multiplyHigh(first, second);
   }
 

@@ -41,9 +41,15 @@ final class StringHasher {
     StringBlock block = StringBlock.getThreadBlock();
     for (int start = 0; start < rowCount; start += StringBlock.CAPACITY) {
       int count = Math.min(rowCount - start, StringBlock.CAPACITY);
-      packed.pattern().formatIntoBlock(packed.fields(), start, count, block);
-      Hashes.hashRanges(
-          block.getBytes(), block.getStarts(), block.getEnds(), 0, count, target, start);
+      int length = packed.pattern().getFixedLength();
+      if (length >= Hashes.BLOCK_BYTES) {
+        long[][] words = packed.pattern().formatWords(packed.fields(), start, count, block);
+        Hashes.hashWords(words, length, count, target, start);
+      } else {
+        packed.pattern().formatIntoBlock(packed.fields(), start, count, block);
+        Hashes.hashRanges(
+            block.getBytes(), block.getStarts(), block.getEnds(), 0, count, target, start);
+      }
     }
     block.releaseBytes();
     boolean[] outlierFlags = packed.outlierFlags();

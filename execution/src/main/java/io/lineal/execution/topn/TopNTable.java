@@ -45,6 +45,7 @@ public final class TopNTable implements Reducer {
 
   private PageBuilder buffer;
   private PageBuilder spareBuffer;
+  private boolean keepsPackedStrings = true;
   private int compactionRowCount = MIN_COMPACTION_ROW_COUNT;
 
   // Per group. lastRows has the buffer row that ranks at the limit, or -1 before one is known.
@@ -80,8 +81,8 @@ public final class TopNTable implements Reducer {
     sorter = new RowSorter(types, sortKeys);
     comparator = new RowComparator(types, sortKeys);
 
-    buffer = new PageBuilder(types);
-    spareBuffer = new PageBuilder(types);
+    buffer = createBuffer();
+    spareBuffer = createBuffer();
   }
 
   @Override
@@ -162,8 +163,8 @@ public final class TopNTable implements Reducer {
       return;
     }
 
-    buffer = new PageBuilder(types);
-    spareBuffer = new PageBuilder(types);
+    buffer = createBuffer();
+    spareBuffer = createBuffer();
     thresholds = new long[0];
     lastRows = new int[0];
     rowGroups = new int[0];
@@ -229,13 +230,29 @@ public final class TopNTable implements Reducer {
     for (int i = 0; i < selectedCount; i++) {
       int row = selectedRows[i];
       int lastRow = lastRows[groupIds[row]];
-      if (lastRow < 0
-          || prefixes[row] != rowPrefixes[lastRow]
-          || comparator.compareRows(page, row, buffered, lastRow) < 0) {
+      boolean isTie = lastRow >= 0 && prefixes[row] == rowPrefixes[lastRow];
+      if (isTie && keepsPackedStrings) {
+        buffered = formatBuffer();
+      }
+      if (!isTie || comparator.compareRows(page, row, buffered, lastRow) < 0) {
         selectedRows[count++] = row;
       }
     }
     return count;
+  }
+
+  private PageBuilder createBuffer() {
+    return keepsPackedStrings ? PageBuilder.createPacking(types) : new PageBuilder(types);
+  }
+
+  /** A comparison with a packed string would format the whole buffer again for each input page. */
+  private Page formatBuffer() {
+    keepsPackedStrings = false;
+    Page rows = buffer.build();
+    spareBuffer = createBuffer();
+    buffer = createBuffer();
+    buffer.appendPage(rows);
+    return buffer.build();
   }
 
   private void appendSelectedRows(Page page, int count) {

@@ -2,8 +2,17 @@ package io.lineal.execution.key;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.column.BytesColumn;
+import io.lineal.core.column.JavaValues;
+import io.lineal.core.column.PackedStrings;
+import io.lineal.core.pattern.PatternPart;
+import io.lineal.core.pattern.StringPattern;
+import io.lineal.core.type.DataType;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
@@ -49,6 +58,37 @@ class HashesTest {
         changed[i] = 1;
         assertThat(hashes.add(Hashes.hashBytes(changed, 0, length))).isTrue();
       }
+    }
+  }
+
+  /** Partitions and fingerprints would otherwise depend on whether a reader kept strings packed. */
+  @Test
+  void packedStringsOfEveryFixedLengthHaveTheHashOfTheirText() {
+    Random random = new Random(1);
+    for (int length = 1; length <= 70; length++) {
+      List<PatternPart> parts = new ArrayList<>();
+      for (int start = 0; start < length; start += Long.BYTES) {
+        int partLength = Math.min(Long.BYTES, length - start);
+        long mask = -1L << (Long.SIZE - Byte.SIZE * partLength);
+        long ones = PatternPart.LOWEST_BITS & mask;
+        parts.add(new PatternPart.Text(partLength, false, '0' * ones, 0x0F * ones, 39 * ones));
+      }
+      List<String> values = new ArrayList<>(List.of("outlier"));
+      while (values.size() < 600) {
+        byte[] bytes = new byte[length];
+        random.nextBytes(bytes);
+        values.add(HexFormat.of().formatHex(bytes).substring(length));
+      }
+      BytesColumn text = (BytesColumn) JavaValues.createColumn(DataType.STRING, values);
+      PackedStrings packed = PackedStrings.packStrings(new StringPattern(parts), text);
+      assertThat(packed.pattern().getFixedLength()).isEqualTo(length);
+      assertThat(packed.outliers().rowCount()).isOne();
+
+      long[] expected = new long[values.size()];
+      long[] actual = new long[values.size()];
+      StringHasher.hashStrings(text, expected);
+      StringHasher.hashStrings(new BytesColumn(values.size(), packed, null), actual);
+      assertThat(actual).as("length=%d", length).isEqualTo(expected);
     }
   }
 
