@@ -52,14 +52,30 @@ class PageGeometryTest {
         .isLessThan(sumFetchedBytes(forLargeReaders, 5) * 4 / 5);
   }
 
+  @Test
+  void aShortBatchHasThePagesOfTheStagesLongerBatches() {
+    ShuffleOutput output = createOutput(Long.MAX_VALUE);
+    long aloneBytes = writeSegment(output, 2, "first").byteCount();
+    writeSegment(output, PAGE_COUNT, "long");
+
+    assertThat(writeSegment(output, 2, "last").byteCount()).isLessThan(aloneBytes * 97 / 100);
+  }
+
+  private static ShuffleOutput createOutput(long maxReaderBytes) {
+    return new ShuffleOutput(
+        TYPES, PARTITION_COUNT, 64 * PAGE_COUNT, maxReaderBytes, new TransferCost(false));
+  }
+
   private SegmentWriter.Result writeSegment(long maxReaderBytes) {
+    return writeSegment(createOutput(maxReaderBytes), PAGE_COUNT, Long.toString(maxReaderBytes));
+  }
+
+  private SegmentWriter.Result writeSegment(ShuffleOutput output, int taskCount, String name) {
     Random random = new Random(1);
-    ShuffleOutput output =
-        new ShuffleOutput(
-            TYPES, PARTITION_COUNT, 64 * PAGE_COUNT, maxReaderBytes, new TransferCost(false));
-    Path file = directory.resolve(maxReaderBytes + ".segment");
-    try (SegmentWriter writer = new SegmentWriter(ID, output, file, new BlockPool(), 1 << 30)) {
-      for (int task = 0; task < PAGE_COUNT; task++) {
+    BatchId id = new BatchId(ID.stage(), ID.executionId(), new TaskRange(0, taskCount));
+    Path file = directory.resolve(name + ".segment");
+    try (SegmentWriter writer = new SegmentWriter(id, output, file, new BlockPool(), 1 << 30)) {
+      for (int task = 0; task < taskCount; task++) {
         writer.beginTask();
         Column column =
             JavaValues.createColumn(

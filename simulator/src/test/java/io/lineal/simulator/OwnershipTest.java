@@ -46,7 +46,6 @@ class OwnershipTest {
         .hasSize(3)
         .allMatch(count -> count > 150 && count < 250);
     assertThat(ranges.get(1L).end()).isEqualTo(ranges.get(2L).start());
-    assertThat(ranges.values()).allMatch(range -> range.start() % 8 == 0);
 
     completeBatches(assignment -> assignment.getStageId() == 1, TASK_BYTES);
     assertThat(cluster.assignments).hasSizeGreaterThanOrEqualTo(6).allMatch(this::isOwned);
@@ -65,6 +64,17 @@ class OwnershipTest {
     assertThat(cluster.getMessages(CoordinatorMessage.UpdateSegments.class).getLast().sources())
         .isNotEmpty()
         .noneMatch(SegmentSource::producing);
+  }
+
+  @Test
+  void rangesOfSmallPartitionsEndWherePagesEnd() {
+    IntStream.range(3, 7).forEach(_ -> cluster.addWorker());
+    submitJob(DETERMINISTIC);
+    completeBatches(assignment -> assignment.getStageId() == 1, 20 << 10);
+
+    assertThat(getPrefetchedRanges(1).values())
+        .hasSize(7)
+        .allMatch(range -> range.start() % 8 == 0 && range.getTaskCount() >= 72);
   }
 
   @Test

@@ -56,7 +56,8 @@ public final class StringPattern {
     textLength = offset;
     readableBytes = textLength + digitBytes + Long.BYTES;
     boolean hasWholeWords =
-        IntStream.range(0, placements.length).allMatch(i -> placements[i].offset() == Long.BYTES * i);
+        IntStream.range(0, placements.length)
+            .allMatch(i -> placements[i].offset() == Long.BYTES * i);
     fixedLength = hasWholeWords && optionalLength == 0 && digitBytes == 0 ? textLength : -1;
   }
 

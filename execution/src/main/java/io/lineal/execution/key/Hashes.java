@@ -101,7 +101,8 @@ public final class Hashes {
   }
 
   /**
-   * Hashes {@code count} strings of one {@code length}, at least {@link #BLOCK_BYTES}, like {@link #hashBytes}.
+   * Hashes {@code count} strings of one {@code length}, at least {@link #BLOCK_BYTES}, like {@link
+   * #hashBytes}.
    *
    * @param words element {@code [w][i]} has the bytes of string i from {@code 8 * w}, big-endian
    */

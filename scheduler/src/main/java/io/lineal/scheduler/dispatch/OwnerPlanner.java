@@ -48,11 +48,11 @@ final class OwnerPlanner {
   /** A slot reads this much shuffle input in less time than a new process loads its code. */
   private static final long SHORT_STAGE_BYTES_PER_SLOT = 32L << 20;
 
-  /** Rounding a range to whole steps then changes it by at most 3%. */
-  private static final int MIN_STEPS_PER_RANGE = 16;
+  /** Rounding a range to whole steps then changes it by less than workers' speeds vary. */
+  private static final int MIN_STEPS_PER_RANGE = 8;
 
-  /** Longer pages occur only in small shuffles. */
-  private static final int MAX_STEP = 32;
+  /** A worker writes a few segments, and a page of several partitions has a few KiB. */
+  private static final long MAX_STEP_BYTES_PER_WORKER = 32 << 10;
 
   private final WorkerPool workers;
   private final JobRun job;
@@ -359,9 +359,7 @@ final class OwnerPlanner {
     double remainingSpeed = owners.stream().mapToDouble(this::getThroughput).sum();
     long remainingBytes = Arrays.stream(bytes).sum() + bytes.length;
     List<OwnedRange> ranges = new ArrayList<>();
-    int step =
-        Integer.highestOneBit(
-            Math.clamp(bytes.length / Math.max(1, owners.size()) / MIN_STEPS_PER_RANGE, 1, MAX_STEP));
+    int step = chooseStep(bytes.length, remainingBytes, owners.size());
     int end = 0;
     for (Worker owner : owners) {
       double targetBytes = (double) remainingBytes * getThroughput(owner) / remainingSpeed;
@@ -385,6 +383,13 @@ final class OwnerPlanner {
       }
     }
     return ranges;
+  }
+
+  /** Returns a number of partitions that few pages exceed, if that keeps the ranges balanced. */
+  private static int chooseStep(int partitionCount, long byteCount, int ownerCount) {
+    long pagePartitionCount = MAX_STEP_BYTES_PER_WORKER * ownerCount * partitionCount / byteCount;
+    int maxStep = partitionCount / Math.max(1, ownerCount) / MIN_STEPS_PER_RANGE;
+    return Integer.highestOneBit(Math.clamp(pagePartitionCount, 1, Math.max(1, maxStep)));
   }
 
   /**

@@ -25,6 +25,7 @@ public final class JobExchange implements AutoCloseable {
   final boolean mayRetainPrefetches;
   private final String jobId;
   private final Map<StageAttempt, StageExchange> stages = new ConcurrentHashMap<>();
+  private final Map<StageAttempt, ShuffleOutput> outputs = new ConcurrentHashMap<>();
 
   JobExchange(
       Exchange exchange,
@@ -55,12 +56,15 @@ public final class JobExchange implements AutoCloseable {
   public ExchangeSink openSink(
       BatchId batch, StagePlan stage, int partitionCount, long memoryBytes) {
     ShuffleOutput output =
-        new ShuffleOutput(
-            stage.root().outputTypes(),
-            partitionCount,
-            stage.taskCount(),
-            exchange.getMaxReaderBytes(),
-            exchange.transferCost);
+        outputs.computeIfAbsent(
+            batch.stage(),
+            _ ->
+                new ShuffleOutput(
+                    stage.root().outputTypes(),
+                    partitionCount,
+                    stage.taskCount(),
+                    exchange.getMaxReaderBytes(),
+                    exchange.transferCost));
     try {
       Path path = exchange.allocatePath(".segment");
       return new ExchangeSink(
@@ -84,6 +88,7 @@ public final class JobExchange implements AutoCloseable {
 
   /** Deletes an attempt's segment list and local segments, and cancels its checkpoints. */
   public void dropStage(StageAttempt stage) {
+    outputs.remove(stage);
     StageExchange dropped = stages.remove(stage);
     if (dropped != null) {
       dropped.markDropped();

@@ -7,14 +7,16 @@ import io.lineal.shuffle.format.memory.BlockArena;
 import io.lineal.shuffle.routing.TransferCost;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/** The shape of the rows that a stage writes, and what their transfer costs. */
+/** The shape of the rows that a stage writes, and what their transfer costs. Thread-safe. */
 public final class ShuffleOutput {
   private final List<DataType> types;
   private final int partitionCount;
   private final int taskCount;
   private final long maxReaderBytes;
   private final TransferCost transferCost;
+  private final AtomicInteger maxBatchTaskCount = new AtomicInteger();
 
   /**
    * @param maxReaderBytes about the most input that one reading batch has
@@ -50,13 +52,15 @@ public final class ShuffleOutput {
 
   /**
    * Predicts the number of reading batches. The scheduler divides every stage into a similar number
-   * of batches, but into more if their input would not fit in memory.
+   * of batches, but into more if their input would not fit in memory. A stage's last batches are
+   * shortened for balance, which says nothing about its readers, so the largest so far counts.
    *
    * @param bytesPerTask the output of this batch's tasks so far, or 0 if it is unknown
    */
   RunGeometry createGeometry(TaskRange batchTasks, long bytesPerTask) {
+    int batchTaskCount = maxBatchTaskCount.accumulateAndGet(batchTasks.getTaskCount(), Math::max);
     long readerCount =
-        Math.max(taskCount / batchTasks.getTaskCount(), bytesPerTask * taskCount / maxReaderBytes);
+        Math.max(taskCount / batchTaskCount, bytesPerTask * taskCount / maxReaderBytes);
     return new RunGeometry(
         (int) Math.min(partitionCount, Math.max(readerCount, RunGeometry.MIN_READER_COUNT)),
         partitionCount);
