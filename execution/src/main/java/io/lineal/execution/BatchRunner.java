@@ -141,6 +141,7 @@ final class BatchRunner {
     resources.finishInputs();
     return fingerprints
         .getResults(resources.getDuplicateSum())
+        .withDuplicateSamples(resources.listDuplicateSamples())
         .withCounts(resources.getRowCounter().getCounts());
   }
 

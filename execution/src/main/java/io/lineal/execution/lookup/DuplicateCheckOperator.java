@@ -6,6 +6,7 @@ import io.lineal.core.column.Page;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.SortKey;
 import io.lineal.core.task.HashSum;
+import io.lineal.execution.key.Hashes;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Operator;
 import io.lineal.execution.runtime.PageSource;
@@ -25,6 +26,11 @@ public final class DuplicateCheckOperator implements Operator {
   private final ExternalSorter pairSorter;
   private final PrunedExpressions digest;
   private final PageProjector projector;
+  private final PairComparison comparison;
+
+  /** Tells the pairs of two checks in one stage apart, whose row ids can be equal. */
+  private final long checkKey;
+
   private final MessageDigest sha256 = Digests.createDigest();
   private final int[] rows = new int[Page.TARGET_ROW_COUNT];
   private final long[] duplicateIds = new long[Page.TARGET_ROW_COUNT];
@@ -39,6 +45,9 @@ public final class DuplicateCheckOperator implements Operator {
             resources, node.pairs().outputTypes(), List.of(new SortKey(0, false, true)));
     digest = PrunedExpressions.pruneColumns(node.digest());
     projector = resources.compileProjection(digest.expressions());
+    checkKey = List.of(node.pairs(), node.digest()).toString().hashCode();
+    comparison = new PairComparison(resources.getTaskCount());
+    resources.addDuplicateSamples(comparison::listSamples);
   }
 
   @Override
@@ -91,6 +100,7 @@ public final class DuplicateCheckOperator implements Operator {
       }
       ByteBuffer bytes = ByteBuffer.wrap(sha256.digest(message.array()));
       HashSum hash = new HashSum(bytes.getLong(), bytes.getLong());
+      comparison.addRow(Hashes.mix(duplicateIds[i]) + checkKey, hash.first());
       resources.addToDuplicateSum(rowIds[rows[i]] == duplicateIds[i] ? hash : hash.negate());
     }
   }

@@ -5,6 +5,7 @@ import io.lineal.core.column.Page;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.task.BatchContext;
+import io.lineal.core.task.DuplicateSample;
 import io.lineal.core.task.HashSum;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskInput;
@@ -22,6 +23,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the resources of one batch's operators, and releases them however the batch ends. */
@@ -34,6 +36,7 @@ public final class BatchResources implements AutoCloseable {
   private final Set<SpillFile> spillFiles = new HashSet<>();
   private final ByteWriter spillBuffer = new ByteWriter();
   private final RowCounter rowCounter;
+  private final List<Supplier<List<DuplicateSample>>> sampleSources = new ArrayList<>();
   private long spillFileCount;
   private long inputBytes;
   private HashSum duplicateSum = HashSum.ZERO;
@@ -99,6 +102,19 @@ public final class BatchResources implements AutoCloseable {
 
   public HashSum getDuplicateSum() {
     return duplicateSum;
+  }
+
+  /** {@code source} is called once all tasks have finished. */
+  public void addDuplicateSamples(Supplier<List<DuplicateSample>> source) {
+    sampleSources.add(source);
+  }
+
+  public List<DuplicateSample> listDuplicateSamples() {
+    return sampleSources.stream().flatMap(source -> source.get().stream()).toList();
+  }
+
+  public int getTaskCount() {
+    return context.getTasks().getTaskCount();
   }
 
   public RowCounter getRowCounter() {

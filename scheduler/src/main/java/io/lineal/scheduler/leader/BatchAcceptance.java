@@ -171,7 +171,8 @@ final class BatchAcceptance {
     run.failures
         .recordSuccess(worker, tasks)
         .forEach((workerId, error) -> excludeWorker(job, workerId, error));
-    if (run.attempt.getMalformedTotals().stream().anyMatch(MalformedTotals::exceedsMaximum)) {
+    if (run.attempt.refutesSpeculation()
+        || run.attempt.getMalformedTotals().stream().anyMatch(MalformedTotals::exceedsMaximum)) {
       job.markChanged();
     }
     if (replaced == null && run.attempt.isSealed()) {

@@ -44,7 +44,8 @@ final class BatchFailures {
           ErrorCode.INVALID_CAST,
           ErrorCode.INVALID_FUNCTION_ARGUMENT,
           ErrorCode.MERGE_CARDINALITY_VIOLATION,
-          ErrorCode.SUBQUERY_MULTIPLE_ROWS);
+          ErrorCode.SUBQUERY_MULTIPLE_ROWS,
+          ErrorCode.UNEQUAL_DUPLICATES);
 
   private final Timers timers;
   private final WorkerPool workers;

@@ -7,7 +7,6 @@ import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.OutputFiles;
-import io.lineal.core.task.HashSum;
 import io.lineal.core.task.MalformedCounts;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
@@ -36,13 +35,13 @@ public final class AttemptState {
   private final Histogram taskRowCounts = new Histogram();
   private final Map<Integer, MalformedTotals> malformedByScan = new TreeMap<>();
   private final RowTotals rowTotals = new RowTotals();
+  private final DuplicateTotals duplicateTotals = new DuplicateTotals();
   private final int partitionCount;
   private final long startTimeMillis;
   private long sealTimeMillis;
   private int acceptedTaskCount;
   private int checkpointedTaskCount;
   private long rowCount;
-  private HashSum duplicateSum = HashSum.ZERO;
   private BatchMetrics metrics = BatchMetrics.ZERO;
 
   AttemptState(StageAttempt id, StagePlan plan, LogRecord.AttemptStarted record) {
@@ -105,13 +104,13 @@ public final class AttemptState {
         tasks.start() < partitionCount
             ? 0
             : Objects.requireNonNull(skewSplits.get(tasks.start())).producerStageId());
-    duplicateSum = duplicateSum.add(report.results().duplicateSum());
     for (MalformedCounts counts : report.results().malformedCounts()) {
       malformedByScan
           .computeIfAbsent(counts.scanIndex(), _ -> new MalformedTotals(counts))
           .addBatch(counts);
     }
     acceptedTaskCount += taskCount;
+    duplicateTotals.addBatch(report.results(), isSealed());
   }
 
   private void keepRemainders(Segment replaced, TaskRange tasks) {
@@ -132,7 +131,7 @@ public final class AttemptState {
 
   /** Returns whether the attempt has shown that an ancestor dropped rows that are no duplicates. */
   public boolean refutesSpeculation() {
-    return isSealed() && !duplicateSum.equals(HashSum.ZERO);
+    return duplicateTotals.hasUnequalPair();
   }
 
   /** Returns the segment that covers a task, or null if the task was never accepted. */

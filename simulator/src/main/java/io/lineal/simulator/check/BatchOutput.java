@@ -6,6 +6,7 @@ import io.lineal.core.message.SkewSplit;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.StagePlan;
+import io.lineal.core.task.DuplicateSample;
 import io.lineal.core.task.HashSum;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
  * The data that one execution really produced, with the data that it really read. The scheduler's
@@ -116,7 +118,15 @@ public final class BatchOutput {
     Arrays.fill(rowCounts, 1);
     boolean findsDifference =
         isRefuted && assignment.outputDirectory() != null && getBatch().tasks().start() == 0;
-    return new TaskResults(rowCounts, values.clone(), new HashSum(findsDifference ? 1 : 0, 0));
+    // The two rows of pair 1 are in tasks 0 and 2. With fewer tasks, only the sum shows them.
+    TaskRange tasks = getBatch().tasks();
+    return new TaskResults(rowCounts, values.clone(), new HashSum(findsDifference ? 1 : 0, 0))
+        .withDuplicateSamples(
+            IntStream.of(0, 2)
+                .filter(task -> task >= tasks.start() && task < tasks.end())
+                .filter(_ -> assignment.outputDirectory() != null)
+                .mapToObj(task -> new DuplicateSample(1, isRefuted ? task : 0))
+                .toList());
   }
 
   /** Returns whether its rows derive from a wrong speculation. */

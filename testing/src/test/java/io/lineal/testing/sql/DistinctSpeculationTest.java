@@ -86,6 +86,33 @@ class DistinctSpeculationTest {
                 "SELECT id, ts, k, url, if(k = 3, 1, NULL) FROM clicks GROUP BY ALL HAVING count(*) > 0"));
   }
 
+  @Test
+  void unequalRowsInOneTaskEndItsBatch() {
+    warehouse.runJob(
+        "INSERT INTO clicks SELECT -1, 0, 0, repeat(md5(string(id)), 3) FROM range(0, 2, 1, 1)");
+
+    JobStatus status = writeResult(QUERY, 1);
+
+    assertThat(status.timeline())
+        .anyMatch(event -> event.toString().contains(ErrorCode.UNEQUAL_DUPLICATES.name()));
+    assertThat(warehouse.readRows("SELECT count(*) FROM t")).containsExactly("20002");
+  }
+
+  /** Both checks have a pair with the same row ids, and with other values. */
+  @Test
+  void checksOfTwoTablesDoNotRefuteEachOther() {
+    warehouse.runJob("CREATE TABLE visits AS SELECT id, ts, k, reverse(url) url FROM clicks");
+    addCopies("id = 13", "url");
+    warehouse.runJob(
+        "INSERT INTO visits SELECT visits.* FROM visits, range(2) WHERE visits.id = 13");
+
+    JobStatus status =
+        writeResult(QUERY + " UNION ALL " + QUERY.replace("FROM clicks", "FROM visits"));
+
+    assertThat(isRefuted(status)).isFalse();
+    assertThat(warehouse.readRows("SELECT count(*) FROM t")).containsExactly("40000");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -243,6 +270,10 @@ class DistinctSpeculationTest {
   }
 
   private JobStatus writeResult(String query) {
+    return writeResult(query, 5);
+  }
+
+  private JobStatus writeResult(String query, int taskCount) {
     return warehouse.runJob(
         new JobRequest("INSERT OVERWRITE t " + query, Map.of(), warehouse.getUri())
             .withSettings(
@@ -250,7 +281,7 @@ class DistinctSpeculationTest {
                     "scan.late_materialization",
                     "exceptions",
                     "scan.tasks",
-                    "5",
+                    String.valueOf(taskCount),
                     "rollback.limit",
                     "0")));
   }

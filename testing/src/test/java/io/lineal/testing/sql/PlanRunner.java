@@ -6,6 +6,8 @@ import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.PlanNode;
@@ -168,9 +170,15 @@ final class PlanRunner {
 
   /** Repeats all stages after a refuted speculation, and returns the last fingerprints. */
   private List<List<Long>> runStages() {
-    List<List<Long>> fingerprints = plan.stages().stream().map(this::runStage).toList();
-    if (duplicateSum.equals(HashSum.ZERO)) {
-      return fingerprints;
+    try {
+      List<List<Long>> fingerprints = plan.stages().stream().map(this::runStage).toList();
+      if (duplicateSum.equals(HashSum.ZERO)) {
+        return fingerprints;
+      }
+    } catch (LinealException e) {
+      if (e.getCode() != ErrorCode.UNEQUAL_DUPLICATES) {
+        throw e;
+      }
     }
     assertThat(attemptNumber++).isEqualTo(PlanNode.Speculation.OPTIMISTIC_ATTEMPT);
     duplicateSum = HashSum.ZERO;
