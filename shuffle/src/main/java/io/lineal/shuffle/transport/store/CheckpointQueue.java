@@ -63,6 +63,11 @@ public final class CheckpointQueue {
       beginStep(false);
     }
 
+    @Override
+    public boolean isUrgent() {
+      return urgent;
+    }
+
     private void beginStep(boolean isDiskRead) {
       if (cancelled) {
         throw new LinealException(ErrorCode.CANCELLED, "The checkpoint was cancelled");

@@ -16,14 +16,20 @@ import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.file.FileSystemException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The copies of one job's segments in the store. A copy has the bytes of the segment's file, cut
  * into objects of bounded size that rotate over the job's directories.
+ *
+ * <p>In a sharded bucket an object has a second name on another server, because a stage would
+ * otherwise wait for its busiest server. Readers use the second name only if the first is missing,
+ * and only a segment's first upload may choose it. So a repeated upload replaces a damaged object.
  */
 public final class Checkpoints {
   private static final int DEFAULT_OBJECT_BYTES = 32 << 20;
@@ -71,6 +77,7 @@ public final class Checkpoints {
    */
   public void writeCheckpoint(LocalSegment segment, UploadListener listener) {
     listener.beforeDiskRead();
+    boolean selectsServer = segment.claimFirstUpload() && listener.isUrgent();
     SegmentBytes copy = segment.findMemoryCopy();
     try (SegmentFile file = copy == null ? segment.openFile() : null;
         Arena arena = Arena.ofShared()) {
@@ -92,8 +99,10 @@ public final class Checkpoints {
           throw new IOException("Two reads of part " + index + " returned different bytes");
         }
         listener.beforeStoreRequest();
+        String uri = getObjectUri(segment.getId(), index);
+        String secondUri = selectsServer ? findSecondUri(uri) : null;
         store.putEquivalentObject(
-            List.of(getObjectUri(segment.getId(), (long) index * objectBytes)), List.of(part));
+            secondUri == null ? List.of(uri) : List.of(uri, secondUri), List.of(part));
       }
     } catch (IOException | CorruptFrameException e) {
       throw new LinealException(
@@ -139,11 +148,12 @@ public final class Checkpoints {
   }
 
   private long downloadSegment(BatchId id, SegmentFile file) throws IOException {
-    long byteCount = SegmentIndex.readByteCount(openCheckpoint(id));
+    SegmentBytes checkpoint = openCheckpoint(id);
+    long byteCount = SegmentIndex.readByteCount(checkpoint);
     byte[] buffer = new byte[(int) Math.min(byteCount, DOWNLOAD_BYTES)];
     for (long offset = 0; offset < byteCount; offset += buffer.length) {
       int length = (int) Math.min(buffer.length, byteCount - offset);
-      readRange(id, offset, ByteBuffer.wrap(buffer, 0, length));
+      checkpoint.readBytes(offset, ByteBuffer.wrap(buffer, 0, length));
       file.writeBytes(offset, buffer, 0, length);
     }
     return byteCount;
@@ -163,10 +173,11 @@ public final class Checkpoints {
 
   /** Reads of the result throw STORE_UNAVAILABLE unchanged, because that is no loss of the copy. */
   public SegmentBytes openCheckpoint(BatchId id) {
+    Map<Long, String> urisByPart = new ConcurrentHashMap<>();
     return new SegmentBytes() {
       @Override
       public void readBytes(long offset, ByteBuffer target) throws IOException {
-        readRange(id, offset, target);
+        readRange(id, urisByPart, offset, target);
       }
 
       @Override
@@ -181,17 +192,21 @@ public final class Checkpoints {
     };
   }
 
-  private void readRange(BatchId id, long offset, ByteBuffer target) throws IOException {
+  private void readRange(BatchId id, Map<Long, String> urisByPart, long offset, ByteBuffer target)
+      throws IOException {
     long position = offset;
     while (target.hasRemaining()) {
       long objectOffset = position % objectBytes;
       int length = (int) Math.min(target.remaining(), objectBytes - objectOffset);
       try {
-        store.readRange(
-            getObjectUri(id, position),
-            null,
-            objectOffset,
-            target.slice(target.position(), length));
+        long part = position / objectBytes;
+        ByteBuffer range = target.slice(target.position(), length);
+        String uri = urisByPart.get(part);
+        if (uri == null) {
+          urisByPart.put(part, readEitherObject(getObjectUri(id, part), objectOffset, range));
+        } else {
+          store.readRange(uri, null, objectOffset, range);
+        }
       } catch (ObjectChangedException e) {
         throw new IOException(e.getMessage(), e);
       }
@@ -200,8 +215,35 @@ public final class Checkpoints {
     }
   }
 
-  private String getObjectUri(BatchId id, long offset) {
-    long part = offset / objectBytes;
+  /** Returns the URI from which it has read. */
+  private String readEitherObject(String uri, long offset, ByteBuffer target) {
+    try {
+      store.readRange(uri, null, offset, target.duplicate());
+      return uri;
+    } catch (ObjectChangedException e) {
+      String secondUri = findSecondUri(uri);
+      if (secondUri == null) {
+        throw e;
+      }
+      store.readRange(secondUri, null, offset, target);
+      return secondUri;
+    }
+  }
+
+  /** Returns null unless the bucket is sharded. */
+  private @Nullable String findSecondUri(String uri) {
+    if (store.getServerCount(uri) == 1) {
+      return null;
+    }
+    String secondUri;
+    int number = 1;
+    do {
+      secondUri = uri + "." + number++;
+    } while (store.getServerIndex(secondUri) == store.getServerIndex(uri));
+    return secondUri;
+  }
+
+  private String getObjectUri(BatchId id, long part) {
     // Sequences of one stage can share a stride, so they are hashed.
     long hash = (id.executionId().sequence() * 0x9E3779B97F4A7C15L) >>> 33;
     String directory = directories.get((int) ((hash + part) % directories.size()));

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ public final class LocalSegment {
   private final long byteCount;
   private final ReadAhead readAhead;
   private final AtomicReference<@Nullable MemoryCopy> memoryCopy = new AtomicReference<>();
+  private final AtomicBoolean awaitsFirstUpload = new AtomicBoolean();
 
   public LocalSegment(BatchId id, Path file, long byteCount) {
     this.id = id;
@@ -57,6 +59,15 @@ public final class LocalSegment {
 
   public long getByteCount() {
     return byteCount;
+  }
+
+  void markOriginal() {
+    awaitsFirstUpload.set(true);
+  }
+
+  /** Returns true once for a segment that this worker has computed, and never for a copy. */
+  boolean claimFirstUpload() {
+    return awaitsFirstUpload.getAndSet(false);
   }
 
   /** Opens the file; it stays readable even if the segment is freed meanwhile. */

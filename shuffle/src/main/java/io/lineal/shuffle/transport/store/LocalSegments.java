@@ -67,6 +67,7 @@ public final class LocalSegments {
   }
 
   public void addOriginal(LocalSegment segment) {
+    segment.markOriginal();
     originals.put(segment.getId(), segment);
   }
 
