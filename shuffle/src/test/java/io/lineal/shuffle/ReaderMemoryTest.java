@@ -71,16 +71,21 @@ class ReaderMemoryTest {
   }
 
   @Test
-  void readsOnePartitionOrABroadcastWithoutAFile() {
+  void readsAFewPartitionsOrABroadcastWithoutAFile() {
     ShuffleNode node = writeSmallRuns();
     List<Integer> columns = List.of(0, 1, 2, 3);
-    TaskRange single = new TaskRange(5, 6);
-    var expected = fixture.getExpectedRows(row -> row.partition() == 5, columns);
-    try (ShuffleInput byTask = openInput(node, single, columns);
-        ShuffleInput byGroup = openInput(node, single, columns);
+    TaskRange partitions = new TaskRange(5, 9);
+    var expected = fixture.getExpectedRowsByPartition(columns);
+    expected.keySet().retainAll(List.of(5, 6, 7, 8));
+    try (ShuffleInput byTask = openInput(node, partitions, columns);
+        ShuffleInput byGroup = openInput(node, partitions, columns);
         ShuffleInput broadcast = openInput(node, null, columns)) {
-      assertThat(fixture.readRows(byTask, 5, columns)).isEqualTo(expected);
-      assertThat(fixture.readGroups(byGroup, single, 1, columns)).isEqualTo(Map.of(5, expected));
+      assertThat(fixture.readRows(byTask, 5, columns)).isEqualTo(expected.get(5));
+      assertThat(byTask.readPage(5)).isNull();
+      assertThat(byTask.readPage(6)).isNotNull();
+      assertThat(fixture.readRows(byTask, 8, columns)).isEqualTo(expected.get(8));
+      assertThat(byTask.readPage(6)).as("a discarded partition").isNull();
+      assertThat(fixture.readGroups(byGroup, partitions, 3, columns)).isEqualTo(expected);
       assertThat(fixture.readRows(broadcast, 0, columns))
           .isEqualTo(fixture.getExpectedRows(_ -> true, columns));
       assertThat(List.of(byTask, byGroup, broadcast)).allMatch(in -> in.getSpilledBytes() == 0);

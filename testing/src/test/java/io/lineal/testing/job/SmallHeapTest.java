@@ -13,7 +13,9 @@ import io.lineal.testsupport.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.RowDelta;
@@ -65,6 +67,38 @@ class SmallHeapTest {
 
     assertThat(data.checkOutput(warehouse).getCheckedOutput())
         .contains("output matches the reference");
+  }
+
+  /** The reader has room for the cursors of a third of the runs. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 1000})
+  @Slow
+  void shufflesManyRunsOfManyColumns(int partitionCount) {
+    int rowCount = 400_000;
+    List<String> values =
+        IntStream.range(0, 200)
+            .mapToObj("concat('v', (id + %1$d) %% 7) AS c%1$d"::formatted)
+            .toList();
+    List<String> names = IntStream.range(0, values.size()).mapToObj(index -> "c" + index).toList();
+    String query =
+        """
+        SELECT sum(previous + octet_length(concat(%s))) FROM (
+          SELECT *, lag(1, 1, 0) OVER (PARTITION BY id DIV 2 ORDER BY id) AS previous
+          FROM (SELECT id, %s FROM range(%d)))"""
+            .formatted(String.join(", ", names), String.join(", ", values), rowCount);
+
+    LinealCommand.Result result =
+        new LinealCommand(Map.of("LINEAL_JAVA_OPTIONS", "-Xmx128m"))
+            .runCommand(
+                "query",
+                query,
+                "--worker-cores=1",
+                "--format=csv",
+                "--set=shuffle.partitions=" + partitionCount);
+
+    assertThat(result.getCheckedOutput().lines())
+        .last()
+        .isEqualTo(Long.toString(rowCount / 2 + 2L * values.size() * rowCount));
   }
 
   @Test

@@ -51,9 +51,8 @@ final class PartitionReader implements PartitionSource {
   PartitionReader(
       List<Slice> slices, List<DataType> types, TaskRange partitions, long memoryLimitBytes) {
     endPartition = partitions.end();
-    long totalStateBytes =
-        slices.stream().mapToLong(slice -> slice.estimateStateBytes(types.size())).sum();
-    stateBytes = Math.max(0, totalStateBytes - UNCHARGED_STATE_BYTES);
+    stateBytes =
+        Math.max(0, Slice.estimateStateBytes(slices, types.size()) - UNCHARGED_STATE_BYTES);
     long pageLimitBytes = Math.max(0, memoryLimitBytes - stateBytes);
     maxDecodedBytes = Math.min(pageLimitBytes / 4, MAX_DECODED_BYTES);
     pageRowCount = countPageRows(slices, types, maxDecodedBytes);

@@ -10,6 +10,14 @@ public record Slice(Extent header, List<Extent> extents) {
   /** A decoder's cursor: about 100 bytes for a number, and 250 for a string with a pattern. */
   private static final int COLUMN_BYTES = 200;
 
+  static long estimateStateBytes(List<Slice> slices, int columnCount) {
+    long byteCount = 0;
+    for (Slice slice : slices) {
+      byteCount += slice.estimateStateBytes(columnCount);
+    }
+    return byteCount;
+  }
+
   /** Returns the memory that a reader of this slice needs beside its pages. */
   long estimateStateBytes(int columnCount) {
     return CURSOR_BYTES + (long) COLUMN_BYTES * columnCount + 2L * header.length();

@@ -7,6 +7,7 @@ import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
 import io.lineal.shuffle.format.read.PartitionSource;
+import io.lineal.shuffle.format.read.PartitionSources;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -181,7 +182,7 @@ public final class ShuffleInput implements TaskInput {
             .toList();
     TaskRange tasks =
         request.isBroadcast() ? new TaskRange(0, 1) : parts.get(partIndex).partitions();
-    return PartitionSource.openSlices(
+    return PartitionSources.openSlices(
         fetchers.get(partIndex).collectSlices(),
         types,
         tasks,

@@ -18,12 +18,12 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads more slices than have room for their cursors, in passes over a few of them. A single
- * partition is read from one pass after another. For several, each pass first writes its decoded
- * pages to a file in the order of their partitions. Those pages describe themselves, so a pass then
- * needs only a file offset, whatever its slices and columns.
+ * Reads many partitions of more slices than have room for their cursors. It decodes the slices in
+ * passes over a few of them, and writes each pass's pages to a file in the order of their
+ * partitions. Those pages describe themselves, so a pass then needs only a file offset, whatever
+ * its slices and columns.
  */
-final class MultipassReader implements PartitionSource {
+final class SpillingReader implements PartitionSource {
   /** The unread frames of one pass. Each has a partition, and then a page. */
   private static final class SpilledPass {
     final SegmentFile file;
@@ -47,9 +47,8 @@ final class MultipassReader implements PartitionSource {
   private final TaskRange partitions;
   private final Function<ByteRange, Extent.OnDisk> spiller;
   private final Deque<SpilledPass> spilledPasses = new ArrayDeque<>();
-  private @Nullable PartitionReader currentPass;
 
-  MultipassReader(
+  SpillingReader(
       Iterator<PartitionReader> passes,
       TaskRange partitions,
       Function<ByteRange, Extent.OnDisk> spiller) {
@@ -60,23 +59,17 @@ final class MultipassReader implements PartitionSource {
 
   @Override
   public @Nullable Page readPage(int partition) {
-    if (partitions.getTaskCount() == 1) {
-      return readPasses(pass -> pass.readPage(partition));
-    }
     PartitionPage next = readSpilledPage(partition, partition + 1);
     return next == null ? null : next.page();
   }
 
   @Override
   public @Nullable Page readBroadcast() {
-    return readPasses(PartitionReader::readBroadcast);
+    throw new IllegalStateException("A broadcast has one partition, not " + partitions);
   }
 
   @Override
   public @Nullable Page readPartitions(int start, int end) {
-    if (partitions.getTaskCount() == 1) {
-      return readPasses(pass -> pass.readPartitions(start, end));
-    }
     PartitionPage next = readSpilledPage(start, end);
     if (next == null) {
       return null;
@@ -88,19 +81,7 @@ final class MultipassReader implements PartitionSource {
 
   @Override
   public long getRetainedBytes() {
-    return currentPass == null ? 0 : currentPass.getRetainedBytes();
-  }
-
-  private @Nullable Page readPasses(Function<PartitionReader, @Nullable Page> read) {
-    while (currentPass != null || passes.hasNext()) {
-      PartitionReader pass = currentPass != null ? currentPass : passes.next();
-      Page page = read.apply(pass);
-      currentPass = page == null ? null : pass;
-      if (page != null) {
-        return page;
-      }
-    }
-    return null;
+    return 0;
   }
 
   private @Nullable PartitionPage readSpilledPage(int start, int end) {
