@@ -30,9 +30,11 @@ public final class StringPattern {
   private final int optionalLength;
   private final int readableBytes;
   private final int fixedLength;
+  private final int hashCode;
 
   public StringPattern(List<PatternPart> parts) {
     this.parts = List.copyOf(parts);
+    hashCode = this.parts.hashCode();
     optionalLength =
         parts.stream()
             .mapToInt(part -> part instanceof Text text && text.isOptional() ? text.length() : 0)
@@ -197,7 +199,7 @@ public final class StringPattern {
 
   @Override
   public int hashCode() {
-    return parts.hashCode();
+    return hashCode;
   }
 
   private static void parsePart(Placement placement, StringBlock block, long[] field, int offset) {

@@ -38,13 +38,18 @@ final class StringDecoder implements ColumnDecoder {
   StringDecoder(List<ByteRange> headerChunks) {
     Map<ByteBuffer, StringHeader> distinctHeaders = new HashMap<>();
     cursors = new StringCursor[headerChunks.size()];
+    ByteBuffer previousBytes = null;
     for (int run = 0; run < cursors.length; run++) {
       ByteRange chunk = headerChunks.get(run);
+      ByteBuffer bytes = ByteBuffer.wrap(chunk.bytes(), chunk.offset(), chunk.length());
+      // Most runs have their predecessor's header, and comparing is much faster than hashing.
       cursors[run] =
           new StringCursor(
-              distinctHeaders.computeIfAbsent(
-                  ByteBuffer.wrap(chunk.bytes(), chunk.offset(), chunk.length()),
-                  _ -> StringHeader.readHeader(chunk, dictionary)));
+              bytes.equals(previousBytes)
+                  ? cursors[run - 1].header
+                  : distinctHeaders.computeIfAbsent(
+                      bytes, _ -> StringHeader.readHeader(chunk, dictionary)));
+      previousBytes = bytes;
     }
     hasOnlyDictionaries =
         distinctHeaders.values().stream().allMatch(header -> header.mergedIds() != null);

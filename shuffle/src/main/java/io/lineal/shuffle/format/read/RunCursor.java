@@ -20,6 +20,9 @@ final class RunCursor {
   /** Only rows far longer than the writer's page size make a page this large. */
   private static final int MIN_LARGE_PAGE_BYTES = 256 << 10;
 
+  /** The headers of a small page's columns would otherwise be one cache miss after another. */
+  private static final int MAX_PREFETCHED_BYTES = 8 << 10;
+
   private final int run;
   private final List<Extent> extents;
   private final ColumnDecoder[] decoders;
@@ -29,6 +32,7 @@ final class RunCursor {
   private int extentIndex;
   private int extentPosition;
   private int remainingEntryCount;
+  private boolean hasSeveralPartitions;
   private long bytesPerRow;
   private int partition;
   private int availableRowCount;
@@ -48,10 +52,12 @@ final class RunCursor {
     this.run = run;
     this.extents = slice.extents();
     this.decoders = decoders;
-    advanceEntry();
   }
 
-  /** Returns the partition of the next row, or {@link #END}. */
+  /**
+   * Returns the partition of the next row, or {@link #END}. Between two pages it is only a lower
+   * bound, until {@link #skipToPartition} has opened the next one.
+   */
   int getPartition() {
     return partition;
   }
@@ -107,17 +113,23 @@ final class RunCursor {
     return row - offset;
   }
 
-  /** Opens the next page if the current one has no more rows. */
+  /**
+   * Leaves a page that has no more rows. The next one is opened only when it is read, because the
+   * pages of all other runs would meanwhile evict it from the CPU cache.
+   */
   void finishRows() {
-    if (availableRowCount == 0) {
-      advanceEntry();
+    if (availableRowCount > 0) {
+      return;
     }
+    releasePage();
+    // Only a page of one partition can be continued by the next.
+    partition = extentIndex == extents.size() ? END : partition + (hasSeveralPartitions ? 1 : 0);
   }
 
   /** Advances to the first row of {@code firstPartition} or a later one. */
   void skipToPartition(int firstPartition) {
     int skippedRowCount = 0;
-    while (partition < firstPartition) {
+    while (partition < firstPartition || (availableRowCount == 0 && partition != END)) {
       skippedRowCount = remainingEntryCount == 0 ? 0 : skippedRowCount + availableRowCount;
       passedRowCount += availableRowCount;
       advanceEntry();
@@ -135,18 +147,21 @@ final class RunCursor {
 
   private void advanceEntry() {
     if (remainingEntryCount == 0) {
-      boolean isAtEnd = extentIndex == extents.size();
-      // The decoders keep their buffers for the run's later pages, and beyond its end.
-      if (retainedBytes > (isAtEnd ? 0 : MIN_LARGE_PAGE_BYTES)) {
-        suspendPage();
-      }
-      if (isAtEnd) {
+      releasePage();
+      if (extentIndex == extents.size()) {
         partition = END;
         return;
       }
       openPage(loadNextFrame());
     }
     readEntry();
+  }
+
+  /** The decoders keep their buffers for the run's later pages, and beyond its end. */
+  private void releasePage() {
+    if (retainedBytes > (extentIndex == extents.size() ? 0 : MIN_LARGE_PAGE_BYTES)) {
+      suspendPage();
+    }
   }
 
   private void readEntry() {
@@ -169,14 +184,14 @@ final class RunCursor {
   }
 
   private void openPage(ByteRange frame) {
+    int prefetchedBytes = Math.min(frame.length(), MAX_PREFETCHED_BYTES);
+    prefetcher.prefetchBytes(frame.bytes(), frame.offset(), frame.offset() + prefetchedBytes - 1);
     ByteRange[] chunks = PageFrames.readChunks(frame.bytes(), frame.offset());
-    for (ByteRange chunk : chunks) {
-      prefetcher.prefetchBytes(frame.bytes(), chunk.offset(), chunk.offset());
-    }
     ByteReader directory = openDirectory(chunks[0]);
     pageRowCount = directory.readVarInt();
     passedRowCount = 0;
     remainingEntryCount = directory.readVarInt();
+    hasSeveralPartitions = remainingEntryCount > 1;
     partitions.openValues(directory, remainingEntryCount);
     rowCounts.openValues(directory, remainingEntryCount);
     openColumns(frame, chunks);

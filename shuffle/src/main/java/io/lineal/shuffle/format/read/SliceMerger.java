@@ -58,7 +58,6 @@ final class SliceMerger {
     for (int run = 0; run < cursors.length; run++) {
       Heap.checkColumns(decoders.length);
       cursors[run] = new RunCursor(run, slices.get(run), decoders);
-      recordPosition(run);
     }
     selection = new RowSelection(cursors.length);
   }
@@ -118,22 +117,30 @@ final class SliceMerger {
     retainedBytes += cursor.getRetainedBytes();
   }
 
+  /**
+   * Returns whether the run has rows in {@code start .. end)}. If so, its page is not counted until
+   * {@link #recordPosition}.
+   */
+  private boolean seekRows(int run, int start, int end) {
+    retainedBytes -= cursors[run].getRetainedBytes();
+    cursors[run].skipToPartition(start);
+    if (cursors[run].getPartition() < end) {
+      return true;
+    }
+    recordPosition(run);
+    return false;
+  }
+
   /** Visits each run at most once, continuing where the previous page stopped. */
   private void selectRows(int start, int end, int maxRowCount, long @Nullable [] partitions) {
     selection.clearRows();
     long byteCount = 0;
     int run = nextRun;
     for (int visited = 0; visited < cursors.length; visited++) {
-      if (nextPartitions[run] < start) {
-        retainedBytes -= cursors[run].getRetainedBytes();
-        cursors[run].skipToPartition(start);
-        recordPosition(run);
-      }
-      if (nextPartitions[run] < end) {
-        long openBytes = cursors[run].getRetainedBytes();
-        retainedBytes -= openBytes;
+      long openBytes = nextPartitions[run] < end ? cursors[run].getRetainedBytes() : 0;
+      if (nextPartitions[run] < end && seekRows(run, start, end)) {
         cursors[run].resumePage();
-        byteCount += cursors[run].getRetainedBytes() - openBytes;
+        byteCount += Math.max(0, cursors[run].getRetainedBytes() - openBytes);
         int rowCount =
             cursors[run].takeRows(end, selection.getTotalRowCount(), maxRowCount, partitions);
         selection.addRows(run, rowCount);
