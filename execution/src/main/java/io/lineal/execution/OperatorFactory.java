@@ -261,8 +261,7 @@ final class OperatorFactory {
   private TaskInput openScan(BatchContext context, PlanNode.Scan node) {
     TaskInput input = scanPruning.openScan(context, node);
     input.setTransientColumns(transientColumns.getColumns(node));
-    // The buckets for a sink that favors compression are filled faster from pages in the cache.
-    if (transientColumns.isClustered(node) && !context.getSink().favorsCompression()) {
+    if (transientColumns.isClustered(node)) {
       input.enlargePages();
     }
     return input;

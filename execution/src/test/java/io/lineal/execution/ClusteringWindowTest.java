@@ -7,6 +7,7 @@ import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.JavaValues;
+import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.type.DataType;
@@ -55,7 +56,7 @@ class ClusteringWindowTest {
         .isBetween(5000, 12_000);
   }
 
-  /** The rows take 22 MB, which is 3 windows of 64 buckets with a memory limit of 48 MiB. */
+  /** The rows take 22 MB, which is 3 windows of buckets with a memory limit of 48 MiB. */
   @ParameterizedTest
   @CsvSource({"1024, 999, 1500", "48, 2000, 4500"})
   void bucketsClusterAsManyRowsAsFit(long limitMebibytes, int minRunCount, int maxRunCount) {
@@ -86,30 +87,32 @@ class ClusteringWindowTest {
   }
 
   /**
-   * The third column starts with a small dictionary. Later pages have another, a constant, or flat
-   * values, which fill the shared dictionary.
+   * The last two columns start with small dictionaries and the same ids. Later pages have other
+   * dictionaries, a constant, or flat values, which fill the shared dictionary.
    */
   @Test
   void bucketsKeepTheValuesOfAColumnThatChangesItsEncoding() {
-    List<DataType> types = List.of(DataType.BIGINT, DataType.STRING, DataType.STRING);
+    List<DataType> types =
+        List.of(DataType.BIGINT, DataType.STRING, DataType.STRING, DataType.BIGINT);
     List<Page> pages = new ArrayList<>();
     List<List<Object>> expectedRows = new ArrayList<>();
     for (Page page : createPages()) {
       FlatColumn entries =
           JavaValues.createColumn(DataType.STRING, Arrays.asList("a" + pages.size(), null, "b"))
               .flatten();
-      Column labels =
+      int[] ids = IntStream.range(0, PAGE_ROW_COUNT).map(row -> row % 3).toArray();
+      Column labels = new DictionaryColumn(PAGE_ROW_COUNT, ids, entries);
+      Column numbers =
           new DictionaryColumn(
-              PAGE_ROW_COUNT,
-              IntStream.range(0, PAGE_ROW_COUNT).map(row -> row % 3).toArray(),
-              entries);
+              PAGE_ROW_COUNT, ids, new LongColumn(3, new long[] {7, pages.size(), -1}, null));
       pages.add(
           page.appendColumns(
               switch (pages.size() % 4) {
                 case 2 -> ConstantColumn.createNulls(DataType.STRING, PAGE_ROW_COUNT);
                 case 3 -> labels.flatten();
                 default -> labels;
-              }));
+              },
+              numbers));
       expectedRows.addAll(listRows(types, pages.getLast()));
     }
 

@@ -102,7 +102,7 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
     this.options = layout.fileOptions();
     this.favorsCompression = Uris.isRemote(directoryUri) && layout.partitionFields().isEmpty();
     this.rowLimit = new FileRowLimit(layout);
-    this.compressor = new PageCompressor(options, history);
+    this.compressor = new PageCompressor(options, history, favorsCompression);
     // A restored or copied job log repeats execution ids, and must not overwrite committed files.
     String token = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
     this.uriPrefix = Uris.resolveUri(directoryUri, execution + "-" + token);

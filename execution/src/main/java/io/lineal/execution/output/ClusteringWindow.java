@@ -116,12 +116,7 @@ public final class ClusteringWindow {
   private boolean addToBuckets(Page page, Column strings) {
     if (mayUseBuckets && buckets == null && clustering.hasDistantRepetitions(strings)) {
       buckets =
-          new PrefixBuckets(
-              types,
-              page,
-              reservations.get(),
-              bucketsBytes,
-              bucket -> output.accept(clustering.clusterRowsByLongerPrefixes(bucket)));
+          new PrefixBuckets(types, page, clustering, reservations.get(), bucketsBytes, output);
     }
     if (buckets == null) {
       return false;

@@ -7,15 +7,17 @@ import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.column.PageBuilder;
 import io.lineal.core.type.DataType;
+import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.CountingSort;
 import io.lineal.execution.runtime.MemoryReservation;
 import io.lineal.execution.runtime.RowSizes;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -25,17 +27,22 @@ import java.util.stream.Stream;
  * CPU cache (journal/wide-clustering.md).
  */
 final class PrefixBuckets {
-  private static final int BUCKET_COUNT = 64;
+  private static final int BUCKET_COUNT = 32;
+
+  /** All buckets are flushed when the dictionaries have the size of this many full ones. */
+  private static final int DICTIONARY_BUCKET_COUNT = BUCKET_COUNT / 8;
 
   /** Growing new arrays for each batch would copy and clear twice the bytes of its rows. */
   private static final WeakPool<PageBuilder[]> IDLE_BUCKETS = new WeakPool<>();
 
+  /** A bucket has the flat columns, the ids in each dictionary, and the prefix keys. */
   private final PageBuilder[] buckets;
 
-  /** By the index of each column whose rows the buckets store as ids. */
-  private final Map<Integer, SharedDictionary> dictionaries = new HashMap<>();
-
+  private final List<Integer> flatColumns;
+  private final List<SharedDictionary> dictionaries;
+  private final int columnCount;
   private final int[] offsets = new int[BUCKET_COUNT + 1];
+  private final PrefixClustering clustering;
   private final MemoryReservation reservation;
   private final long maxBucketBytes;
   private final Consumer<Page> output;
@@ -43,25 +50,27 @@ final class PrefixBuckets {
   /**
    * @param firstPage decides which columns are stored as ids; it is not added
    * @param maxBytes the size that the buckets' arrays reach
-   * @param output must not retain a page, whose arrays are reused
+   * @param output gets clustered pages, and must not retain them, since their arrays are reused
    */
   PrefixBuckets(
       List<DataType> types,
       Page firstPage,
+      PrefixClustering clustering,
       MemoryReservation reservation,
       long maxBytes,
       Consumer<Page> output) {
+    this.clustering = clustering;
     this.reservation = reservation;
     this.output = output;
     // An array that grows can have twice the size of its content.
     maxBucketBytes = maxBytes / 2 / BUCKET_COUNT;
-    List<DataType> storedTypes = new ArrayList<>(types);
-    for (int i = 0; i < types.size(); i++) {
-      if (SharedDictionary.appliesTo(firstPage.getColumn(i))) {
-        dictionaries.put(i, new SharedDictionary());
-        storedTypes.set(i, DataType.BIGINT);
-      }
-    }
+    columnCount = types.size();
+    dictionaries = SharedDictionary.createForPage(types, firstPage);
+    Set<Integer> remainingColumns = new TreeSet<>(Columns.createIndexes(0, columnCount));
+    dictionaries.forEach(dictionary -> dictionary.getColumns().forEach(remainingColumns::remove));
+    flatColumns = List.copyOf(remainingColumns);
+    List<DataType> storedTypes = new ArrayList<>(flatColumns.stream().map(types::get).toList());
+    storedTypes.addAll(Collections.nCopies(dictionaries.size() + 1, DataType.BIGINT));
     buckets =
         Objects.requireNonNullElseGet(
             IDLE_BUCKETS.pollObject(
@@ -80,30 +89,43 @@ final class PrefixBuckets {
    */
   boolean addPage(Page page, Column strings) {
     int rowCount = page.rowCount();
-    int[] bucketIds = PrefixClustering.hashPrefixes(strings);
+    long[] keys = PrefixKeys.computeKeys(strings, PrefixKeys.LEVEL_COUNT);
+    int[] bucketIds = PrefixKeys.hashLevel(keys, rowCount, 0);
     for (int row = 0; row < rowCount; row++) {
       bucketIds[row] &= BUCKET_COUNT - 1;
     }
     int[] rows = new int[rowCount];
     CountingSort.sortRows(bucketIds, rowCount, BUCKET_COUNT, offsets, rows);
-    Column[] columns = ColumnViews.createViews(page, rows, rowCount).columns();
-    dictionaries.forEach((i, dictionary) -> columns[i] = dictionary.encodeRows(columns[i]));
-    PageBuilder.appendRanges(new Page(rowCount, columns), offsets, buckets);
+    Column[] addedColumns = new Column[dictionaries.size() + 1];
+    for (int i = 0; i < dictionaries.size(); i++) {
+      addedColumns[i] = dictionaries.get(i).encodeRows(page);
+    }
+    addedColumns[dictionaries.size()] = new LongColumn(rowCount, keys, null);
+    Page stored = page.selectColumns(flatColumns).appendColumns(addedColumns);
+    PageBuilder.appendRanges(ColumnViews.createViews(stored, rows, rowCount), offsets, buckets);
+    return flushFullBuckets();
+  }
 
-    boolean areDictionariesFull =
-        dictionaries.values().stream().mapToLong(SharedDictionary::getContentBytes).sum()
-            >= maxBucketBytes;
+  /** Returns false if the memory of the remaining rows is refused. */
+  private boolean flushFullBuckets() {
+    long dictionaryBytes = 0;
+    long retainedBytes = 0;
+    for (SharedDictionary dictionary : dictionaries) {
+      dictionaryBytes += dictionary.getContentBytes();
+      retainedBytes += dictionary.getRetainedBytes();
+    }
+    boolean areDictionariesFull = dictionaryBytes >= DICTIONARY_BUCKET_COUNT * maxBucketBytes;
     for (PageBuilder bucket : buckets) {
-      if (areDictionariesFull || RowSizes.sumBytes(bucket.build()) >= maxBucketBytes) {
+      Page content = bucket.build();
+      retainedBytes += content.getRetainedBytes();
+      if (areDictionariesFull || RowSizes.sumBytes(content) >= maxBucketBytes) {
         flushBucket(bucket);
       }
     }
     if (areDictionariesFull) {
-      dictionaries.values().forEach(SharedDictionary::clear);
+      dictionaries.forEach(SharedDictionary::clear);
     }
-    return reservation.tryResize(
-        sumRetainedBytes(buckets)
-            + dictionaries.values().stream().mapToLong(SharedDictionary::getRetainedBytes).sum());
+    return reservation.tryResize(retainedBytes);
   }
 
   /** Emits the remaining rows and releases the memory. No call may follow. */
@@ -120,12 +142,23 @@ final class PrefixBuckets {
   }
 
   private void flushBucket(PageBuilder bucket) {
-    if (bucket.getRowCount() > 0) {
-      Column[] columns = bucket.build().columns();
-      dictionaries.forEach(
-          (i, dictionary) -> columns[i] = dictionary.decodeRows((LongColumn) columns[i]));
-      output.accept(new Page(bucket.getRowCount(), columns));
-      bucket.clear();
+    if (bucket.getRowCount() == 0) {
+      return;
     }
+    Column[] stored = bucket.build().columns();
+    Column[] columns = new Column[columnCount];
+    int index = 0;
+    for (int column : flatColumns) {
+      columns[column] = stored[index++];
+    }
+    for (SharedDictionary dictionary : dictionaries) {
+      dictionary.decodeRows((LongColumn) stored[index++], columns);
+    }
+    output.accept(
+        clustering.clusterRows(
+            new Page(bucket.getRowCount(), columns),
+            ((LongColumn) stored[index]).values(),
+            PrefixKeys.LEVEL_COUNT));
+    bucket.clear();
   }
 }

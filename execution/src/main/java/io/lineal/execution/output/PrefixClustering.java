@@ -1,17 +1,14 @@
 package io.lineal.execution.output;
 
-import io.lineal.core.codec.LittleEndian;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnViews;
-import io.lineal.core.column.ConstantColumn;
-import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.StageOutput;
-import io.lineal.execution.key.Hashes;
 import io.lineal.execution.runtime.CountingSort;
+import java.util.Arrays;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -22,12 +19,6 @@ import org.jspecify.annotations.Nullable;
  * no prefix repeats at a distance.
  */
 public final class PrefixClustering {
-  /** Rows are grouped by the first of these lengths, and within a group by the later ones. */
-  private static final int[] PREFIX_BYTES = {20, 40, 64};
-
-  /** The bytes that a prefix adds to the one before it are hashed as three words. */
-  private static final int MAX_STEP_BYTES = 3 * Long.BYTES;
-
   /** Shorter strings gain too little beyond their prefix. */
   private static final int MIN_MEAN_BYTES = 64;
 
@@ -58,27 +49,22 @@ public final class PrefixClustering {
   }
 
   public Page clusterRows(Page page) {
-    return clusterRows(page, 1);
-  }
-
-  /** Also groups the rows of each group, which pays where groups have hundreds of rows. */
-  Page clusterRowsByLongerPrefixes(Page page) {
-    return clusterRows(page, PREFIX_BYTES.length);
-  }
-
-  private Page clusterRows(Page page, int levelCount) {
     Column column = findWidestColumn(page);
     if (column == null) {
       hasMovedRows = false;
       return page;
     }
+    return clusterRows(page, PrefixKeys.computeKeys(column, 1), 1);
+  }
+
+  /**
+   * Groups by the first {@code levelCount} levels of {@link PrefixKeys}. More than one pays where
+   * groups have hundreds of rows.
+   */
+  Page clusterRows(Page page, long[] keys, int levelCount) {
     int rowCount = page.rowCount();
     int[][] groups = new int[levelCount][];
-    int[] hashes = new int[rowCount];
-    for (int level = 0; level < groups.length; level++) {
-      extendHashes(column, level, hashes);
-      groups[level] = findGroups(hashes);
-    }
+    Arrays.setAll(groups, level -> findGroups(PrefixKeys.hashLevel(keys, rowCount, level)));
     int[] rows = sortRows(groups);
     int movedCount = 0;
     for (int i = 1; i < rowCount; i++) {
@@ -90,7 +76,8 @@ public final class PrefixClustering {
 
   /** Returns whether enough rows of {@code strings} repeat a distant prefix to repay a copy. */
   boolean hasDistantRepetitions(Column strings) {
-    int[] groups = findGroups(hashPrefixes(strings));
+    int[] groups =
+        findGroups(PrefixKeys.hashLevel(PrefixKeys.computeKeys(strings, 1), strings.rowCount(), 0));
     int count = 0;
     for (int row = 1; row < groups.length; row++) {
       count += groups[row] != row && groups[row] != groups[row - 1] ? 1 : 0;
@@ -131,35 +118,6 @@ public final class PrefixClustering {
       }
     }
     return widest;
-  }
-
-  /** Hashes the shortest prefix. All values that are shorter have the hash 0. */
-  static int[] hashPrefixes(Column column) {
-    int[] hashes = new int[column.rowCount()];
-    extendHashes(column, 0, hashes);
-    return hashes;
-  }
-
-  /** Extends the hashes of the previous level's prefixes, except those of shorter values. */
-  private static void extendHashes(Column column, int level, int[] hashes) {
-    BytesColumn strings = (BytesColumn) Column.getBase(column);
-    byte[] bytes = strings.bytes();
-    int[] offsets = strings.offsets();
-    int[] ids = column instanceof DictionaryColumn view ? view.ids() : null;
-    int length = PREFIX_BYTES[level];
-    int first = Math.max(length - MAX_STEP_BYTES, 0);
-    // The loop is short, so that the cache misses of many rows overlap.
-    for (int row = 0; row < hashes.length && !(column instanceof ConstantColumn); row++) {
-      int index = ids == null ? row : ids[row];
-      int start = offsets[index];
-      if (offsets[index + 1] - start >= length) {
-        long sum =
-            LittleEndian.getLong(bytes, start + first)
-                + Long.rotateLeft(LittleEndian.getLong(bytes, start + first + Long.BYTES), 21)
-                + Long.rotateLeft(LittleEndian.getLong(bytes, start + length - Long.BYTES), 42);
-        hashes[row] = (int) Hashes.mix(sum + hashes[row]);
-      }
-    }
   }
 
   /** Returns the first row with each row's hash, or the row itself if another hash has its slot. */

@@ -3,6 +3,7 @@ package io.lineal.format.parquet.write;
 import io.lineal.format.parquet.write.PageCompressor.Effort;
 import io.lineal.format.parquet.write.PageCompressor.FixedWidthValues;
 import io.lineal.format.parquet.zstd.FixedWidthCompressor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,8 @@ final class CompressionPolicy {
   private static final double MAX_SPARSE_SEARCH_GROWTH = 1.05;
   private static final double MAX_SMALL_TABLE_GROWTH = 1.02;
   private static final double MAX_MEDIUM_TABLE_GROWTH = 1.13;
+
+  private static final double MAX_THOROUGH_GROWTH = 1.04;
 
   private static final double MAX_FIXED_WIDTH_GROWTH = 1.15;
 
@@ -107,7 +110,10 @@ final class CompressionPolicy {
       maxFixedWidthRatio = MAX_FIXED_WIDTH_GROWTH * maxBytes / samplePageBytes;
     } else {
       maxFixedWidthRatio = 0;
-      searchEffort = selectEffort(compressor, compressedPageBytes);
+      searchEffort =
+          compressor.favorsCompression() && fullEffort == Effort.LARGE_TABLE
+              ? selectThoroughEffort(compressor, compressedPageBytes)
+              : selectEffort(compressor, compressedPageBytes);
     }
   }
 
@@ -128,6 +134,21 @@ final class CompressionPolicy {
                     * measureFullEffort(compressor, LONG_SAMPLE_BYTES, compressedPageBytes)
         ? Effort.MEDIUM_TABLE
         : fullEffort;
+  }
+
+  /**
+   * Like {@link #selectEffort} for strings whose size matters more. A short sample of clustered
+   * rows can have a single prefix, for which any search suffices.
+   */
+  private Effort selectThoroughEffort(PageCompressor compressor, int compressedPageBytes) {
+    int fullEffortBytes = measureFullEffort(compressor, LONG_SAMPLE_BYTES, compressedPageBytes);
+    return Stream.of(Effort.SPARSE_SEARCH, Effort.DENSE_SEARCH)
+        .filter(
+            effort ->
+                compressor.measureSample(effort, LONG_SAMPLE_BYTES)
+                    <= MAX_THOROUGH_GROWTH * fullEffortBytes)
+        .findFirst()
+        .orElse(fullEffort);
   }
 
   private int measureFullEffort(

@@ -45,6 +45,8 @@ public final class PageCompressor implements AutoCloseable {
     SMALL_TABLE(1, 10, 7, 0),
     /** For text whose similar values are adjacent. The hash table fits the L1 cache. */
     MEDIUM_TABLE(1, 12, 7, 4),
+    /** Saves 1 to 3 bytes of a URL over {@link #MEDIUM_TABLE}, for about 15 ns per byte. */
+    DENSE_SEARCH(1, 13, 7, 2),
 
     DEFAULT(1, 0, 0, 0),
     /** For text with distant repetitions. The larger table more than repays the skipped bytes. */
@@ -72,6 +74,7 @@ public final class PageCompressor implements AutoCloseable {
 
   private final FileOptions options;
   private final EncodingHistory history;
+  private final boolean favorsCompression;
   private final ZstdContext zstd = new ZstdContext();
   private final CRC32 crc = new CRC32();
   private final ByteWriter content = ByteWriter.createPooled();
@@ -83,12 +86,22 @@ public final class PageCompressor implements AutoCloseable {
   private @Nullable Effort configuredEffort;
 
   public PageCompressor(FileOptions options, EncodingHistory history) {
+    this(options, history, false);
+  }
+
+  /** With {@code favorsCompression}, text gets a slower search. */
+  public PageCompressor(FileOptions options, EncodingHistory history, boolean favorsCompression) {
+    this.favorsCompression = favorsCompression;
     this.history = history;
     this.options = options;
   }
 
   ColumnHistory getHistory(LeafColumn column) {
     return history.getColumnHistory(column);
+  }
+
+  boolean favorsCompression() {
+    return favorsCompression;
   }
 
   FileOptions getOptions() {

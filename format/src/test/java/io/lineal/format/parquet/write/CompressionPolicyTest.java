@@ -53,6 +53,30 @@ class CompressionPolicyTest {
     assertThat(compressPage(generateText(PAGE_BYTES))).isLessThan(0.61);
   }
 
+  /** The page ends with one repeated word, for which the sparse search suffices. */
+  @Test
+  void aUniformEndOfThePageDoesNotDecideIfCompressionIsFavored() {
+    byte[] words = generateText(20_000);
+    byte[] page = new byte[500_000];
+    for (int offset = 0; offset < page.length; offset += 20) {
+      int word = offset < 350_000 ? random.nextInt(words.length / 20) : 0;
+      System.arraycopy(words, 20 * word, page, offset, 20);
+    }
+
+    assertThat(compressTwice(page, true)).isLessThan((int) (0.8 * compressTwice(page, false)));
+  }
+
+  /** Returns the size of the second page, whose effort the first has decided. */
+  private static int compressTwice(byte[] page, boolean favorsCompression) {
+    CompressionPolicy stringPolicy = new CompressionPolicy(true);
+    try (PageCompressor pageCompressor =
+        new PageCompressor(FileOptions.DEFAULT, new EncodingHistory(), favorsCompression)) {
+      pageCompressor.startPage().writeBytes(page, 0, page.length);
+      stringPolicy.compressPage(pageCompressor, null);
+      return stringPolicy.compressPage(pageCompressor, null);
+    }
+  }
+
   @Test
   void refusesToCompressAfterClose() {
     compressor.close();
