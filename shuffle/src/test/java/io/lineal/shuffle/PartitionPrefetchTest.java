@@ -109,6 +109,18 @@ class PartitionPrefetchTest {
     checkRows(new TaskRange(1, 6), OWNED_PARTITIONS, PREFETCHED_COLUMNS);
   }
 
+  /** Each extent is charged beside its bytes, and these pages have a few hundred. */
+  @Test
+  void adjacentPagesShareOneExtent() throws InterruptedException {
+    prefetchAllSegments();
+
+    try (ShuffleInput input =
+        fixture.openInput(owner, ALL_TASKS, OWNED_PARTITIONS, PREFETCHED_COLUMNS, prefetches)) {
+      long pageBytes = input.awaitSize().byteCount();
+      assertThat(owner.budget.getReservedBytes()).isBetween(pageBytes, pageBytes * 104 / 100);
+    }
+  }
+
   @Test
   void aDroppedCacheIsNotRead() throws InterruptedException {
     prefetchAllSegments();

@@ -9,6 +9,7 @@ import io.lineal.shuffle.format.SegmentFile;
 import io.lineal.shuffle.format.memory.ByteRange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Adjacent verified pages that a reader has fetched. */
 public sealed interface Extent {
@@ -17,7 +18,19 @@ public sealed interface Extent {
   /** Returns the page frame that starts {@code position} bytes into the extent. */
   ByteRange loadFrame(int position);
 
+  /** Returns one extent with both contents, or null unless {@code next} directly follows this. */
+  @Nullable Extent tryJoin(Extent next);
+
   record InMemory(ByteRange range) implements Extent {
+    @Override
+    public @Nullable Extent tryJoin(Extent next) {
+      return next instanceof InMemory(ByteRange other)
+              && other.bytes() == range.bytes()
+              && other.offset() == range.offset() + range.length()
+          ? new InMemory(new ByteRange(range.bytes(), range.offset(), length() + other.length()))
+          : null;
+    }
+
     @Override
     public int length() {
       return range.length();
@@ -34,6 +47,16 @@ public sealed interface Extent {
    * Pages are loaded one at a time, so a reader holds one page per run whatever the input's size.
    */
   record OnDisk(SegmentFile file, long offset, int length) implements Extent {
+    @Override
+    public @Nullable Extent tryJoin(Extent next) {
+      return next instanceof OnDisk other
+              && other.file.equals(file)
+              && other.offset == offset + length
+              && other.length <= Integer.MAX_VALUE - length
+          ? new OnDisk(file, offset, length + other.length)
+          : null;
+    }
+
     @Override
     public ByteRange loadFrame(int position) {
       try {

@@ -42,6 +42,16 @@ final class FetchBuffer implements AutoCloseable {
     return storeFrames(header, 0);
   }
 
+  /** Like {@link Extent#tryJoin}, for two extents of this buffer, which the result replaces. */
+  synchronized @Nullable Extent tryJoin(Extent first, Extent second) {
+    Extent joined = first.tryJoin(second);
+    if (joined != null) {
+      budget.release(EXTENT_OVERHEAD_BYTES);
+      reservedBytes -= EXTENT_OVERHEAD_BYTES;
+    }
+    return joined;
+  }
+
   synchronized long getFetchedBytes() {
     return fetchedBytes;
   }

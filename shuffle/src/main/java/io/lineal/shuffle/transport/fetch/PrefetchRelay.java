@@ -35,8 +35,10 @@ public final class PrefetchRelay implements SliceRelay {
         List<ByteRange> pages = new ArrayList<>(slice.extents().size());
         long rowCount = 0;
         for (Extent extent : slice.extents()) {
-          pages.add(extent.loadFrame(0));
-          rowCount += PageFrames.readRowCount(pages.getLast());
+          for (int position = 0; position < extent.length(); position += pages.getLast().length()) {
+            pages.add(extent.loadFrame(position));
+            rowCount += PageFrames.readRowCount(pages.getLast());
+          }
         }
         sink.beginSlice(slice.header().loadFrame(0), rowCount);
         for (ByteRange page : pages) {

@@ -28,16 +28,26 @@ final class SliceCache implements AutoCloseable {
   /** The pages of the slice are those with this index in the {@link PageStore}. */
   record CachedSlice(int index, byte[] header) {}
 
+  /** Consecutive pages of one slice, of which the last has {@code index}. */
   private record LoadedPage(int index, Extent extent) {}
 
   /** The pages of one slice that a read has selected. */
   private static final class LoadedPages {
-    private final List<LoadedPage> pages = new ArrayList<>(4);
+    private final List<LoadedPage> pages = new ArrayList<>(1);
     private boolean isSorted = true;
 
-    void addPage(int index, Extent extent) {
-      isSorted &= pages.isEmpty() || pages.getLast().index() < index;
-      pages.add(new LoadedPage(index, extent));
+    /** Joins the pages that it can: the objects of an extent take a fifth of a small page. */
+    void addPage(int index, ByteRange frame, FetchBuffer buffer) {
+      Extent extent = buffer.storePages(frame);
+      LoadedPage last = pages.isEmpty() ? null : pages.getLast();
+      Extent joined =
+          last != null && last.index() + 1 == index ? buffer.tryJoin(last.extent(), extent) : null;
+      if (joined != null) {
+        pages.set(pages.size() - 1, new LoadedPage(index, joined));
+      } else {
+        isSorted &= last == null || last.index() < index;
+        pages.add(new LoadedPage(index, extent));
+      }
     }
 
     List<Extent> listExtents() {
@@ -138,7 +148,7 @@ final class SliceCache implements AutoCloseable {
           (sliceIndex, pageIndex, frame) -> {
             LoadedPages loaded = sliceIndex < pagesBySlice.length ? pagesBySlice[sliceIndex] : null;
             if (loaded != null) {
-              loaded.addPage(pageIndex, buffer.storePages(projection.apply(frame)));
+              loaded.addPage(pageIndex, projection.apply(frame), buffer);
             }
           });
       Map<BatchId, List<Slice>> result = HashMap.newHashMap(entries.size());
