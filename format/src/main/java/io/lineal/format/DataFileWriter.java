@@ -26,7 +26,6 @@ import io.lineal.format.parquet.write.FileContent;
 import io.lineal.format.parquet.write.FileSchema;
 import io.lineal.format.parquet.write.PageCompressor;
 import io.lineal.format.parquet.write.ParquetWriter;
-import io.lineal.storage.ObjectPlacement;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.util.ArrayList;
@@ -56,7 +55,6 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
   private static final int HEAP_CHECK_FILE_COUNT = 256;
   private static final double EVICTED_SHARE = 1.0 / 32;
 
-  private final Store store;
   private final long executionSequence;
   private final UploadSchedule schedule;
   private final UploadQueue uploads;
@@ -87,7 +85,6 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
       MemoryBudget budget,
       EncodingHistory history,
       UploadSchedule schedule) {
-    this.store = store;
     this.executionSequence = execution.sequence();
     // A table that imports an exported file would prefer the staging table's ids to the names.
     boolean isExport =
@@ -269,19 +266,18 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
     }
     FileContent content = writer.finishFile();
     // Concurrent batches have consecutive sequences, so their files load all servers evenly.
-    List<String> candidateUris =
-        ObjectPlacement.listCandidateUris(
-            store,
-            executionSequence + storedFiles.size(),
+    UploadQueue.FileName name =
+        new UploadQueue.FileName(
             uriPrefix + "-" + storedFiles.size(),
-            suffixByChecksum.apply(content.getChecksum()));
+            suffixByChecksum.apply(content.getChecksum()),
+            executionSequence + storedFiles.size());
     long size = content.getSize();
     long rowCount = writer.getRowCount();
     int checksum = content.getChecksum();
     List<DataFile.ColumnMetrics> metrics = writer.getMetrics();
     storedFiles.add(
         uploads
-            .startUpload(candidateUris, content)
+            .startUpload(name, content)
             .thenApply(uri -> new DataFile(uri, size, rowCount, checksum, partition, metrics)));
   }
 

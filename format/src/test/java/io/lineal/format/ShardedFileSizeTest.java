@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -41,7 +42,9 @@ class ShardedFileSizeTest {
 
       List<DataFile> files = writer.finish();
 
-      assertThat(files).hasSize(expectedFileCount);
+      assertThat(files)
+          .hasSize(expectedFileCount)
+          .allMatch(file -> Math.floorMod(file.uri().hashCode(), serverCount) == serverCount - 1);
       assertThat(files.stream().mapToLong(DataFile::rowCount).sum()).isEqualTo(40L << 17);
     }
   }
@@ -76,6 +79,11 @@ class ShardedFileSizeTest {
           @Override
           public int getServerCount(String uri) {
             return serverCount;
+          }
+
+          @Override
+          public OptionalInt findPreferredServer(String uri) {
+            return OptionalInt.of(serverCount - 1);
           }
 
           @Override

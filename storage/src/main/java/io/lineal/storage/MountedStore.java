@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -207,6 +208,11 @@ public final class MountedStore implements Store {
   @Override
   public boolean isThrottled(String uri) {
     return delegate.isThrottled(uri);
+  }
+
+  @Override
+  public OptionalInt findPreferredServer(String uri) {
+    return delegate.findPreferredServer(uri);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.lineal.storage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -148,6 +149,14 @@ public interface Store extends RangeReader {
   /** Returns which of those servers stores {@code uri}, whether or not the object exists. */
   default int getServerIndex(String uri) {
     return 0;
+  }
+
+  /**
+   * Returns the server that should get this process's next large object in the bucket of {@code
+   * uri}, if recent uploads suggest one.
+   */
+  default OptionalInt findPreferredServer(String uri) {
+    return OptionalInt.empty();
   }
 
   /**

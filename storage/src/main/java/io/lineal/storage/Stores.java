@@ -7,6 +7,7 @@ import io.lineal.storage.s3.S3Store;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -132,6 +133,11 @@ public final class Stores implements Store, AutoCloseable {
   @Override
   public int getServerCount(String uri) {
     return selectStore(uri).getServerCount(uri);
+  }
+
+  @Override
+  public OptionalInt findPreferredServer(String uri) {
+    return selectStore(uri).findPreferredServer(uri);
   }
 
   @Override

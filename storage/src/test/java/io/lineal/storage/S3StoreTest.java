@@ -279,6 +279,25 @@ class S3StoreTest extends StoreContract {
   }
 
   @Test
+  void quickServerOfABusyBucketIsPreferred() {
+    List<Integer> preferredServers = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      try (S3Store shardedStore = createProxiedShardedStore()) {
+        List<String> candidates =
+            ObjectPlacement.listCandidateUris(shardedStore, 0, "s3://moved/d/f" + i, "");
+        proxy.addFaults("HEAD", Fault.REPLY_503);
+
+        shardedStore.putEquivalentObject(candidates, List.of(ByteBuffer.allocate(2 << 20)));
+
+        shardedStore.findPreferredServer("s3://moved/d").ifPresent(preferredServers::add);
+      }
+    }
+
+    // A pause of a second can end one preference.
+    assertThat(preferredServers).containsOnly(1);
+  }
+
+  @Test
   void uploadKeepsItsNameOnceAServerMayHaveCreatedTheObject() {
     try (S3Store shardedStore = createProxiedShardedStore()) {
       List<String> candidates =

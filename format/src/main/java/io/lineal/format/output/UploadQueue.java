@@ -3,11 +3,13 @@ package io.lineal.format.output;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.format.parquet.write.FileContent;
 import io.lineal.format.scan.BackgroundTasks;
+import io.lineal.storage.ObjectPlacement;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreWaits;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,6 +19,13 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class UploadQueue implements AutoCloseable {
   private static final int MAX_PENDING_COUNT = 8;
+
+  /**
+   * A file's URI is its prefix, perhaps a number that selects its server, and its suffix.
+   *
+   * @param serverNumber the preferred server of a sharded bucket, unless the store suggests one
+   */
+  public record FileName(String uriPrefix, String suffix, long serverNumber) {}
 
   private record Upload(String uri, CompletableFuture<String> task, long byteCount) {}
 
@@ -33,16 +42,16 @@ public final class UploadQueue implements AutoCloseable {
     this.schedule = schedule;
   }
 
-  /** The result is the one of {@code candidateUris} under which the file was stored. */
-  public CompletableFuture<String> startUpload(List<String> candidateUris, FileContent content) {
+  /** The result is the URI under which the file was stored. */
+  public CompletableFuture<String> startUpload(FileName name, FileContent content) {
     if (uploads.size() == MAX_PENDING_COUNT) {
       awaitOldest();
     }
     schedule.recordFinishedFile(content.getSize());
     CompletableFuture<String> task =
         BackgroundTasks.startTask(
-            () -> schedule.runUpload(content.getSize(), () -> putFile(candidateUris, content)));
-    uploads.add(new Upload(candidateUris.getFirst(), task, content.getSize()));
+            () -> schedule.runUpload(content.getSize(), () -> putFile(name, content)));
+    uploads.add(new Upload(name.uriPrefix(), task, content.getSize()));
     pendingBytes += content.getSize();
     budget.forceReserve(content.getSize());
     return task;
@@ -72,10 +81,17 @@ public final class UploadQueue implements AutoCloseable {
     pendingBytes = 0;
   }
 
-  private String putFile(List<String> candidateUris, FileContent content) {
+  private String putFile(FileName name, FileContent content) {
     if (isClosed) {
       throw new CancellationException("The batch ended before the upload started");
     }
+    OptionalInt preferred = store.findPreferredServer(name.uriPrefix());
+    List<String> candidateUris =
+        ObjectPlacement.listCandidateUris(
+            store,
+            preferred.isPresent() ? preferred.getAsInt() : name.serverNumber(),
+            name.uriPrefix(),
+            name.suffix());
     String uri = store.putEquivalentObject(candidateUris, content.getBuffers());
     content.releaseBuffers();
     return uri;

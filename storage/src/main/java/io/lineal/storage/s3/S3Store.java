@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -266,6 +267,11 @@ public final class S3Store implements Store, AutoCloseable {
   @Override
   public int getServerCount(String uri) {
     return endpoints.getEndpoints(S3Location.parseUri(uri).bucket()).size();
+  }
+
+  @Override
+  public OptionalInt findPreferredServer(String uri) {
+    return transfers.findPreferredServer(S3Location.parseUri(uri));
   }
 
   @Override

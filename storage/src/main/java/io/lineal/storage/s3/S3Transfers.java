@@ -6,13 +6,13 @@ import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.StoreMetrics.Operation;
 import java.io.EOFException;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -38,11 +38,6 @@ final class S3Transfers implements AutoCloseable {
 
   private static final long CHECK_INTERVAL_NANOS = 100_000_000;
 
-  /** The probes for a smaller object cost the servers more than its upload. */
-  private static final long MIN_PROBED_BYTES = 128 << 10;
-
-  private static final long RECENT_UPLOAD_NANOS = 1_000_000_000;
-
   private final S3Endpoints endpoints;
   private final S3Clients clients;
   private final S3Retrier retrier;
@@ -53,8 +48,7 @@ final class S3Transfers implements AutoCloseable {
   /** By the operation and the servers that a second request could use. */
   private final Map<List<Object>, LagDetector> detectors = new ConcurrentHashMap<>();
 
-  /** When each server last confirmed an upload of at least {@link #MIN_PROBED_BYTES}. */
-  private final Map<URI, Long> uploadNanosByServer = new ConcurrentHashMap<>();
+  private final Map<String, UploadHistory> historiesByBucket = new ConcurrentHashMap<>();
 
   S3Transfers(S3Endpoints endpoints, S3Clients clients, S3Retrier retrier, StoreMetrics metrics) {
     this.endpoints = endpoints;
@@ -154,19 +148,22 @@ final class S3Transfers implements AutoCloseable {
         Operation.WRITE,
         first,
         () -> {
+          UploadHistory.Choice choice = chooseServer(remaining, size, isFirstAttempt[0]);
           S3Location location =
-              isFirstAttempt[0] && size < MIN_PROBED_BYTES && hasRecentUpload(first)
-                  ? first
-                  : ServerSelector.selectCandidate(remaining, this::probeServer);
+              remaining.stream()
+                  .filter(
+                      candidate ->
+                          endpoints.computeEndpointIndex(candidate) == choice.serverIndex())
+                  .findFirst()
+                  .orElseThrow();
           serverCheck.accept(location);
           Transfer transfer = new Transfer(size, System.nanoTime());
           boolean mayAbort = isFirstAttempt[0];
           isFirstAttempt[0] = false;
           try {
             runTransfer(transfer, detector, mayAbort, () -> upload.sendTo(location));
-            if (size >= MIN_PROBED_BYTES) {
-              uploadNanosByServer.put(endpoints.selectEndpoint(location), System.nanoTime());
-            }
+            getHistory(first)
+                .recordUpload(choice, size, transfer.getStartNanos(), System.nanoTime());
             return location;
           } finally {
             if (transfer.isBodyComplete()) {
@@ -177,6 +174,10 @@ final class S3Transfers implements AutoCloseable {
             }
           }
         });
+  }
+
+  OptionalInt findPreferredServer(S3Location location) {
+    return getHistory(location).findReusableServer(System.nanoTime());
   }
 
   /** A null {@code expectedVersion} requires that the object does not exist. */
@@ -281,9 +282,25 @@ final class S3Transfers implements AutoCloseable {
     };
   }
 
-  private boolean hasRecentUpload(S3Location location) {
-    Long uploadNanos = uploadNanosByServer.get(endpoints.selectEndpoint(location));
-    return uploadNanos != null && System.nanoTime() - uploadNanos < RECENT_UPLOAD_NANOS;
+  private UploadHistory.Choice chooseServer(
+      List<S3Location> candidates, long size, boolean mayReuse) {
+    S3Location first = candidates.getFirst();
+    UploadHistory.Choice reuse =
+        mayReuse && candidates.size() > 1
+            ? getHistory(first)
+                .claimServer(endpoints.computeEndpointIndex(first), size, System.nanoTime())
+            : null;
+    if (reuse != null) {
+      return reuse;
+    }
+    ServerSelector.Selection<S3Location> selection =
+        ServerSelector.selectCandidate(candidates, this::probeServer);
+    return UploadHistory.Choice.createForProbe(
+        endpoints.computeEndpointIndex(selection.candidate()), selection.isBusy());
+  }
+
+  private UploadHistory getHistory(S3Location location) {
+    return historiesByBucket.computeIfAbsent(location.bucket(), _ -> new UploadHistory());
   }
 
   /** The object is usually missing, and a client that may not list gets 403 for that. */

@@ -16,6 +16,9 @@ final class ServerSelector {
 
   private static final long TIMEOUT_MILLIS = 2000;
 
+  /** {@code isBusy} is true if the first candidate missed its head start. */
+  record Selection<T>(T candidate, boolean isBusy) {}
+
   private ServerSelector() {}
 
   /**
@@ -23,22 +26,23 @@ final class ServerSelector {
    *
    * @param probe sends one small request, and returns whether the server answered it
    */
-  static <T> T selectCandidate(List<T> candidates, Predicate<T> probe) {
+  static <T> Selection<T> selectCandidate(List<T> candidates, Predicate<T> probe) {
     if (candidates.size() == 1) {
-      return candidates.getFirst();
+      return new Selection<>(candidates.getFirst(), false);
     }
     BlockingQueue<T> answers = new LinkedBlockingQueue<>();
     try {
       startProbe(candidates.getFirst(), probe, answers);
       T selected = answers.poll(HEAD_START_MILLIS, TimeUnit.MILLISECONDS);
-      if (selected == null) {
+      boolean isBusy = selected == null;
+      if (isBusy) {
         candidates.stream().skip(1).forEach(candidate -> startProbe(candidate, probe, answers));
         selected = answers.poll(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
       }
-      return selected != null ? selected : candidates.getFirst();
+      return new Selection<>(selected != null ? selected : candidates.getFirst(), isBusy);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      return candidates.getFirst();
+      return new Selection<>(candidates.getFirst(), false);
     }
   }
 
