@@ -78,6 +78,31 @@ class OwnershipTest {
   }
 
   @Test
+  void aLaterConsumerWithOtherOwnersPrefetchesTheSharedInputAgain() {
+    PlanBuilder plan = new PlanBuilder(TASK_COUNT).setSetting("checkpoint", "never");
+    plan.addStage(DETERMINISTIC).setEstimatedBytes(TASK_COUNT * TASK_BYTES);
+    plan.addStage(DETERMINISTIC, 1);
+    plan.addStage(DETERMINISTIC, 2).setEstimatedBytes(2 * TASK_COUNT * TASK_BYTES);
+    plan.addStage(DETERMINISTIC, 1, 3).writeTable("output", 0);
+    cluster.submitJob(plan);
+    completeBatches(assignment -> assignment.getStageId() <= 2, TASK_BYTES);
+    long[] skewedBytes = new long[TASK_COUNT];
+    Arrays.setAll(skewedBytes, partition -> partition * TASK_BYTES / 100);
+    while (cluster.findAssignment(assignment -> assignment.getStageId() == 3).isPresent()) {
+      Assignment batch = cluster.findAssignment(next -> next.getStageId() == 3).orElseThrow();
+      long[] zeros = new long[batch.getBatch().tasks().getTaskCount()];
+      cluster.reportSuccess(
+          batch, new TaskResults(zeros, zeros), PartitionSizes.summarize(skewedBytes));
+    }
+
+    Map<Long, TaskRange> ranges = getPrefetchedRanges(1, 1);
+    Map<Long, TaskRange> expectedRanges = getPrefetchedRanges(3, 1);
+    assertThat(expectedRanges.get(1L).getTaskCount()).isGreaterThan(300);
+    expectedRanges.forEach(
+        (workerId, expected) -> assertThat(ranges.get(workerId).contains(expected)).isTrue());
+  }
+
+  @Test
   void inputBeyondTheWorkersMemoryHasOwners() {
     submitJob(DETERMINISTIC);
     completeBatches(assignment -> assignment.getStageId() == 1, 100 * TASK_BYTES);
@@ -465,9 +490,14 @@ class OwnershipTest {
   }
 
   private Map<Long, TaskRange> getPrefetchedRanges(int attempt) {
+    return getPrefetchedRanges(1, attempt);
+  }
+
+  private Map<Long, TaskRange> getPrefetchedRanges(int stageId, int attempt) {
     Map<Long, TaskRange> ranges = new TreeMap<>();
     for (Command.SendMessage send : cluster.getCommands(Command.SendMessage.class)) {
       if (send.message() instanceof CoordinatorMessage.PrefetchPartitions prefetch
+          && prefetch.stage().stageId() == stageId
           && prefetch.stage().attempt() == attempt) {
         ranges.put(send.connectionIds().getFirst(), prefetch.partitions());
       }

@@ -43,6 +43,18 @@ final class Ownership {
 
     List<String> bypassedWorkerIds = List.of();
 
+    /** The stage whose owners have the {@link #commands}; null once they have given up. */
+    @Nullable StageState consumer;
+
+    /** An owner would fetch a range that spans two rows of relays from every source. */
+    boolean shouldReplaceRange(Worker worker, TaskRange partitions) {
+      CoordinatorMessage.PrefetchPartitions command = commands.get(worker);
+      RelayGrid grid = relayCommand == null ? null : relayCommand.grid();
+      return (command == null || !command.partitions().contains(partitions))
+          && (grid == null
+              || grid.rows().stream().anyMatch(row -> row.partitions().contains(partitions)));
+    }
+
     boolean hasPartitions(Worker worker, TaskRange partitions) {
       CoordinatorMessage.PrefetchPartitions command = commands.get(worker);
       return command != null
@@ -178,7 +190,27 @@ final class Ownership {
       if (consumer != null && plan != null) {
         prefetches.put(producer, startPrefetch(producer, consumer, plan));
       }
+    } else if (prefetch != null && prefetch.consumer != null && prefetch.consumer.isSealed()) {
+      prefetchForNextConsumer(producer, prefetch);
     }
+  }
+
+  /** A later consumer has other owners if its largest input is another stage. */
+  private void prefetchForNextConsumer(StageRun producer, Prefetch prefetch) {
+    StageState consumer = findConsumer(producer);
+    List<OwnedRange> plan =
+        consumer == null || consumer.isSealed() ? null : findReaders(producer, consumer);
+    if (plan == null || !planner.mayPrefetch()) {
+      return;
+    }
+    prefetch.consumer = consumer;
+    selectRanges(producer, OwnerPlanner.estimatePartitionBytes(producer.stage), plan)
+        .forEach(
+            (owner, command) -> {
+              if (prefetch.shouldReplaceRange(owner, command.partitions())) {
+                sendCommand(producer, prefetch, owner, command);
+              }
+            });
   }
 
   /**
@@ -233,6 +265,7 @@ final class Ownership {
 
   private Prefetch startPrefetch(StageRun producer, StageState consumer, List<OwnedRange> plan) {
     Prefetch prefetch = new Prefetch();
+    prefetch.consumer = consumer;
     long[] bytes = OwnerPlanner.estimatePartitionBytes(producer.stage);
     RelayGrid grid =
         isBroadcast(producer, consumer)

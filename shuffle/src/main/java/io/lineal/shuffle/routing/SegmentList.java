@@ -1,5 +1,6 @@
 package io.lineal.shuffle.routing;
 
+import java.util.Collections;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.message.BatchId;
@@ -55,9 +56,9 @@ public final class SegmentList {
     changeListeners.forEach(Runnable::run);
   }
 
-  /** Returns whether the worker had further batches when its latest segment was listed. */
-  public synchronized boolean isProducing(WorkerAddress worker) {
-    return producingWorkers.contains(worker);
+  /** Returns whether a worker had further batches when its latest segment was listed. */
+  public synchronized boolean isAnyProducing(Set<WorkerAddress> workers) {
+    return !Collections.disjoint(producingWorkers, workers);
   }
 
   /** {@code listener} runs under this list's lock, so it must only wake a thread. */

@@ -17,7 +17,7 @@ public record SlotLoad(
   public static final SlotLoad IDLE = new SlotLoad(true, false, false, () -> false);
 
   /** At this size, the fixed cost of a request is about a tenth of its time. */
-  private static final long MIN_WAITING_BYTES = 512 << 10;
+  public static final long MIN_WAITING_BYTES = 512 << 10;
 
   /** A smaller transfer is better left to the idle time at the stage's end. */
   private static final long MIN_COMPUTING_BYTES = 4 << 20;

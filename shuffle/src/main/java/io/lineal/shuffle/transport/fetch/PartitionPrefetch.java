@@ -1,5 +1,7 @@
 package io.lineal.shuffle.transport.fetch;
 
+import java.util.HashSet;
+import io.lineal.shuffle.routing.SlotLoad;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.WorkerAddress;
 import io.lineal.shuffle.format.Selection;
@@ -44,22 +46,14 @@ public final class PartitionPrefetch implements AutoCloseable {
   /** No event tells that a batch waits for the store, or that a slot has stayed free. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
-  /**
-   * A source with further batches must be asked again, and the job waits for its core. A request
-   * costs it about as much as this many bytes.
-   */
-  private static final long MIN_PRODUCER_BYTES = 128 << 10;
-
   /** The segments that no request has asked one peer for, and the one request in flight to it. */
   private static final class Peer {
-    final WorkerAddress address;
+    /** The workers whose segments the peer has: itself, or a relay's column. */
+    final Set<WorkerAddress> sources = new HashSet<>();
+
     final Set<BatchId> ids = new LinkedHashSet<>();
     long taskCount;
     @Nullable PrefetchRequest request;
-
-    Peer(WorkerAddress address) {
-      this.address = address;
-    }
 
     void addSegment(BatchId id) {
       taskCount += ids.add(id) ? id.tasks().getTaskCount() : 0;
@@ -208,7 +202,7 @@ public final class PartitionPrefetch implements AutoCloseable {
           requestIfReady(peer, getMinRequestBytes(sealed));
         }
         long minWaitingBytes =
-            Math.max(environment.throttle().getMinWaitingBytes(sealed), getMinRelayedBytes(sealed));
+            Math.max(environment.throttle().getMinWaitingBytes(sealed), getMinRelayedBytes());
         if (hasReadyPeer(minWaitingBytes)) {
           var _ = wakeup.awaitEvent(POLL_INTERVAL);
         } else {
@@ -227,12 +221,12 @@ public final class PartitionPrefetch implements AutoCloseable {
   }
 
   private long getMinRequestBytes(boolean sealed) {
-    return Math.max(environment.throttle().getMinRequestBytes(sealed), getMinRelayedBytes(sealed));
+    return Math.max(environment.throttle().getMinRequestBytes(sealed), getMinRelayedBytes());
   }
 
-  /** A relay is asked at most three times, because each request makes it ask its sources. */
-  private long getMinRelayedBytes(boolean sealed) {
-    return isRelayed() && !sealed ? estimatedBytes / route.getRelayCount() / 2 : 0;
+  private long getMinRelayedBytes() {
+    double listedShare = (double) segmentList.countListedTasks() / segmentList.getAllTasks().end();
+    return route.getMinRequestBytes(estimatedBytes, listedShare);
   }
 
   private synchronized void applyChanges() {
@@ -244,6 +238,7 @@ public final class PartitionPrefetch implements AutoCloseable {
       } else if (peer != null && isMissing(peer, location.id())) {
         environment.reads().client().connectEarly(peer);
         getPeer(peer).addSegment(location.id());
+        getPeer(peer).sources.add(location.worker());
       }
     }
   }
@@ -279,10 +274,9 @@ public final class PartitionPrefetch implements AutoCloseable {
       return false;
     }
     long byteCount = estimateBytes(peer.taskCount);
+    // A source with further batches must be asked again, and the stage waits for its core.
     return byteCount >= minBytes
-        && (byteCount >= MIN_PRODUCER_BYTES
-            || isRelayed()
-            || !segmentList.isProducing(peer.address));
+        && (byteCount >= SlotLoad.MIN_WAITING_BYTES || !segmentList.isAnyProducing(peer.sources));
   }
 
   private synchronized void requestIfReady(WorkerAddress address, long minBytes) {
@@ -364,7 +358,7 @@ public final class PartitionPrefetch implements AutoCloseable {
   }
 
   private Peer getPeer(WorkerAddress address) {
-    return peers.computeIfAbsent(address, Peer::new);
+    return peers.computeIfAbsent(address, _ -> new Peer());
   }
 
   private @Nullable WorkerAddress findPeer(SegmentLocation location) {
