@@ -121,6 +121,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [request-limits](request-limits.md) | Pacing requests to a throttling store |
 | [segment-directory](segment-directory.md) | Versioned segment lists |
 | [one-exchange](one-exchange.md) | Prefetch and relays at every size |
+| [exchange-overhead](exchange-overhead.md) | The shuffle's CPU time per request and per segment, and when to ask |
 | [slow-servers](slow-servers.md) | No second execution on a saturated server |
 | [spark-conventions](spark-conventions.md) | Reading files as Spark does in Spark's interfaces |
 | [malformed-rows](malformed-rows.md) | Keeping or dropping malformed rows, with an exact count |

@@ -1,6 +1,5 @@
 package io.lineal.shuffle.routing;
 
-import java.util.Collections;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.message.BatchId;
@@ -10,6 +9,7 @@ import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.task.TaskRange;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

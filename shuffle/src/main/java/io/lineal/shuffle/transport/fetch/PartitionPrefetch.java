@@ -1,7 +1,5 @@
 package io.lineal.shuffle.transport.fetch;
 
-import java.util.HashSet;
-import io.lineal.shuffle.routing.SlotLoad;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.WorkerAddress;
 import io.lineal.shuffle.format.Selection;
@@ -10,12 +8,14 @@ import io.lineal.shuffle.routing.PrefetchPart;
 import io.lineal.shuffle.routing.PrefetchRoute;
 import io.lineal.shuffle.routing.SegmentList;
 import io.lineal.shuffle.routing.SegmentLocation;
+import io.lineal.shuffle.routing.SlotLoad;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
