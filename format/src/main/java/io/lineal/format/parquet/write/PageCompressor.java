@@ -89,7 +89,7 @@ public final class PageCompressor implements AutoCloseable {
     this(options, history, false);
   }
 
-  /** With {@code favorsCompression}, text gets a slower search. */
+  /** With {@code favorsCompression}, strings get a slower search. */
   public PageCompressor(FileOptions options, EncodingHistory history, boolean favorsCompression) {
     this.favorsCompression = favorsCompression;
     this.history = history;
@@ -164,7 +164,7 @@ public final class PageCompressor implements AutoCloseable {
 
   private int writeFrame(FixedWidthValues values, int offset) {
     if (fixedWidthCompressor == null) {
-      fixedWidthCompressor = new FixedWidthCompressor();
+      fixedWidthCompressor = new FixedWidthCompressor(favorsCompression);
     }
     int size = content.getSize();
     byte[] target =

@@ -1,6 +1,11 @@
 package io.lineal.format.parquet.zstd;
 
+import static io.lineal.format.parquet.zstd.SequencesSection.MIN_MATCH_BYTES;
+import static io.lineal.format.parquet.zstd.SequencesSection.OFFSET_BIAS;
+import static io.lineal.format.parquet.zstd.SequencesSection.REPEATED_OFFSET;
+
 import io.lineal.core.codec.LittleEndian;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compresses values of one width to a zstd frame (RFC 8878) without a search. The only match of a
@@ -20,7 +25,7 @@ public final class FixedWidthCompressor {
   private static final int MIN_PAGE_BYTES = 1 << 10;
 
   /** A decoder need not support a larger window. */
-  private static final int MAX_PAGE_BYTES = 8 << 20;
+  static final int MAX_PAGE_BYTES = 8 << 20;
 
   private static final int MAGIC = 0xFD2FB528;
 
@@ -30,6 +35,7 @@ public final class FixedWidthCompressor {
   private static final int FRAME_HEADER_BYTES = 9;
   private static final int BLOCK_HEADER_BYTES = 3;
   private static final int MAX_BLOCK_BYTES = 128 << 10;
+  private static final int FAILED = -1;
   private static final int LAST_BLOCK = 1;
   private static final int RAW_BLOCK = 0;
   private static final int COMPRESSED_BLOCK = 2 << 1;
@@ -38,25 +44,28 @@ public final class FixedWidthCompressor {
   private static final int RUN_RECORD_COUNT = 64;
 
   /** From 0x7F00 on, the number of sequences would take a third byte. */
-  private static final int MAX_BLOCK_RECORD_COUNT = 16_384;
+  static final int MAX_BLOCK_RECORD_COUNT = 16_384;
 
   private static final int SAMPLE_RECORD_COUNT = 64;
-  private static final int MIN_MATCH_BYTES = 3;
 
   /** The longest match without extra bits. */
   private static final int MAX_MATCH_BYTES = 34;
 
-  /** Each of the three codes of a sequence has only one symbol. */
-  private static final byte ONE_SYMBOL_MODES = 0b01010100;
+  /** Fewer records would not repay the descriptions of their codes. */
+  private static final int MIN_SEARCHED_RECORD_COUNT = 512;
 
-  /** The first literal length of each code from 16 on; the codes below are their lengths. */
-  private static final int[] LITERAL_BASELINES = {16, 18, 20, 22, 24, 28, 32, 40, 48, 64, 128};
-
-  private static final int REPEATED_OFFSET = 1;
-  private static final int OFFSET_BIAS = 3;
+  /** A block with fewer repeated records ends the search for them in its page. */
+  private static final double MIN_REPEATED_SHARE = 0.02;
 
   private final LiteralsSection section = new LiteralsSection();
   private final byte[] literals = new byte[MAX_BLOCK_BYTES + Long.BYTES];
+
+  private final @Nullable RepeatedRecords repeatedRecords;
+
+  /** With {@code matchesValues}, a long value that equals an earlier one of its page is a match. */
+  public FixedWidthCompressor(boolean matchesValues) {
+    repeatedRecords = matchesValues ? new RepeatedRecords() : null;
+  }
 
   public static boolean supportsPage(int pageBytes, int width) {
     return pageBytes >= MIN_PAGE_BYTES
@@ -85,18 +94,44 @@ public final class FixedWidthCompressor {
     int output = writeRawBlocks(page, 0, start, target, position + FRAME_HEADER_BYTES);
     section.startFrame();
     boolean hasRepeatedOffset = false;
+    RepeatedRecords search = repeatedRecords;
+    int searchedMatchLength = 0;
     while (start + width <= pageBytes) {
       int maxCount =
           Math.min(Math.min(pageBytes - start, MAX_BLOCK_BYTES) / width, MAX_BLOCK_RECORD_COUNT);
       int matchLength = measureMatch(page, start, width, maxCount);
+      int runCount = countRecords(page, start, width, maxCount, matchLength);
+      int literalLength = width - matchLength;
+      int contentStart = output + BLOCK_HEADER_BYTES;
+      if (search != null
+          && matchLength > 0
+          && literalLength >= RepeatedRecords.MIN_LITERAL_BYTES
+          && runCount >= MIN_SEARCHED_RECORD_COUNT) {
+        // Consecutive blocks with one match length also share its bytes.
+        if (matchLength != searchedMatchLength) {
+          search.clear();
+          searchedMatchLength = matchLength;
+        }
+        int end =
+            writeRepeatedRecords(
+                search, page, start, width, runCount, literalLength, target, contentStart);
+        if (end != FAILED) {
+          writeField(
+              COMPRESSED_BLOCK | (end - contentStart) << 3, BLOCK_HEADER_BYTES, target, output);
+          output = end;
+          hasRepeatedOffset = false;
+          start += runCount * width;
+          continue;
+        }
+        search = null;
+      }
+      searchedMatchLength = 0;
       // The first match is a block of its own, which states the offset for all later ones.
       boolean statesOffset = matchLength > 0 && !hasRepeatedOffset;
-      int count = statesOffset ? 1 : countRecords(page, start, width, maxCount, matchLength);
-      int literalLength = width - matchLength;
+      int count = statesOffset ? 1 : runCount;
       copyLiterals(page, start, width, count, literalLength);
-      int contentStart = output + BLOCK_HEADER_BYTES;
       int end =
-          writeSequences(
+          SequencesSection.writeEqual(
               matchLength > 0 ? count : 0,
               literalLength,
               matchLength,
@@ -118,6 +153,39 @@ public final class FixedWidthCompressor {
         LAST_BLOCK | RAW_BLOCK | (pageBytes - start) << 3, BLOCK_HEADER_BYTES, target, output);
     System.arraycopy(page, start, target, output + BLOCK_HEADER_BYTES, pageBytes - start);
     return output + BLOCK_HEADER_BYTES + pageBytes - start;
+  }
+
+  /** Writes the content of a block, unless too few of its records repeat an earlier one. */
+  private int writeRepeatedRecords(
+      RepeatedRecords search,
+      byte[] page,
+      int start,
+      int width,
+      int count,
+      int literalLength,
+      byte[] target,
+      int position) {
+    int sequenceCount = search.findSequences(page, start, width, count, literalLength, literals);
+    int repeatedCount = count - sequenceCount;
+    // Each code needs two symbols, so some sequence after the first must have a short match.
+    if (repeatedCount < MIN_REPEATED_SHARE * count || repeatedCount == sequenceCount - 1) {
+      return FAILED;
+    }
+    int matchLength = width - literalLength;
+    int end =
+        SequencesSection.writeMixed(
+            search.getOffsetValues(),
+            sequenceCount,
+            literalLength,
+            matchLength,
+            matchLength + width,
+            target,
+            section.writeLiterals(literals, sequenceCount * literalLength, target, position));
+    if (end - position < count * width) {
+      return end;
+    }
+    section.discardBlock();
+    return FAILED;
   }
 
   /** Writes a little-endian field, and leaves the following bytes unchanged. */
@@ -186,50 +254,6 @@ public final class FixedWidthCompressor {
     for (int i = 0; i < count; i++) {
       System.arraycopy(page, start + i * width, target, i * length, length);
     }
-  }
-
-  /** Writes the section of {@code count} equal sequences, and returns the end position. */
-  private static int writeSequences(
-      int count, int literalLength, int matchLength, int offsetValue, byte[] target, int position) {
-    int end = position;
-    if (count >= 0x80) {
-      target[end++] = (byte) (0x80 + (count >>> Byte.SIZE));
-    }
-    target[end++] = (byte) count;
-    if (count == 0) {
-      return end;
-    }
-    int literalCode = literalLength;
-    long extraBits = 0;
-    int extraBitCount = 0;
-    for (int i = 0; literalLength >= LITERAL_BASELINES[i]; i++) {
-      literalCode = LITERAL_BASELINES[0] + i;
-      extraBits = (long) literalLength - LITERAL_BASELINES[i];
-      extraBitCount =
-          Integer.numberOfTrailingZeros(LITERAL_BASELINES[i + 1] - LITERAL_BASELINES[i]);
-    }
-    int offsetCode = Integer.numberOfTrailingZeros(Integer.highestOneBit(offsetValue));
-    extraBits |= (long) (offsetValue - (1 << offsetCode)) << extraBitCount;
-    extraBitCount += offsetCode;
-    target[end++] = ONE_SYMBOL_MODES;
-    target[end++] = (byte) literalCode;
-    target[end++] = (byte) offsetCode;
-    target[end++] = (byte) (matchLength - MIN_MATCH_BYTES);
-    long bits = 0;
-    int bitCount = 0;
-    for (int i = 0; i < count && extraBitCount > 0; i++) {
-      bits |= extraBits << bitCount;
-      bitCount += extraBitCount;
-      if (bitCount >= Integer.SIZE) {
-        LittleEndian.putInt(target, end, (int) bits);
-        end += Integer.BYTES;
-        bits >>>= Integer.SIZE;
-        bitCount -= Integer.SIZE;
-      }
-    }
-    // The decoder reads backward from the last set bit.
-    LittleEndian.putLong(target, end, bits | 1L << bitCount);
-    return end + bitCount / Byte.SIZE + 1;
   }
 
   private static int writeRawBlocks(byte[] page, int start, int end, byte[] target, int position) {

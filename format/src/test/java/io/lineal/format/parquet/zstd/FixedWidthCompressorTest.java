@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class FixedWidthCompressorTest {
   private static final int VALUE_COUNT = 20_000;
 
-  private final FixedWidthCompressor compressor = new FixedWidthCompressor();
+  private final FixedWidthCompressor compressor = new FixedWidthCompressor(true);
   private final Random random = new Random(1);
 
   @Test
@@ -47,6 +47,19 @@ class FixedWidthCompressorTest {
     }
 
     assertThat(compressPage(page.array(), 0, 40)).isLessThan((int) (16.5 * VALUE_COUNT));
+  }
+
+  /** A match of a repeated value takes about 3 bytes, and the value itself 16.4. */
+  @Test
+  void matchesRepeatedIdentifiers() throws IOException {
+    ByteBuffer page = ByteBuffer.allocate(36 * VALUE_COUNT).order(ByteOrder.LITTLE_ENDIAN);
+    for (int i = 0; page.hasRemaining(); i++) {
+      Random digits = i % 5 == 0 ? new Random(random.nextInt(50)) : random;
+      page.putInt(32);
+      digits.ints(32, 0, 16).forEach(digit -> page.put((byte) Character.forDigit(digit, 16)));
+    }
+
+    assertThat(compressPage(page.array(), 0, 36)).isLessThan((int) (13.9 * VALUE_COUNT));
   }
 
   @Test

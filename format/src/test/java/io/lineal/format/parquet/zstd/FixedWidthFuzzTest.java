@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +15,8 @@ class FixedWidthFuzzTest {
   /** The smallest page, and multiples of the largest block and of the records per block. */
   private static final int[] BOUNDARY_SIZES = {1024, 1024, 4096, 65_536, 131_072, 262_144};
 
-  private final FixedWidthCompressor compressor = new FixedWidthCompressor();
+  private final List<FixedWidthCompressor> compressors =
+      List.of(new FixedWidthCompressor(false), new FixedWidthCompressor(true));
 
   @Test
   void roundTripsPagesAtBoundaries() {
@@ -42,10 +44,28 @@ class FixedWidthFuzzTest {
     byte[] target = new byte[position + FixedWidthCompressor.getMaxFrameBytes(size)];
     Arrays.fill(target, (byte) random.nextInt());
 
-    int end = compressor.writeFrame(page, valuesStart, size, width, target, position);
+    for (FixedWidthCompressor compressor : compressors) {
+      int end = compressor.writeFrame(page, valuesStart, size, width, target, position);
 
-    ZstdFrames.assertDecompressesTo(
-        Arrays.copyOfRange(target, position, end), Arrays.copyOf(page, size));
+      ZstdFrames.assertDecompressesTo(
+          Arrays.copyOfRange(target, position, end), Arrays.copyOf(page, size));
+    }
+  }
+
+  /**
+   * Copies the varying bytes of earlier records, also from segments whose shared bytes differ. The
+   * share ranges from below the compressor's threshold to all records.
+   */
+  private static void repeatRecords(
+      Random random, byte[] page, int start, int end, int width, int varyingCount) {
+    double share = Math.pow(0.5, random.nextInt(8));
+    int maxDistance = 1 << random.nextInt(1, 18);
+    for (int position = start + width; position + width <= end; position += width) {
+      if (random.nextDouble() < share) {
+        int distance = width * (1 + random.nextInt(Math.min(maxDistance, position / width)));
+        System.arraycopy(page, position - distance, page, position, varyingCount);
+      }
+    }
   }
 
   /** The last bytes of each record repeat its predecessor's: none, some or all of them. */
@@ -65,6 +85,9 @@ class FixedWidthFuzzTest {
             default -> random.nextInt(5000) == 0 ? random.nextInt(256) : firstSymbol;
           };
       page[i] = (i - start) % width < varyingCount || i < width ? (byte) symbol : page[i - width];
+    }
+    if (random.nextBoolean()) {
+      repeatRecords(random, page, start, end, width, varyingCount);
     }
   }
 }
