@@ -19,11 +19,12 @@ import io.lineal.format.splits.SplitCursor;
 import io.lineal.storage.cache.InputCache;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -37,33 +38,54 @@ import org.jspecify.annotations.Nullable;
  * missing from the store. See journal/lookup-prefetch.md. Thread-safe.
  */
 final class LookupPrefetcher implements AutoCloseable {
-  private record Prefetch(
-      int scanStageId, StagePlan lookupStage, TableScan lookup, TaskRange tasks) {}
+  private record Lookup(int scanStageId, StagePlan stage, TableScan scan) {}
+
+  private record ScannedBatch(Lookup lookup, TaskRange tasks) {}
+
+  /** What one lookup has yet to get of one file. Only the thread that has claimed it changes it. */
+  private static final class FileQueue {
+    final Lookup lookup;
+    final InputFile file;
+    final Deque<FileRange> ranges = new ArrayDeque<>();
+
+    FileQueue(Lookup lookup, InputFile file) {
+      this.lookup = lookup;
+      this.file = file;
+    }
+  }
 
   private static final System.Logger LOG = System.getLogger(LookupPrefetcher.class.getName());
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
-  private static final Duration DISK_POLL_INTERVAL = Duration.ofMillis(200);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   /** A checkpoint or a scan shares its server with the rest of each running request. */
   private static final int REQUEST_BYTES = (4 << 20) - 64;
 
-  /** Two batches are usually on different servers, so a slow one does not stop the prefetch. */
-  private static final int MAX_REQUEST_COUNT = 2;
+  /** Each requests another file, so a slow server does not stop the prefetch. */
+  private static final int THREAD_COUNT = 3;
+
+  // The slowest servers limit the scan, so they get almost no request before it has ended.
+  // Afterwards they stay busy, but with short queues.
+  private static final int SCAN_BACKOFF_FACTOR = 4;
+  private static final int BACKOFF_FACTOR = 2;
 
   private final JobPlan plan;
+  private final LookupPrefetchMode mode;
   private final InputCache cache;
   private final Function<TableScan, SplitCursor> splitOpener;
   private final BooleanSupplier isWorkerBusy;
   private final LongSupplier segmentBytes;
-  private final long largeScanBytes;
-  private final int slotCount;
+  private final long largeBatchBytes;
   private final Executor executor;
-  private final List<Prefetch> prefetches = new ArrayList<>();
-  private final Set<Integer> startedStageIds = ConcurrentHashMap.newKeySet();
+
+  // Both are in the order of the scan, because a lookup gives its last tasks to other workers.
+  private final Deque<ScannedBatch> batches = new ArrayDeque<>();
+  private final Deque<FileQueue> files = new ArrayDeque<>();
+
+  private final Set<String> claimedUris = new HashSet<>();
+  private final Set<Integer> startedStageIds = new HashSet<>();
   private final Set<Integer> finishedStageIds = new HashSet<>();
-  private final LookupPrefetchMode mode;
   private int threadCount;
-  private int requestCount;
+  private boolean isPlanning;
 
   /** A scan that may fill the cache goes first, because each of its bytes saves a second read. */
   private boolean hasLargeScan;
@@ -75,7 +97,7 @@ final class LookupPrefetcher implements AutoCloseable {
 
   /**
    * @param segmentBytes the prefetch leaves the disk room for as many bytes again
-   * @param largeScanBytes the worker's share of a table from which the prefetch follows the scan
+   * @param largeBatchBytes a batch's share of its table from which the prefetch follows the scan
    */
   LookupPrefetcher(
       JobPlan plan,
@@ -83,36 +105,37 @@ final class LookupPrefetcher implements AutoCloseable {
       Function<TableScan, SplitCursor> splitOpener,
       BooleanSupplier isWorkerBusy,
       LongSupplier segmentBytes,
-      long largeScanBytes,
-      int slotCount,
+      long largeBatchBytes,
       Executor executor) {
-    this.executor = executor;
-    this.slotCount = slotCount;
     this.plan = plan;
     mode = plan.settings().getValue(ShuffleSettings.LOOKUP_PREFETCH);
     this.cache = cache;
     this.splitOpener = splitOpener;
     this.isWorkerBusy = isWorkerBusy;
     this.segmentBytes = segmentBytes;
-    this.largeScanBytes = largeScanBytes;
+    this.largeBatchBytes = largeBatchBytes;
+    this.executor = executor;
   }
 
   /** Called once {@code tasks} of {@code stage} have given row ids to the rows of {@code first}. */
   synchronized void recordScan(StagePlan stage, TableScan first, TaskRange tasks) {
-    // The first batch of each slot has at most half of the slot's share.
-    double batchBytes =
-        (double) first.splits().byteCount() * tasks.getTaskCount() / stage.taskCount();
-    hasLargeScan |= 2 * slotCount * batchBytes > largeScanBytes;
+    if (mode == LookupPrefetchMode.NEVER) {
+      return;
+    }
+    hasLargeScan |=
+        first.splits().byteCount() / stage.taskCount() * tasks.getTaskCount() > largeBatchBytes;
     for (StagePlan later : plan.stages()) {
-      if (later.id() > stage.id() && later.taskCount() == stage.taskCount()) {
+      if (later.id() > stage.id()
+          && later.taskCount() == stage.taskCount()
+          && !startedStageIds.contains(later.id())) {
         PlanScans.listScans(later).stream()
             .filter(scan -> scan.isLookup() && scan.location().equals(first.location()))
-            .forEach(lookup -> prefetches.add(new Prefetch(stage.id(), later, lookup, tasks)));
+            .forEach(
+                scan -> batches.add(new ScannedBatch(new Lookup(stage.id(), later, scan), tasks)));
       }
     }
-    if (mode != LookupPrefetchMode.NEVER && threadCount < MAX_REQUEST_COUNT && !isClosed) {
-      threadCount++;
-      executor.execute(this::runPrefetches);
+    for (; threadCount < THREAD_COUNT && !batches.isEmpty(); threadCount++) {
+      executor.execute(this::runSteps);
     }
   }
 
@@ -121,6 +144,8 @@ final class LookupPrefetcher implements AutoCloseable {
     awaitsCheckpoints = stage.determinism() != Determinism.DETERMINISTIC;
     if (startedStageIds.add(stage.id())) {
       addAncestors(stage);
+      batches.removeIf(batch -> hasStarted(batch.lookup()));
+      files.removeIf(queue -> hasStarted(queue.lookup));
     }
   }
 
@@ -137,105 +162,136 @@ final class LookupPrefetcher implements AutoCloseable {
     }
   }
 
-  /** The earliest batches are the largest, and so the last that a lookup gives to other workers. */
-  private synchronized @Nullable Prefetch takePrefetch() {
-    prefetches.removeIf(this::isObsolete);
-    if (prefetches.isEmpty()) {
-      threadCount--;
-      return null;
-    }
-    return prefetches.removeFirst();
-  }
-
-  private void runPrefetches() {
-    for (Prefetch prefetch; (prefetch = takePrefetch()) != null; ) {
-      try {
-        runPrefetch(prefetch);
-      } catch (RuntimeException e) {
-        LOG.log(Level.DEBUG, "Stopped prefetching " + prefetch.lookup().location(), e);
-      }
-    }
-  }
-
-  /** The lookup's start cancels no running request, because the lookup needs its bytes. */
-  private void runPrefetch(Prefetch prefetch) {
-    var _ =
-        Cancellation.runWithCheck(
-            () -> checkNeeded(!isClosed),
-            () -> {
-              FileScans.visitRanges(
-                  (uri, version, offset, target) ->
-                      runRequest(
-                          prefetch,
-                          () -> {
-                            cache.readAndKeepRange(uri, version, offset, target);
-                            return 0;
-                          }),
-                  prefetch.lookup(),
-                  splitOpener.apply(prefetch.lookup()),
-                  prefetch.lookupStage().taskCount(),
-                  prefetch.tasks(),
-                  (file, range) -> fillRange(prefetch, file, range));
-              return true;
-            });
-  }
-
-  private void fillRange(Prefetch prefetch, InputFile file, FileRange range) {
-    for (long offset = range.start(); offset < range.end(); ) {
-      long start = offset;
-      offset =
-          runRequest(
-              prefetch,
-              () -> cache.fillRange(file.uri(), file.version(), start, range.end(), REQUEST_BYTES));
-    }
-  }
-
-  /** A full disk gets room again when the first shuffle is released. */
-  private long runRequest(Prefetch prefetch, LongSupplier request) {
-    while (true) {
-      if (!tryStartRequest(prefetch, isWorkerBusy.getAsBoolean())) {
+  private void runSteps() {
+    while (!tryEndThread()) {
+      Runnable step = takeStep(isWorkerBusy.getAsBoolean());
+      if (step == null) {
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());
         continue;
       }
       try {
-        if (cache.hasRoom(REQUEST_BYTES + segmentBytes.getAsLong())) {
-          return request.getAsLong();
-        }
-      } finally {
-        finishRequest();
+        // The lookup's start cancels no running request, because the lookup needs its bytes.
+        var _ =
+            Cancellation.runWithCheck(
+                this::checkNotClosed,
+                () -> {
+                  step.run();
+                  return true;
+                });
+      } catch (RuntimeException e) {
+        LOG.log(Level.DEBUG, "A prefetch has failed, so the lookup will read from the store", e);
       }
-      LockSupport.parkNanos(DISK_POLL_INTERVAL.toNanos());
     }
   }
 
-  private synchronized boolean tryStartRequest(Prefetch prefetch, boolean isBusy) {
-    checkNeeded(!isObsolete(prefetch));
-    boolean mayStart =
-        (!isBusy || mode == LookupPrefetchMode.ALWAYS) && requestCount < getRequestLimit(prefetch);
-    requestCount += mayStart ? 1 : 0;
-    return mayStart;
+  private synchronized boolean tryEndThread() {
+    boolean isFinished =
+        isClosed || (batches.isEmpty() && files.isEmpty() && !isPlanning && claimedUris.isEmpty());
+    threadCount -= isFinished ? 1 : 0;
+    return isFinished;
   }
 
-  private int getRequestLimit(Prefetch prefetch) {
-    if (finishedStageIds.contains(prefetch.scanStageId())) {
-      return awaitsCheckpoints ? 0 : MAX_REQUEST_COUNT;
+  /** Returns the planning of a batch or one request, or null if none may start now. */
+  private @Nullable Runnable takeStep(boolean isBusy) {
+    // A full disk gets room again when the first shuffle is released.
+    return (isBusy && mode == LookupPrefetchMode.IDLE)
+            || !hasStep()
+            || !cache.hasRoom(REQUEST_BYTES + segmentBytes.getAsLong())
+        ? null
+        : claimStep();
+  }
+
+  private synchronized boolean hasStep() {
+    return mayPlanBatch() || files.stream().anyMatch(this::mayRequest);
+  }
+
+  private synchronized @Nullable Runnable claimStep() {
+    if (mayPlanBatch()) {
+      isPlanning = true;
+      ScannedBatch batch = batches.removeFirst();
+      return () -> planRequests(batch);
     }
-    // The worker's own scan requests show whether the servers of its files are overloaded.
-    return hasLargeScan || cache.hasStoreRequest() ? 0 : 1;
+    FileQueue queue = files.stream().filter(this::mayRequest).findFirst().orElse(null);
+    if (queue == null) {
+      return null;
+    }
+    claimedUris.add(queue.file.uri());
+    return () -> fillRange(queue);
   }
 
-  private synchronized void finishRequest() {
-    requestCount--;
+  private boolean mayPlanBatch() {
+    return !isPlanning && !batches.isEmpty() && mayPrefetch(batches.getFirst().lookup());
   }
 
-  private static void checkNeeded(boolean isNeeded) {
-    if (!isNeeded) {
-      throw new LinealException(
-          ErrorCode.CANCELLED, "The lookup has started, or the job has ended");
+  private boolean mayRequest(FileQueue queue) {
+    return mayPrefetch(queue.lookup)
+        && !claimedUris.contains(queue.file.uri())
+        && cache.hasBackoffExpired(
+            queue.file.uri(), isScanning(queue.lookup) ? SCAN_BACKOFF_FACTOR : BACKOFF_FACTOR);
+  }
+
+  private boolean mayPrefetch(Lookup lookup) {
+    return isScanning(lookup) ? !hasLargeScan : !awaitsCheckpoints;
+  }
+
+  private boolean isScanning(Lookup lookup) {
+    return !finishedStageIds.contains(lookup.scanStageId());
+  }
+
+  private void planRequests(ScannedBatch batch) {
+    Lookup lookup = batch.lookup();
+    Map<String, FileQueue> queues = new LinkedHashMap<>();
+    try {
+      FileScans.visitRanges(
+          cache::readAndKeepRange,
+          lookup.scan(),
+          splitOpener.apply(lookup.scan()),
+          lookup.stage().taskCount(),
+          batch.tasks(),
+          (file, range) ->
+              queues
+                  .computeIfAbsent(file.uri(), _ -> new FileQueue(lookup, file))
+                  .ranges
+                  .add(range));
+    } finally {
+      synchronized (this) {
+        isPlanning = false;
+        if (!hasStarted(lookup)) {
+          files.addAll(queues.values());
+        }
+      }
     }
   }
 
-  private boolean isObsolete(Prefetch prefetch) {
-    return isClosed || startedStageIds.contains(prefetch.lookupStage().id());
+  /** A failure drops the rest of the queue. */
+  private void fillRange(FileQueue queue) {
+    InputFile file = queue.file;
+    boolean hasRemainder = false;
+    try {
+      FileRange range = queue.ranges.removeFirst();
+      long offset =
+          cache.fillRange(file.uri(), file.version(), range.start(), range.end(), REQUEST_BYTES);
+      if (offset < range.end()) {
+        queue.ranges.addFirst(new FileRange(offset, range.end()));
+      }
+      hasRemainder = !queue.ranges.isEmpty();
+    } finally {
+      synchronized (this) {
+        claimedUris.remove(file.uri());
+        if (!hasRemainder) {
+          files.remove(queue);
+        }
+      }
+    }
+  }
+
+  private boolean hasStarted(Lookup lookup) {
+    return startedStageIds.contains(lookup.stage().id());
+  }
+
+  private void checkNotClosed() {
+    if (isClosed) {
+      throw new LinealException(ErrorCode.CANCELLED, "The job has ended");
+    }
   }
 }

@@ -66,7 +66,8 @@ class LookupPrefetcherTest {
   private BooleanSupplier isWorkerBusy = () -> false;
   private final List<Runnable> threads = new ArrayList<>();
   private String mode = "always";
-  private int slotCount = 1;
+  private boolean isBusy;
+  private long clockMillis;
   private LongSupplier segmentBytes = () -> 0;
   private InputCache cache;
 
@@ -81,19 +82,15 @@ class LookupPrefetcherTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"idle, false, 0", "idle, true, 0", "always, false, 2", "always, true, 2"})
-  void onlyTheModeAlwaysRequestsBesideABatch(
-      String newMode, boolean isScanFinished, int expectedCount) {
+  @CsvSource({"idle, 0", "always, 3"})
+  void onlyTheModeAlwaysRequestsBesideABatch(String newMode, int expectedCount) {
     mode = newMode;
-    AtomicInteger busyCheckCount = new AtomicInteger(3);
-    isWorkerBusy = () -> busyCheckCount.getAndUpdate(count -> Math.max(count - 1, 0)) > 0;
-    List<Integer> remainingCounts = new ArrayList<>();
-    requestListener = () -> remainingCounts.add(busyCheckCount.getAndSet(3));
-    scanTasks(Long.MAX_VALUE).recordBatch(isScanFinished ? MIDDLE : SCAN);
+    isBusy = true;
+    closeAfterPolls(scanTasks(Long.MAX_VALUE));
 
     runThreads();
 
-    assertThat(remainingCounts).hasSize(3).containsOnly(expectedCount);
+    assertThat(requestedFiles).hasSize(expectedCount);
   }
 
   @Test
@@ -107,20 +104,37 @@ class LookupPrefetcherTest {
   }
 
   @Test
-  void requestsNothingWhileTheScanHasARequest() {
+  void skipsAFileWhileTheScanHasARequestForIt() {
     closeAfterPolls(scanTasks(Long.MAX_VALUE));
     requestListener = this::runThreads;
 
-    cache.readAndKeepRange(LOCATION + "/0", null, 0, ByteBuffer.allocate(FILE_BYTES));
+    cache.readAndKeepRange(LOCATION + "/2", null, 0, ByteBuffer.allocate(1000));
 
-    assertThat(requestedFiles).containsExactly("0");
+    assertThat(requestedFiles).containsExactly("2", "1", "3");
+  }
+
+  /** The scan's request takes a second more than the target. */
+  @ParameterizedTest
+  @CsvSource({"false, 3900, 2", "false, 4000, 3", "true, 1900, 2", "true, 2000, 3"})
+  void skipsAFileAfterASlowRequest(boolean isScanFinished, long elapsedMillis, int expectedCount) {
+    LookupPrefetcher prefetcher = scanTasks(Long.MAX_VALUE);
+    requestListener = () -> clockMillis += 1200;
+    cache.readAndKeepRange(LOCATION + "/2", null, 0, ByteBuffer.allocate(1000));
+    requestListener = () -> {};
+    requestedFiles.clear();
+    clockMillis += elapsedMillis;
+    prefetcher.recordBatch(isScanFinished ? MIDDLE : SCAN);
+    closeAfterPolls(prefetcher);
+
+    runThreads();
+
+    assertThat(requestedFiles).contains("1", "3").hasSize(expectedCount);
   }
 
   @ParameterizedTest
   @CsvSource({"false, 0", "true, 3"})
   void scanThatMayFillTheCacheGoesFirst(boolean isScanFinished, int expectedCount) {
-    slotCount = 16;
-    LookupPrefetcher prefetcher = scanTasks(32 * FILE_BYTES);
+    LookupPrefetcher prefetcher = scanTasks(FILE_BYTES);
     prefetcher.recordBatch(isScanFinished ? MIDDLE : SCAN);
     closeAfterPolls(prefetcher);
 
@@ -140,24 +154,6 @@ class LookupPrefetcherTest {
     assertThat(requestedFiles).isEmpty();
   }
 
-  /** The second thread runs within the first one's request. */
-  @ParameterizedTest
-  @CsvSource({"false, 1", "true, 2"})
-  void secondConcurrentRequestWaitsForTheEndOfTheScan(boolean isScanFinished, int expectedCount) {
-    LookupPrefetcher prefetcher = scanTasks(Long.MAX_VALUE);
-    prefetcher.recordBatch(isScanFinished ? MIDDLE : SCAN);
-    closeAfterPolls(prefetcher);
-    requestListener =
-        () -> {
-          runThreads();
-          prefetcher.close();
-        };
-
-    runThreads();
-
-    assertThat(requestedFiles).hasSize(expectedCount);
-  }
-
   @Test
   void finishesOnlyTheRunningRequestWhenTheLookupStarts() {
     LookupPrefetcher prefetcher = scanTasks(Long.MAX_VALUE);
@@ -174,20 +170,6 @@ class LookupPrefetcherTest {
   }
 
   @Test
-  void stopsWaitingWhenTheJobEnds() {
-    LookupPrefetcher prefetcher = scanTasks(Long.MAX_VALUE);
-    isWorkerBusy =
-        () -> {
-          prefetcher.close();
-          return true;
-        };
-
-    runThreads();
-
-    assertThat(requestedFiles).isEmpty();
-  }
-
-  @Test
   void waitsUntilTheDiskHasRoomForACopyOfTheSegments() {
     AtomicInteger pollCount = new AtomicInteger();
     segmentBytes = () -> pollCount.incrementAndGet() <= 2 ? SPARE_BYTES : 0;
@@ -197,11 +179,11 @@ class LookupPrefetcherTest {
 
     runThreads();
 
-    assertThat(pollCounts).containsExactly(3, 4, 5);
+    assertThat(pollCounts).containsExactly(5, 6, 7);
   }
 
   @Test
-  void failedRequestSkipsOnlyItsBatch() {
+  void failedRequestSkipsOnlyItsFile() {
     requestListener =
         () -> {
           if (requestedFiles.size() == 1) {
@@ -212,17 +194,17 @@ class LookupPrefetcherTest {
 
     runThreads();
 
-    assertThat(requestedFiles).containsExactly("1", "3");
+    assertThat(requestedFiles).containsExactly("1", "2", "3");
   }
 
   private void closeAfterPolls(LookupPrefetcher prefetcher) {
     AtomicInteger pollCount = new AtomicInteger();
     isWorkerBusy =
         () -> {
-          if (pollCount.incrementAndGet() > 3) {
+          if (pollCount.incrementAndGet() > 10) {
             prefetcher.close();
           }
-          return false;
+          return isBusy;
         };
   }
 
@@ -233,7 +215,7 @@ class LookupPrefetcherTest {
   }
 
   /** Returns a prefetcher whose threads have yet to run, after two batches of the first scan. */
-  private LookupPrefetcher scanTasks(long largeScanBytes) {
+  private LookupPrefetcher scanTasks(long largeBatchBytes) {
     RangeReader store =
         (uri, _, _, target) -> {
           requestedFiles.add(uri.substring(LOCATION.length() + 1));
@@ -252,7 +234,7 @@ class LookupPrefetcherTest {
             return SPARE_BYTES;
           }
         };
-    cache = new InputCache(store, disk, () -> 0);
+    cache = new InputCache(store, disk, () -> clockMillis * 1_000_000);
     LookupPrefetcher prefetcher =
         new LookupPrefetcher(
             new JobPlan(
@@ -265,8 +247,7 @@ class LookupPrefetcherTest {
             scan -> SplitCursor.openList(scan.getFileList()),
             () -> isWorkerBusy.getAsBoolean(),
             () -> segmentBytes.getAsLong(),
-            largeScanBytes,
-            slotCount,
+            largeBatchBytes,
             threads::add);
     for (TaskRange tasks : List.of(new TaskRange(1, 3), new TaskRange(3, 4))) {
       prefetcher.recordBatch(SCAN);

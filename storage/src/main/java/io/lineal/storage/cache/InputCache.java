@@ -43,6 +43,7 @@ public final class InputCache implements AutoCloseable {
   private final RangeIndex index = new RangeIndex();
   private final PendingRanges pendingRanges = new PendingRanges();
   private final Semaphore diskPermits = new Semaphore(MAX_CONCURRENT_OPERATIONS, true);
+  private final RequestBackoff backoff;
   private final TransferMeter storeReads;
   private final TransferMeter diskWrites;
   private final TransferMeter diskReads;
@@ -50,6 +51,7 @@ public final class InputCache implements AutoCloseable {
   public InputCache(RangeReader store, Disk disk, LongSupplier nanoClock) {
     this.store = store;
     this.disk = disk;
+    backoff = new RequestBackoff(nanoClock);
     storeReads = new TransferMeter(nanoClock);
     diskWrites = new TransferMeter(nanoClock);
     diskReads = new TransferMeter(nanoClock);
@@ -98,8 +100,9 @@ public final class InputCache implements AutoCloseable {
         && disk.getSpareBytes() >= byteCount;
   }
 
-  public boolean hasStoreRequest() {
-    return storeReads.isBusy();
+  /** See {@link RequestBackoff#hasExpired}. */
+  public boolean hasBackoffExpired(String uri, int factor) {
+    return backoff.hasExpired(uri, factor);
   }
 
   /** Gives back the disk space that other files need. The owner calls it periodically. */
@@ -178,7 +181,7 @@ public final class InputCache implements AutoCloseable {
   private void readStore(ObjectKey key, long offset, ByteBuffer target) {
     storeReads.startTransfer();
     try {
-      store.readRange(key.uri(), key.version(), offset, target);
+      backoff.runRequest(key.uri(), () -> store.readRange(key.uri(), key.version(), offset, target));
     } finally {
       storeReads.finishTransfer(target.position());
     }

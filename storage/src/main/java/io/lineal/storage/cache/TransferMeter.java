@@ -28,10 +28,6 @@ final class TransferMeter {
     totalBytes += byteCount;
   }
 
-  synchronized boolean isBusy() {
-    return runningCount > 0;
-  }
-
   synchronized long getBusyNanos() {
     advanceTime();
     return busyNanos;
