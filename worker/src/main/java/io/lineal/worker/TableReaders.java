@@ -66,7 +66,8 @@ final class TableReaders implements AutoCloseable {
             this::openSplits,
             resources.cpuClock()::hasRunningBatch,
             resources.exchange()::sumSegmentBytes,
-            Runtime.getRuntime().maxMemory() / PAGE_CACHE_HEAP_DIVISOR
+            Runtime.getRuntime().maxMemory()
+                / PAGE_CACHE_HEAP_DIVISOR
                 // The first batch of each slot has half of the slot's share.
                 / (2L * resources.memory().getSlotCount()),
             task -> Thread.ofPlatform().name("lookup-prefetch").daemon().start(task));

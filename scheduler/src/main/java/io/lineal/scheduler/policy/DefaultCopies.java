@@ -39,8 +39,8 @@ public final class DefaultCopies {
     double copiedBytes = 0;
     for (StageState stage : job.getStages()) {
       readBytes +=
-          StageEstimate.projectTotal(
-              stage, metrics -> metrics.scanBytes() + metrics.shuffleReadBytes());
+          StageEstimate.projectTotal(stage, BatchMetrics::scanBytes)
+              + projectShuffleReadBytes(job, stage);
       copiedBytes +=
           isNarrow.test(stage.getId())
               ? StageEstimate.projectTotal(stage, BatchMetrics::outputBytes)
@@ -50,5 +50,15 @@ public final class DefaultCopies {
         StageEstimate.projectTotal(job.getStage(stageId), BatchMetrics::outputBytes);
     return outputBytes < MAX_STAGE_SHARE * readBytes
         && copiedBytes + outputBytes < MAX_TOTAL_SHARE * readBytes;
+  }
+
+  /** Heavy partitions run first, so the first batches can suggest many times the whole input. */
+  private static double projectShuffleReadBytes(DurableJob job, StageState stage) {
+    double inputBytes =
+        job.getGraph().getProducers(stage.getId()).stream()
+            .mapToDouble(
+                id -> StageEstimate.projectTotal(job.getStage(id), BatchMetrics::outputBytes))
+            .sum();
+    return Math.min(StageEstimate.projectTotal(stage, BatchMetrics::shuffleReadBytes), inputBytes);
   }
 }

@@ -181,7 +181,8 @@ public final class InputCache implements AutoCloseable {
   private void readStore(ObjectKey key, long offset, ByteBuffer target) {
     storeReads.startTransfer();
     try {
-      backoff.runRequest(key.uri(), () -> store.readRange(key.uri(), key.version(), offset, target));
+      backoff.runRequest(
+          key.uri(), () -> store.readRange(key.uri(), key.version(), offset, target));
     } finally {
       storeReads.finishTransfer(target.position());
     }
