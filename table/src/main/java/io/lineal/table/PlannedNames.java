@@ -81,12 +81,11 @@ final class PlannedNames implements Metastore.Names {
     return resolveName(parts, namespace);
   }
 
-  /** Unless the job names its catalog, the name that the view's author used is taken for it. */
+  /** Spark records a default catalog only if that is not the one which stores the view. */
   @Override
   public void checkViewCatalog(List<String> parts, @Nullable String defaultCatalog) {
     if (defaultCatalog != null
         && !isCatalogName(defaultCatalog)
-        && !catalogName.equalsIgnoreCase(SESSION_CATALOG)
         && !(parts.size() > 1 && isCatalogName(parts.getFirst()))) {
       throw new LinealException(
           ErrorCode.TABLE_NOT_FOUND,

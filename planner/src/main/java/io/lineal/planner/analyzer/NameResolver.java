@@ -93,7 +93,7 @@ final class NameResolver {
       return names.resolveName(parts, view.namespace);
     }
     names.checkViewCatalog(parts, view.findCatalogName());
-    return names.resolveStoredName(view.removeCatalogName(parts), view.namespace);
+    return names.resolveStoredName(parts, view.namespace);
   }
 
   /** Returns the branch that {@code spark.wap.branch} selects in the table, or else the name. */

@@ -178,13 +178,6 @@ final class View {
     return catalogName;
   }
 
-  /** Removes the name that the view's author had for the catalog. */
-  List<String> removeCatalogName(List<String> parts) {
-    return parts.size() > 1 && parts.getFirst().equalsIgnoreCase(catalogName)
-        ? parts.subList(1, parts.size())
-        : parts;
-  }
-
   Relation analyzeQuery(QueryContext context) {
     try {
       if (query == null) {

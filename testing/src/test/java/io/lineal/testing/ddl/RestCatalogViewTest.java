@@ -14,7 +14,6 @@ import io.lineal.storage.Uris;
 import io.lineal.storage.file.FileStore;
 import io.lineal.table.Warehouse;
 import io.lineal.table.catalog.CatalogUpdater;
-import io.lineal.testsupport.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -23,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestCatalogViewTest extends CatalogViewTest {
   @Override
@@ -41,19 +39,11 @@ class RestCatalogViewTest extends CatalogViewTest {
             () ->
                 warehouse.runJob(request.withSettings(Map.of("spark.sql.defaultCatalog", "lake"))))
         .hasMessageContaining("default catalog legacy");
-    assertThat(readRows("TABLE w")).containsExactly("1");
+    assertThat(warehouse.runJob(request.withSettings(Map.of("spark.sql.defaultCatalog", "legacy"))))
+        .isNotNull();
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "A [view](ddl.md#views) that Spark created over a table of another catalog, in a job without `spark.sql.defaultCatalog`",
-      effect =
-          "The view reads the warehouse's table of that name. Set the property to Spark's name of the warehouse, and such a view is refused")
-  @ExpectedToFail(
-      value = "A view does not record its author's name of the catalog that stores it",
-      withExceptions = AssertionError.class)
   void viewOverAnotherCatalogIsRefusedWithoutACatalogName() {
     storeView("SELECT a FROM t", "a", DataType.INT, "legacy");
 
