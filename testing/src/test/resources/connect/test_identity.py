@@ -321,6 +321,32 @@ class RandomTest(SessionTest):
         self.assertEqual(read_rows(shuffled), read_rows(shuffled))
         self.assertEqual({tuple(row[0]) for row in shuffled.collect()}, set(itertools.permutations([1, 2, 3])))
 
+    def test_a_cache_keeps_the_keys_of_passed_draws_and_of_python_maps(self):
+        rows, generated = self.spark.range(0, 300, 1, 3), F.rand()
+        drawn = rows.select("id", F.rand(7).alias("r"))
+        inner = rows.where(F.rand(7) < 0.9)
+        cases = {
+            "column": (drawn, lambda cached: cached),
+            "selected above": (drawn, lambda cached: cached.where("r < 0.5")),
+            "limited above": (rows.orderBy(F.rand(7)), lambda cached: cached.limit(100)),
+            "two seeds": (rows.where(F.rand(7) < 0.7).where(generated < 0.7), lambda cached: cached),
+            "groups": (rows.sample(0.5, 7).groupBy((F.col("id") % 40).alias("id")).count(), lambda cached: cached),
+            "union": (rows.sample(0.5, 7).union(self.spark.range(1000, 1100)), lambda cached: cached),
+            "two caches": (inner, lambda cached: cached.where("id > 5").cache()),
+            "map": (rows.mapInPandas(lambda batches: batches, "id long").where("id > 5"), lambda cached: cached),
+            "below a map": (rows.where("id > 6"), lambda cached: cached.mapInPandas(lambda batches: batches, "id long")),
+            "grouped map": (rows.groupBy(F.col("id") % 3).applyInPandas(lambda group: group, "id long"), lambda cached: cached),
+        }
+        for name, (cached, continue_plan) in cases.items():
+            with self.subTest(name):
+                result = continue_plan(cached).select("id", F.rand(7), F.rand(8), generated)
+                expected = read_rows(result)
+                self.spark.catalog.clearCache()
+                cached.cache()
+                self.assertEqual(read_rows(result), expected)
+                self.assertEqual(read_rows(continue_plan(cached).select("id", F.rand(7), F.rand(8), generated)), expected)
+                self.spark.catalog.clearCache()
+
     def test_a_cache_does_not_change_the_draws_above_it(self):
         self.spark.sql("CREATE TABLE source AS SELECT id, id % 7 AS k FROM range(100)")
         source = self.spark.table("source")

@@ -1,9 +1,12 @@
 """A sort's order reaches the operations that depend on it. The expected rows are those of Spark 4.1.2."""
 
 import gc
+import tempfile
 import unittest
+from pathlib import Path
 
 import pandas as pd
+from pyspark.sql import Window
 from pyspark.sql import functions as F
 from test_python import SessionTest
 
@@ -28,6 +31,32 @@ class OrderTest(SessionTest):
             self.assertEqual(rows.agg(F.collect_list("product")).first()[0], list("abaab"))
             self.assertEqual([row.product for row in rows.limit(3).collect()], list("aba"))
             self.assertEqual([row.product for row in rows.coalesce(1).collect()], list("abaab"))
+
+    def test_caches_and_maps_keep_the_order_of_files(self):
+        values = [index * 37 % 101 for index in range(101)]
+        directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        for index, part in enumerate([values[:50], values[50:]]):
+            (directory / f"{index}.csv").write_text("".join(f"{value}\n" for value in part))
+        self.spark.range(101).createOrReplaceTempView("allowed")
+        steps = {
+            "cache": lambda rows: rows.select("n").cache(),
+            "checkpoint": lambda rows: rows.localCheckpoint(),
+            "map": lambda rows: rows.mapInPandas(lambda batches: batches, "n int"),
+            "subquery": lambda rows: rows.where("n IN (SELECT id FROM allowed)"),
+        }
+        for names in "cache", "checkpoint", "map", "cache map", "map cache", "subquery map", "subquery cache cache", "map map":
+            with self.subTest(names):
+                rows = self.spark.read.csv(str(directory), "n int")
+                for name in names.split():
+                    rows = steps[name](rows)
+                numbered = rows.select(F.row_number().over(Window.orderBy(F.lit(1))), "n")
+                self.assertEqual([row.n for row in sorted(numbered.collect())], values)
+                self.assertEqual([row.n for row in rows.coalesce(1).collect()], values)
+
+    def test_a_single_partition_keeps_the_partitions_of_a_map(self):
+        count_rows = lambda batches: [pd.DataFrame({"n": [sum(map(len, batches))]})]
+        counts = self.spark.range(0, 100, 1, 4).mapInPandas(lambda batches: iter(count_rows(batches)), "n long")
+        self.assertEqual([row.n for row in counts.coalesce(1).collect()], [25] * 4)
 
     def test_a_union_keeps_the_order_of_its_inputs(self):
         report = self.newest_first.select("price")

@@ -101,7 +101,13 @@ class StoredSessionTest {
             CacheUsage.VIEW_PREFIX + "v",
             Set.of(CacheUsage.VIEW_PREFIX + "v"),
             new CacheState.Layout(
-                columns, 2, List.of(new CacheState.SortKey(0, true, false)), true, null, null),
+                columns,
+                2,
+                List.of(new CacheState.SortKey(0, true, false)),
+                true,
+                null,
+                null,
+                null),
             7,
             0);
     PythonFunction function =

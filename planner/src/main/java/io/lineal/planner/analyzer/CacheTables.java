@@ -26,6 +26,7 @@ import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.session.CacheState;
 import io.lineal.planner.session.CacheState.Layout;
 import io.lineal.planner.session.CacheState.Partitioning;
+import io.lineal.planner.session.CacheState.RowKeyLayout;
 import io.lineal.planner.session.CacheState.SortKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,12 +36,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts between a relation and the Iceberg table that stores its rows. */
 final class CacheTables {
+  /** {@code keyColumns} are the keys of the sources' order, followed by those of draws. */
+  private record KeyedRows(
+      LogicalNode plan,
+      List<ColumnReference> keyColumns,
+      int sourceKeyCount,
+      @Nullable RowKeyLayout rowKeys) {}
+
   private CacheTables() {}
 
   static Layout describeLayout(Relation rows, boolean storesKeys, QueryContext context) {
     Relation stored = selectStoredColumns(rows);
     List<ColumnReference> columns = stored.getColumns();
     Repartition repartition = findPartitioning(rows);
+    Runnable undo = Plans.saveSharedPlans(rows.plan());
+    KeyedRows keyed = addKeys(rows.plan(), columns, storesKeys, context);
+    undo.run();
     return new Layout(
         Nullability.describeColumns(stored, context.namespace()),
         rows.namedColumns().size(),
@@ -52,9 +63,24 @@ final class CacheTables {
             ? null
             : new Partitioning(
                 Lists.map(repartition.keys(), columns::indexOf), repartition.partitionCount()),
-        storesKeys
-            ? StoredKeys.describeKeys(rows.plan(), columns, context.registry(), context.factory())
-            : null);
+        IntStream.range(columns.size(), columns.size() + keyed.sourceKeyCount()).boxed().toList(),
+        keyed.rowKeys());
+  }
+
+  /** Changes the shared plans below {@code plan}. */
+  private static KeyedRows addKeys(
+      LogicalNode plan,
+      List<ColumnReference> columns,
+      boolean storesRowKeys,
+      QueryContext context) {
+    SourceOrder.KeyedRows source = SourceOrder.addKeys(plan, context);
+    StoredKeys keys = new StoredKeys(source.plan(), columns, context.registry(), context.factory());
+    RowKeyLayout rowKeys = storesRowKeys ? keys.addKeys(context.namespace().getSeeds()) : null;
+    return new KeyedRows(
+        keys.getPlan(),
+        Lists.concat(source.keys(), keys.getKeyColumns()),
+        source.keys().size(),
+        rowKeys);
   }
 
   static QueryOutput createWrite(
@@ -65,20 +91,16 @@ final class CacheTables {
             Lists.map(
                 columns,
                 column -> context.factory().createCast(column, getStoredType(column.type()))));
-    StoredKeys keys =
-        entry.isOptional()
-            ? StoredKeys.addKeys(rows.plan(), columns, context.registry(), context.factory())
-            : null;
-    if (keys != null) {
-      values.add(keys.keyColumn());
-    } else if (values.isEmpty()) {
+    KeyedRows keyed = addKeys(rows.plan(), columns, entry.isOptional(), context);
+    values.addAll(keyed.keyColumns());
+    if (values.isEmpty()) {
       // A table needs a column.
       values.add(Expressions.createInt(0));
     }
     List<Field> fields = nameByPosition(Lists.map(values, Expression::type));
     Relation stored =
         RewrittenTable.projectValues(
-            keys == null ? rows : new Relation(keys.plan(), rows.namedColumns()),
+            new Relation(keyed.plan(), rows.namedColumns()),
             Lists.map(fields, Field::name),
             values,
             context);
@@ -116,12 +138,17 @@ final class CacheTables {
     }
     LogicalNode plan = table.plan();
     // A job of release 0.4.0 that has ended after the upgrade has stored no keys.
-    if (layout.rowKeys() != null
-        && stored.size() > columns.size()
+    if (stored.size() > columns.size()
         && stored.getLast().type().equals(DataType.BIGINT)
         && plan instanceof Scan scan) {
-      CachedTable cached = new CachedTable(scan.table(), location, layout.rowKeys());
-      plan = new Scan(scan.name(), cached, scan.fields(), scan.columns());
+      Catalog.Table keyed =
+          layout.rowKeys() == null
+              ? scan.table()
+              : new CachedTable(scan.table(), location, layout.rowKeys());
+      if (layout.sourceKeyFields() != null) {
+        keyed = new OrderedTable(keyed, layout.sourceKeyFields());
+      }
+      plan = new Scan(scan.name(), keyed, scan.fields(), scan.columns());
     }
     plan = Plans.renameColumns(plan, values, columns);
     Partitioning partitioning = layout.partitioning();

@@ -3,6 +3,7 @@ package io.lineal.planner.analyzer;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.type.DataType;
+import io.lineal.planner.draw.UniqueRows;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
@@ -12,8 +13,10 @@ import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.BroadcastHint;
 import io.lineal.planner.logical.LogicalNode.Explode;
 import io.lineal.planner.logical.LogicalNode.Filter;
+import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.LogicalNode.Limit;
 import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.planner.logical.LogicalNode.PythonMap;
 import io.lineal.planner.logical.LogicalNode.Range;
 import io.lineal.planner.logical.LogicalNode.Repartition;
 import io.lineal.planner.logical.LogicalNode.Scan;
@@ -84,6 +87,8 @@ final class SourceOrder {
               range.step() > 0 ? range.column() : factory.createCall("~", range.column()));
       case SharedRead read -> addToSharedRead(read);
       case Union union -> addToUnion(union);
+      case Join join when UniqueRows.isIdentifiedByLeft(join) -> addToJoin(join);
+      case PythonMap map when RowOrder.keepsOrder(map) -> addToPythonMap(map);
       case Project _, Filter _, Limit _, Window _, BroadcastHint _, Explode _ -> addToUnary(plan);
       default -> new KeyedRows(plan, List.of());
     };
@@ -91,10 +96,13 @@ final class SourceOrder {
 
   /** The rows of an Iceberg table have no order, and a compaction changes their positions. */
   private KeyedRows addToScan(Scan scan) {
+    if (scan.table() instanceof OrderedTable cache) {
+      return new KeyedRows(scan, Lists.select(scan.columns(), cache.keyFields()));
+    }
     if (scan.table() instanceof PositionedTable) {
       return new KeyedRows(scan, List.of(scan.columns().getLast()));
     }
-    if (scan.table().planScan(List.of(), Expressions.FALSE).snapshotId() != null) {
+    if (!hasPlainFiles(scan)) {
       return new KeyedRows(scan, List.of());
     }
     ColumnReference key = createKey();
@@ -134,6 +142,44 @@ final class SourceOrder {
     return plan instanceof Explode explode
         ? appendKey(keyed, factory.createCast(explode.index(), DataType.BIGINT))
         : keyed;
+  }
+
+  /** Each left row occurs at most once, as in the filter of a subquery. */
+  private KeyedRows addToJoin(Join join) {
+    KeyedRows left = addKeys(join.left());
+    return new KeyedRows(join.withInputs(List.of(left.plan(), join.right())), left.keys());
+  }
+
+  /**
+   * The function drops the keys, so it must get the rows in their order. A sort would also change
+   * the partitions that it sees, such as the four of {@code range(0, 100, 1, 4)}.
+   */
+  private KeyedRows addToPythonMap(PythonMap map) {
+    LogicalNode input = map.input();
+    if (!isStreamedFromSource(input)) {
+      KeyedRows keyed = addKeys(input);
+      if (keyed.keys().isEmpty()) {
+        return new KeyedRows(map, List.of());
+      }
+      input = new LogicalNode.Sort(keyed.plan(), keyed.getOrderings(), true);
+    }
+    LogicalNode numbered =
+        RowOrder.addPosition((PythonMap) map.withInputs(List.of(input)), registry);
+    return new KeyedRows(numbered, List.of(numbered.getColumns().getLast()));
+  }
+
+  /** Returns whether the tasks of {@code plan} read consecutive parts of an ordered source. */
+  private static boolean isStreamedFromSource(LogicalNode plan) {
+    return switch (plan) {
+      case Scan scan -> hasPlainFiles(scan);
+      case Values _, Range _ -> true;
+      case Limit _ -> false;
+      default -> RowOrder.keepsOrder(plan) && isStreamedFromSource(plan.getInputs().getFirst());
+    };
+  }
+
+  private static boolean hasPlainFiles(Scan scan) {
+    return scan.table().planScan(List.of(), Expressions.FALSE).snapshotId() == null;
   }
 
   private KeyedRows addToSharedRead(SharedRead read) {

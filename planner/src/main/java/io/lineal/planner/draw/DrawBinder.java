@@ -23,6 +23,7 @@ import io.lineal.planner.logical.LogicalNode.Values;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.SeededCalls;
 import io.lineal.planner.logical.SharedPlan;
+import io.lineal.planner.session.CacheState.RowKey;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,6 +45,10 @@ import org.jspecify.annotations.Nullable;
 final class DrawBinder {
   private final DrawSequence sequence;
   private final Predicate<LogicalNode> usesKey;
+
+  /** False if only the keys are needed, and the calls keep their seeds for a later binder. */
+  private final boolean bindsCalls;
+
   private final RowKeys keys;
   private final RepeatedSeeds repeatedSeeds = new RepeatedSeeds();
   private final ReplacedRows replacedRows = new ReplacedRows();
@@ -68,12 +73,14 @@ final class DrawBinder {
   DrawBinder(
       DrawSequence sequence,
       Predicate<LogicalNode> usesKey,
+      boolean bindsCalls,
       RowKeys keys,
       List<SharedPlan> sharedPlans,
       IdentityHashMap<LogicalNode, KeyedPlan> commonKeys) {
     this.commonKeys = commonKeys;
     this.sequence = sequence;
     this.usesKey = usesKey;
+    this.bindsCalls = bindsCalls;
     this.keys = keys;
     for (SharedPlan shared : sharedPlans) {
       SharedPlan.Write write = shared.getWrite();
@@ -144,14 +151,21 @@ final class DrawBinder {
     };
   }
 
-  /** Draws of this sequence may have selected the cached rows by their stored keys. */
+  /** A cache's scan has all fields of its table, in their order. */
   private KeyedPlan addKeyToScan(Scan scan) {
     CachedTable cached = CachedTable.findTable(scan.table());
-    if (cached == null || cached.layout().sequences().contains(sequence.formatCall())) {
+    RowKey stored = cached == null ? null : cached.findKey(sequence);
+    if (cached == null || stored == null) {
       return keys.addToScan(scan);
     }
-    ColumnReference key = scan.columns().get(scan.fields().indexOf(cached.getSchema().size() - 1));
-    return new KeyedPlan(scan, key, key, KeyOrigins.decodeOrigins(cached), Set.of(), false);
+    int firstKeyField = cached.getSchema().size() - cached.layout().fieldCount();
+    ColumnReference key = scan.columns().get(firstKeyField + stored.index());
+    drawnColumns.addAll(Lists.select(scan.columns(), stored.drawnColumnIndexes()));
+    if (stored.isSortedByDraw()) {
+      drawnColumns.add(key);
+    }
+    return new KeyedPlan(
+        scan, key, key, KeyOrigins.decodeOrigins(cached, stored.origins()), Set.of(), false);
   }
 
   private KeyedPlan addKeyToSharedRead(SharedRead read) {
@@ -215,7 +229,9 @@ final class DrawBinder {
             join.with(
                 left.plan(),
                 right.plan(),
-                Lists.map(join.conditions(), condition -> sequence.bindCalls(condition, key))));
+                Lists.map(
+                    join.conditions(),
+                    condition -> bindsCalls ? sequence.bindCalls(condition, key) : condition)));
     added.forEach(input -> commonKeys.remove(input.plan()));
     return result;
   }
@@ -355,7 +371,9 @@ final class DrawBinder {
     List<Call> calls = sequence.findCalls(List.of(expression));
     calls.forEach(call -> repeatedSeeds.addCall(call, input, sequence.isGenerated()));
     calls.forEach(call -> replacedRows.addCall(call, input));
-    return calls.isEmpty() ? expression : sequence.bindCalls(expression, input.key());
+    return calls.isEmpty() || !bindsCalls
+        ? expression
+        : sequence.bindCalls(expression, input.key());
   }
 
   private void markDrawnColumns(List<ColumnReference> columns, List<? extends Expression> sources) {
@@ -363,11 +381,11 @@ final class DrawBinder {
     Lists.findIndexes(sources, this::readsSample).forEach(i -> sampleColumns.add(columns.get(i)));
   }
 
-  private boolean readsSample(Expression expression) {
+  boolean readsSample(Expression expression) {
     return Expressions.usesAny(expression, sampleColumns);
   }
 
-  private boolean readsDraw(Expression expression) {
+  boolean readsDraw(Expression expression) {
     return !sequence.findCalls(List.of(expression)).isEmpty()
         || Expressions.usesAny(expression, drawnColumns);
   }

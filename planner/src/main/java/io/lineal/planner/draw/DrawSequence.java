@@ -46,10 +46,6 @@ record DrawSequence(String function, long seed, boolean isGenerated) {
             "%s(%d) %s".formatted(call.function(), SeededCalls.getSeed(call), problem)));
   }
 
-  String formatCall() {
-    return "%s(%d)".formatted(function, seed);
-  }
-
   /** Returns whether {@code expression} is a call of this sequence that still has its seed. */
   boolean containsCall(Expression expression) {
     return SeededCalls.isSeeded(expression)

@@ -50,10 +50,10 @@ record KeyOrigins(Set<Origin> origins) {
     return createOrigin(sourceId, Set.of(sourceId), Set.of(sourceId), Set.of(), 0);
   }
 
-  static KeyOrigins decodeOrigins(CachedTable cached) {
+  static KeyOrigins decodeOrigins(CachedTable cached, List<KeyOrigin> origins) {
     Set<Long> cacheIds = Set.of(hashValues(cached.location()));
     return new KeyOrigins(
-        cached.layout().origins().stream()
+        origins.stream()
             .map(
                 stored ->
                     new Origin(

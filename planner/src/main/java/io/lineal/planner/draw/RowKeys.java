@@ -3,6 +3,7 @@ package io.lineal.planner.draw;
 import com.google.common.base.Suppliers;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.PythonFunction;
 import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.Aggregation;
@@ -198,7 +199,9 @@ final class RowKeys {
             new Sort(new Sort(numbered, orderings.subList(0, 1), true), orderings, false),
             List.of(index)),
         index.column(),
-        KeyOrigins.hashValues("python", shapes.getShapeId(map)));
+        KeyOrigins.hashValues(
+            "python " + PythonFunction.parseArguments(map.call().arguments()).name(),
+            input.origins().getSalt()));
   }
 
   /** The least key of a group is cheaper to shuffle than its values, which digests can replace. */
@@ -311,7 +314,7 @@ final class RowKeys {
     return computeKey(rows, saltKey(index, sourceId));
   }
 
-  private KeyedPlan computeKey(KeyedPlan rows, Expression key) {
+  KeyedPlan computeKey(KeyedPlan rows, Expression key) {
     List<Assignment> assignments = new ArrayList<>();
     ColumnReference column = registry.assignColumn(ColumnRegistry.ROW_KEY_NAME, key, assignments);
     return rows.withKeyColumn(Plans.addColumns(rows.plan(), assignments), column);

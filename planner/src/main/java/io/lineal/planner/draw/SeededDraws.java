@@ -106,7 +106,7 @@ public final class SeededDraws {
     Set<SharedPlan> keyedPlans =
         Set.copyOf(Plans.listSharedPlans(Lists.filter(listAllNodes(outputs), usesKey)));
     List<SharedPlan> sharedPlans = Plans.listSharedPlans(Lists.map(outputs, QueryOutput::plan));
-    DrawBinder binder = new DrawBinder(sequence, usesKey, keys, sharedPlans, commonKeys);
+    DrawBinder binder = new DrawBinder(sequence, usesKey, true, keys, sharedPlans, commonKeys);
     sharedPlans
         .reversed()
         .forEach(shared -> binder.rewriteSharedPlan(shared, keyedPlans.contains(shared)));

@@ -24,7 +24,7 @@ public final class UniqueRows {
   private UniqueRows() {}
 
   /** Returns whether each row of {@code join} comes from a different row of its left input. */
-  static boolean isIdentifiedByLeft(Join join) {
+  public static boolean isIdentifiedByLeft(Join join) {
     return switch (join.kind()) {
       case SEMI, ANTI, MARK, SINGLE -> true;
       case INNER, LEFT ->

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -151,5 +152,15 @@ public final class Plans {
         producersFirst.add(read.source());
       }
     }
+  }
+
+  /**
+   * Returns an action that restores the present definitions of the shared plans below {@code plan}.
+   */
+  public static Runnable saveSharedPlans(LogicalNode plan) {
+    List<SharedPlan> sharedPlans = listSharedPlans(List.of(plan));
+    Map<SharedPlan, LogicalNode> originals =
+        Lists.zipToMap(sharedPlans, Lists.map(sharedPlans, SharedPlan::getPlan));
+    return () -> originals.forEach(SharedPlan::setPlan);
   }
 }

@@ -95,11 +95,7 @@ public record RowOrder(List<Ordering> keys, Scope scope, boolean isExact) {
       return plan;
     }
     if (plan instanceof PythonMap map) {
-      // No column of the function's result need follow the order, but the rows' positions do.
-      Expression position =
-          new Expression.Call(POSITION_FUNCTION, List.of(), DataType.BIGINT, map.call().callId());
-      return Plans.addColumns(
-          map, List.of(new Assignment(registry.createColumn("", position), position)));
+      return addPosition(map, registry);
     }
     LogicalNode input = exposeKeys(plan.getInputs().getFirst(), registry);
     if (!(plan instanceof Project project)) {
@@ -111,6 +107,14 @@ public record RowOrder(List<Ordering> keys, Scope scope, boolean isExact) {
             column -> !project.getExpressions().contains(column));
     return new Project(
         input, Lists.concat(project.assignments(), Assignment.createIdentities(omitted)));
+  }
+
+  /** No column of the function's result need follow the order, but the rows' positions do. */
+  public static LogicalNode addPosition(PythonMap map, ColumnRegistry registry) {
+    Expression position =
+        new Expression.Call(POSITION_FUNCTION, List.of(), DataType.BIGINT, map.call().callId());
+    return Plans.addColumns(
+        map, List.of(new Assignment(registry.createColumn("", position), position)));
   }
 
   public boolean isGlobal() {

@@ -22,25 +22,50 @@ public record CacheState(String scope, Map<String, Entry> entries, @Nullable Str
    */
   public record Entry(String location, @Nullable Layout layout, boolean isOptional) {}
 
-  /** The first {@code namedCount} columns are those of the relation; the others are keys. */
+  /**
+   * The first {@code namedCount} columns are those of the relation; the others are keys. In the
+   * table they are followed by {@code sourceKeyFields}, which restore the order of the source
+   * files, and by {@code rowKeys}.
+   */
   public record Layout(
       List<ColumnDescription> columns,
       int namedCount,
       List<SortKey> order,
       boolean isOrderGlobal,
       @Nullable Partitioning partitioning,
+      @Nullable List<Integer> sourceKeyFields,
       @Nullable RowKeyLayout rowKeys) {}
 
   /**
-   * Describes a column after {@link Layout#columns}, which has the rows' keys for seeded draws.
+   * Describes the last {@code fieldCount} fields of a cache's table, which have the rows' keys for
+   * seeded draws.
    *
-   * @param sequences the draws that the rows have passed, such as {@code rand(7)}
+   * @param commonKey for the seeds of all draws but {@code sequences}
+   * @param sequences the draws that the rows have passed
    * @param uniqueColumnIndexes no two rows are equal in all of these; null if unknown
    */
   public record RowKeyLayout(
-      List<KeyOrigin> origins,
-      Set<String> sequences,
+      int fieldCount,
+      RowKey commonKey,
+      List<SequenceKey> sequences,
       @Nullable List<Integer> uniqueColumnIndexes) {}
+
+  /**
+   * @param index among the fields of a {@link RowKeyLayout}
+   * @param drawnColumnIndexes the columns that depend on a draw by this key
+   * @param isSortedByDraw whether the order of the rows does
+   */
+  public record RowKey(
+      int index,
+      List<KeyOrigin> origins,
+      List<Integer> drawnColumnIndexes,
+      boolean isSortedByDraw) {}
+
+  /**
+   * {@code key} is null if, without the cache, a further call with this seed is refused or gets
+   * another seed.
+   */
+  public record SequenceKey(String function, long seed, @Nullable RowKey key) {}
 
   /** Hashes that describe how row keys were computed. */
   public record KeyOrigin(long formula, Set<Long> sources, long salt) {}

@@ -5,13 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.testing.process.LinealCommand;
 import io.lineal.testing.process.ProcessCluster;
 import io.lineal.testing.process.SparkClients;
-import io.lineal.testsupport.KnownIssue;
 import io.lineal.testsupport.Slow;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The programs in {@code resources/connect} have the assertions. */
 @Slow
@@ -53,15 +51,6 @@ class DataFrameTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "`cache` or `unpersist` is called on the input of a [seeded draw](dataframes.md#random-values) between two actions, and that input has a draw with the same seed, or a Python function of groups or partitions",
-      effect =
-          "The actions draw other values. Cache the input before the first, or cache the draws")
-  @ExpectedToFail(
-      value = "The key of such a cached row is its position in the cache's table",
-      withExceptions = AssertionError.class)
   void drawsRepeatAfterASampleWithTheirSeedIsCached() {
     try (ProcessCluster cluster = startCluster()) {
       assertThat(

@@ -3,7 +3,6 @@ package io.lineal.testing.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.plan.JobPlan;
-import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sort's order reaches its consumer, although each shuffle permutes the rows. */
 class RowOrderTest {
@@ -92,6 +90,10 @@ class RowOrderTest {
           SELECT n FROM t QUALIFY row_number() OVER (ORDER BY (SELECT NULL)) > 3 ORDER BY n   | 1 2 8
           SELECT n FROM (SELECT n, 1 c FROM t) QUALIFY row_number() OVER (ORDER BY c) > 3 ORDER BY n | 1 2 8
           SELECT n FROM (SELECT n FROM t LIMIT 4) QUALIFY row_number() OVER (ORDER BY 1) > 2 ORDER BY n | 1 7
+          SELECT n FROM t WHERE n > (SELECT min(n) FROM t) QUALIFY row_number() OVER (ORDER BY 1) > 3 ORDER BY n | 2 8
+          SELECT /*+ COALESCE(1) */ n FROM t WHERE NOT EXISTS (SELECT * FROM range(3) WHERE id = n) | 9 3 7 8
+          SELECT /*+ COALESCE(1) */ n FROM t WHERE n NOT IN (SELECT id FROM range(3)) OR n = 1 | 9 3 7 1 8
+          SELECT /*+ COALESCE(1) */ n FROM t a WHERE n > (SELECT count(*) FROM t WHERE n < a.n) + 1 | 9 7 8
           TABLE t UNION ALL (TABLE t ORDER BY n LIMIT 2)                                      | 9 3 7 1 8 2 1 2
           SELECT * FROM ((TABLE t ORDER BY n LIMIT 1) UNION ALL TABLE t) LIMIT 3              | 1 9 3
           SELECT listagg(n) FROM (VALUES (6L), (5L) UNION ALL (TABLE t ORDER BY n)) v(n)      | 65123789
@@ -107,15 +109,6 @@ class RowOrderTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "A window without a sort key, or with a constant one, reads a plain file through a cache, a subquery's filter or `mapInPandas`",
-      effect =
-          "The rows are in the order of their values, where Spark keeps that of the file. Apply the window first")
-  @ExpectedToFail(
-      value = "Source keys pass no join, stored table or Python map",
-      withExceptions = AssertionError.class)
   void keepsTheOrderOfAFileThroughASubqueryFilter() throws IOException {
     keepsTheOrderOfFilesWithoutASort(
         "SELECT n FROM t WHERE n IN (SELECT id FROM range(10)) QUALIFY row_number() OVER (ORDER BY 1) = 1",
