@@ -10,6 +10,7 @@ import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogNames;
 import io.lineal.table.catalog.IcebergViews;
 import io.lineal.table.iceberg.IcebergColumns;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -191,14 +192,47 @@ final class PlannedViews implements Metastore.Views {
         copy ->
             !freedKeys.contains(CatalogNames.createKey(copy.identifier()))
                 && dropped.stream().filter(isTaken).anyMatch(source -> isCopy(copy, source));
-    return Stream.of(
+    List<CatalogChange.SetView> backups = listBackups(updated);
+    return Stream.<Stream<? extends CatalogChange>>of(
+            backups.stream(),
             updated.stream().filter(isSetFirst).map(this::createChange),
             dropped.stream().filter(isDroppedLast.negate()).map(this::createChange),
             tableChanges.stream(),
             updated.stream().filter(isSetFirst.negate()).map(this::createChange),
-            dropped.stream().filter(isDroppedLast).map(this::createChange))
-        .flatMap(changes -> changes)
+            dropped.stream().filter(isDroppedLast).map(this::createChange),
+            backups.stream()
+                .map(backup -> new CatalogChange.DropView(backup.identifier(), null, false)))
+        .<CatalogChange>flatMap(changes -> changes)
         .toList();
+  }
+
+  /**
+   * A swap of v and w replaces v before w has its definition. If the catalog then refuses the
+   * replacement of w, that definition remains as {@code v_before_swap}.
+   */
+  private List<CatalogChange.SetView> listBackups(List<Entry> updated) {
+    List<CatalogChange.SetView> backups = new ArrayList<>();
+    for (int index = 0; index < updated.size(); index++) {
+      Entry source = updated.get(index);
+      if (source.stored() != null
+          && updated.stream().skip(index + 1).anyMatch(copy -> isCopy(copy, source))) {
+        backups.add(
+            new CatalogChange.SetView(
+                chooseBackupName(source.identifier()),
+                null,
+                IcebergViews.readDefinition(source.identifier().getLast(), source.stored())));
+      }
+    }
+    return backups;
+  }
+
+  /** An earlier swap may have left its backup. */
+  private List<String> chooseBackupName(List<String> identifier) {
+    List<String> name =
+        PlannedNames.appendPart(
+            identifier.subList(0, identifier.size() - 1), identifier.getLast() + "_before_swap");
+    Entry entry = getEntry(name);
+    return entry.stored() == null && !entry.exists() ? name : chooseBackupName(name);
   }
 
   /** Returns 2 for {@code a} after the renames b to c and a to b. A cycle has no safe order. */

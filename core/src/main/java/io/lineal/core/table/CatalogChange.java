@@ -80,8 +80,11 @@ public sealed interface CatalogChange {
     }
   }
 
-  /** {@code mustExist} is false after IF EXISTS, and in a plan of release 0.4.0. */
-  record DropView(List<String> identifier, ViewVersion base, boolean mustExist)
+  /**
+   * @param base null for a view that the job has created
+   * @param mustExist false after IF EXISTS, and in a plan of release 0.4.0
+   */
+  record DropView(List<String> identifier, @Nullable ViewVersion base, boolean mustExist)
       implements CatalogChange {
     @Override
     public String describeChange() {

@@ -218,12 +218,15 @@ public final class CatalogUpdater {
   private void withdrawClashingView(
       TableIdentifier identifier, CatalogChange.SetView change, ChangeContext context) {
     if (change.base() == null && client.hasClashingTable(identifier)) {
-      ViewMetadata view = client.loadView(identifier);
-      if (IcebergViews.hasVersionOfJob(view, jobId)) {
-        client.dropView(
-            identifier, Objects.requireNonNull(IcebergViews.findVersion(view)), context);
-      }
+      dropOwnView(identifier, client.loadView(identifier), context);
       throw createConflict(CLASHING_TABLE_CAUSE);
+    }
+  }
+
+  private void dropOwnView(
+      TableIdentifier identifier, @Nullable ViewMetadata view, ChangeContext context) {
+    if (IcebergViews.hasVersionOfJob(view, jobId)) {
+      client.dropView(identifier, Objects.requireNonNull(IcebergViews.findVersion(view)), context);
     }
   }
 
@@ -250,17 +253,22 @@ public final class CatalogUpdater {
       CatalogChange.DropView drop, boolean isFirstAttempt, ChangeContext context) {
     TableIdentifier identifier = CatalogNames.createIdentifier(drop.identifier());
     ViewMetadata current = client.loadView(identifier);
+    CatalogChange.ViewVersion base = drop.base();
+    if (base == null) {
+      dropOwnView(identifier, current, context);
+      return;
+    }
     if (current != null
-        && current.uuid().equals(drop.base().uuid())
-        && current.currentVersionId() != drop.base().versionId()) {
+        && current.uuid().equals(base.uuid())
+        && current.currentVersionId() != base.versionId()) {
       throw createConflict("another writer has changed the view");
     }
     if (isFirstAttempt
         && drop.mustExist()
-        && (current == null || !current.uuid().equals(drop.base().uuid()))) {
+        && (current == null || !current.uuid().equals(base.uuid()))) {
       throw createConflict("another writer has dropped or renamed the view");
     }
-    client.dropView(identifier, drop.base(), context);
+    client.dropView(identifier, base, context);
   }
 
   private static LinealException createConflict(String cause) {

@@ -420,14 +420,6 @@ class CatalogReplyTest extends CatalogFixture {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.LOST_DATA,
-      trigger = "A script swaps the names of two views, and the catalog refuses the second step",
-      effect =
-          "The job fails and lists the applied step. One definition remains only in its view's history")
-  @ExpectedToFail(
-      value = "A swap is two replacements, without a copy under a third name",
-      withExceptions = AssertionError.class)
   void refusedSwapKeepsBothViews() {
     runJob("CREATE VIEW v AS SELECT 1 a; CREATE VIEW w AS SELECT 2 a");
     server.setGate(
@@ -439,7 +431,19 @@ class CatalogReplyTest extends CatalogFixture {
         ErrorCode.ACCESS_DENIED,
         "403");
 
-    assertThat(readRows("TABLE v UNION TABLE w")).containsExactlyInAnyOrder("1", "2");
+    assertThat(readRows("TABLE v_before_swap UNION TABLE w")).containsExactlyInAnyOrder("1", "2");
+  }
+
+  @Test
+  void rotationOfViewsLeavesNoBackupAndKeepsAnEarlierOne() {
+    runJob(
+        "CREATE VIEW u AS SELECT 0 a; CREATE VIEW v AS SELECT 1 a; CREATE VIEW w AS SELECT 2 a; CREATE VIEW u_before_swap AS SELECT 3 a");
+
+    runJob(
+        "ALTER VIEW u RENAME TO x; ALTER VIEW v RENAME TO u; ALTER VIEW w RENAME TO v; ALTER VIEW x RENAME TO w");
+
+    assertThat(readRows("SELECT * FROM u, v, w, u_before_swap")).containsExactly("1|2|0|3");
+    assertThat(readRows("SHOW VIEWS")).hasSize(4);
   }
 
   @Test
