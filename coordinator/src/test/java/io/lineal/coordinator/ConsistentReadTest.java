@@ -3,7 +3,6 @@ package io.lineal.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.coordinator.TransactionFixture.CatalogKind;
-import io.lineal.testsupport.KnownIssue;
 import java.nio.file.Path;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -16,7 +15,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries of the tables a and b, between whose loads other jobs commit. */
 @Timeout(120)
@@ -103,14 +101,6 @@ class ConsistentReadTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "Two overlapping jobs each read the other's target, and have different leaders, as two standalone runs have",
-      effect = "Both commit, with a result that no serial order gives")
-  @ExpectedToFail(
-      value = "Only one leader's memory has the reads of both jobs",
-      withExceptions = AssertionError.class)
   void standaloneRunsHaveNoWriteSkew() {
     FaultyStore store = fixture.cluster.createStore();
     AtomicBoolean hasRun = new AtomicBoolean();

@@ -204,6 +204,9 @@ public final class JobCleaner {
   }
 
   private int cleanDirectories(Job job, List<TableTarget> targets) {
+    targets.stream()
+        .filter(TableTarget::existedAtSubmit)
+        .forEach(target -> deleteAnnouncements(job, target));
     listDirectoryUris(job, targets).forEach(store::deleteEmptyDirectories);
     return targets.stream()
             .filter(target -> target.catalogUrl() == null)
@@ -213,6 +216,14 @@ public final class JobCleaner {
                 location -> deleteWriteProbes(location) + cleanSharedMetadata(job.id(), location))
             .sum()
         + OutsideProbes.deleteProbes(store, targets);
+  }
+
+  private void deleteAnnouncements(Job job, TableTarget target) {
+    List<String> uris = listUris(JobLayout.getAnnouncementDirectory(target, job.id()));
+    if (!uris.isEmpty()) {
+      store.deleteObjects(uris);
+    }
+    store.deleteEmptyDirectories(JobLayout.getAnnouncementRoot(target.location()));
   }
 
   /** Removes the candidates that the table names or may name. Most passes need not load it. */

@@ -433,7 +433,8 @@ public final class WarehouseCatalog implements Catalog {
           name,
           metadata,
           snapshot,
-          ExcludedColumns.findFieldIds(name, definition, snapshot.schema(), metadata.schema()));
+          ExcludedColumns.findFieldIds(name, definition, snapshot.schema(), metadata.schema()),
+          catalog instanceof RestCatalog rest ? rest.getAddress() : null);
     }
     if (catalog instanceof RestCatalog) {
       return null;

@@ -15,4 +15,13 @@ public interface TableCatalog {
    * @return whether the endpoint has accepted the request or reported a concurrent commit
    */
   boolean sendTogether(List<StagedUpdate> updates);
+
+  /**
+   * Throws if the stored, undecided {@code record} and a transaction of any other process have each
+   * missed the other's write.
+   *
+   * @param handleId differs between the processes that work on the transaction
+   */
+  default void checkWriteSkew(
+      TransactionContext context, TransactionRecord record, String handleId) {}
 }

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,8 @@ public final class Transaction {
   private final OtherMarkers otherMarkers;
   private final SentCommits sentCommits;
   private volatile @Nullable TransactionRecord storedRecord;
+  private final String handleId = UUID.randomUUID().toString();
+  private volatile boolean hasPassedSkewCheck;
   private boolean isDeciding;
   private boolean isStopped;
 
@@ -102,6 +105,7 @@ public final class Transaction {
         // The update may be discarded, and no write may outlast the job.
         staged.awaitFiles();
       }
+      checkWriteSkew(record, tables);
       if (!preparer.tryClaimMissingTables(tables)) {
         return commit(proposed);
       }
@@ -118,6 +122,15 @@ public final class Transaction {
     sentCommits.markDecider();
     Publisher publisher = createPublisher(record, false);
     return staged == null ? publisher.publishTables() : publisher.publishStaged(staged);
+  }
+
+  /** A transaction with a marker has passed the check, and a wait now could be a deadlock. */
+  private void checkWriteSkew(TransactionRecord record, List<LoadedTable> tables) {
+    if (!hasPassedSkewCheck
+        && tables.stream().allMatch(table -> table.findMarker(record.getId()) == null)) {
+      context.catalog().checkWriteSkew(context, record, handleId);
+      hasPassedSkewCheck = true;
+    }
   }
 
   /** Aborts the transaction if it is undecided, and otherwise publishes it. */

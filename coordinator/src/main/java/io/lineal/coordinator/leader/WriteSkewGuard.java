@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -36,10 +37,6 @@ final class WriteSkewGuard {
   private record Branch(String tableLocation, String name) {
     Branch(TableScan scan) {
       this(scan.location(), scan.getBranch());
-    }
-
-    Branch(TableTarget target) {
-      this(target.location(), target.branch().name());
     }
   }
 
@@ -82,16 +79,18 @@ final class WriteSkewGuard {
     }
 
     boolean hasRead(TableTarget target) {
-      return readBranches.contains(new Branch(target));
+      return readBranches.stream()
+          .anyMatch(
+              read ->
+                  read.tableLocation().equals(target.location())
+                      && target.changesRows(read.name()));
     }
 
     boolean hasScan(TableTarget target, Predicate<TableScan> condition) {
       List<TableScan> retainedScans = scans.get();
       return retainedScans == null
           ? hasRead(target)
-          : retainedScans.stream()
-              .filter(scan -> new Branch(scan).equals(new Branch(target)))
-              .anyMatch(condition);
+          : retainedScans.stream().filter(scan -> scan.isChangedBy(target)).anyMatch(condition);
     }
   }
 
@@ -104,13 +103,9 @@ final class WriteSkewGuard {
    * @throws LinealException COMMIT_CONFLICT, or STORE_UNAVAILABLE while the other job commits
    */
   void admitTransaction(Store store, Command.RunTransaction command, List<TableScan> allScans) {
-    List<TableScan> scans =
-        allScans.stream().filter(scan -> !scan.fieldIds().isEmpty() && !scan.isCopy()).toList();
+    List<TableScan> scans = allScans.stream().filter(TableScan::dependsOnSnapshot).toList();
     List<TableUpdate> updates =
-        command.updates().stream()
-            .filter(update -> !update.target().branch().isStaged())
-            .filter(update -> update.target().mode() != TableTarget.WriteMode.ALTER)
-            .toList();
+        command.updates().stream().filter(update -> update.target().changesAnyRows()).toList();
     if (scans.isEmpty() || updates.isEmpty()) {
       return;
     }
@@ -158,18 +153,13 @@ final class WriteSkewGuard {
 
   private static void checkInputs(Store store, Entry entry, List<TableScan> scans, Entry writer) {
     for (TableTarget input : entry.listChangedInputs(writer)) {
-      if (writer.commits != null
-          && writer.commits.stream()
-              .filter(commit -> commit.isTo(input))
-              .anyMatch(commit -> ReadValidator.hasMissedCommit(store, input, commit, scans))) {
-        throw new LinealException(
-            ErrorCode.COMMIT_CONFLICT,
-            "Cannot commit to the tables %s: job %s has changed table %s since this job read it, and its result depends on their earlier rows"
-                .formatted(
-                    entry.targets.stream().map(TableTarget::name).toList(),
-                    writer.jobId,
-                    input.name()));
-      }
+      ReadValidator.checkInput(
+          store,
+          entry.targets,
+          scans,
+          writer.jobId,
+          input,
+          Objects.requireNonNullElse(writer.commits, List.of()));
     }
   }
 

@@ -53,6 +53,24 @@ public record DefinitionChange(
         .toList();
   }
 
+  /**
+   * Returns whether a scan of {@code branch} can give other rows afterwards, apart from the write.
+   */
+  public boolean changesRows(String branch) {
+    return dropsTable()
+        || discardsHistory
+        || listResetBranches().contains(branch)
+        || Stream.concat(earlierOperations.stream(), laterOperations.stream())
+            .anyMatch(
+                operation ->
+                    switch (operation) {
+                      case SnapshotOperation.FastForward forward -> forward.branch().equals(branch);
+                      case SnapshotOperation.CherryPick _ -> branch.equals(BranchWrite.MAIN.name());
+                      case SnapshotOperation.RemoveRef removal -> removal.name().equals(branch);
+                      default -> false;
+                    });
+  }
+
   /** Returns whether it only checks {@code baseStructure}, and so needs no commit of its own. */
   public boolean changesNothing() {
     return !discardsHistory

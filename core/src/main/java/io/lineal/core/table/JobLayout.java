@@ -55,6 +55,15 @@ public final class JobLayout {
     return jobDirectory + TRANSACTION + index;
   }
 
+  /** Has a directory for each job that is committing to the table, and has read another. */
+  public static String getAnnouncementRoot(String tableLocation) {
+    return tableLocation + "/metadata/_lineal-committing";
+  }
+
+  public static String getAnnouncementDirectory(TableTarget target, String jobId) {
+    return getAnnouncementRoot(target.location()) + "/" + checkJobId(jobId);
+  }
+
   /** Returns whether an object belongs to a transaction, and is not a temporary file. */
   public static boolean isTransactionObject(String uri) {
     return uri.contains(TRANSACTION) && uri.matches(".*" + TRANSACTION + "\\d+/[a-z]+\\.json");

@@ -53,6 +53,9 @@ public record TableScan(
   /** An Iceberg scan's option, absent for the main branch: the value of {@link #getBranch}. */
   public static final String BRANCH = "scanned_branch";
 
+  /** An Iceberg scan's option, absent for a directory: the table's URL in its REST catalog. */
+  public static final String CATALOG_URL = "catalog_url";
+
   /** The option of a scan that only copies the remaining rows of files that other scans chose. */
   private static final String COPIES_FILES = "copies_files";
 
@@ -222,6 +225,11 @@ public record TableScan(
     return options.getOrDefault(BRANCH, BranchWrite.MAIN.name());
   }
 
+  /** Returns whether the commit to {@code target} can change what this scan reads. */
+  public boolean isChangedBy(TableTarget target) {
+    return location.equals(target.location()) && target.changesRows(getBranch());
+  }
+
   public TableScan markAsChangeTarget() {
     return addOption(CHANGE_TARGET, "true");
   }
@@ -278,6 +286,11 @@ public record TableScan(
   /** Returns whether the job's result depends on no file that only this scan lists. */
   public boolean isCopy() {
     return options.containsKey(COPIES_FILES);
+  }
+
+  /** Returns whether the job's result depends on the version of this Iceberg table. */
+  public boolean dependsOnSnapshot() {
+    return !fieldIds.isEmpty() && !isCopy();
   }
 
   public boolean hasRowIds() {

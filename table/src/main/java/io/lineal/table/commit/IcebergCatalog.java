@@ -9,6 +9,8 @@ import io.lineal.transaction.CommitBlockedException;
 import io.lineal.transaction.LoadedTable;
 import io.lineal.transaction.StagedUpdate;
 import io.lineal.transaction.TableCatalog;
+import io.lineal.transaction.TransactionContext;
+import io.lineal.transaction.TransactionRecord;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -28,6 +30,12 @@ public final class IcebergCatalog implements TableCatalog {
     } catch (LinealException e) {
       throw catalog instanceof RestCatalog ? CommitBlockedException.translateReadFailure(e) : e;
     }
+  }
+
+  @Override
+  public void checkWriteSkew(
+      TransactionContext context, TransactionRecord record, String handleId) {
+    new WriteSkewCheck(context, record, handleId).checkTransaction();
   }
 
   @Override

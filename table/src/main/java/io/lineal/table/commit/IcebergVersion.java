@@ -28,6 +28,7 @@ import io.lineal.transaction.Marker;
 import io.lineal.transaction.StagedUpdate;
 import io.lineal.transaction.TransactionDirectory;
 import io.lineal.transaction.TransactionRecord;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -195,7 +196,7 @@ final class IcebergVersion implements LoadedTable {
             () ->
                 switch (update) {
                   case TableUpdate.DataChange _ ->
-                      writer.writeSnapshot(catalog, base, record.getId());
+                      writer.writeSnapshot(catalog, base, createSummary(record));
                   case TableUpdate.MetadataChange _ -> writer.changeDefinition(catalog, base);
                 });
     if (base == null) {
@@ -285,6 +286,12 @@ final class IcebergVersion implements LoadedTable {
     }
   }
 
+  private Map<String, String> createSummary(TransactionRecord record) {
+    Map<String, String> summary = new HashMap<>(InputWriters.describeReads(record, target));
+    summary.put(MarkerProperties.SUMMARY_PROPERTY, record.getId());
+    return summary;
+  }
+
   private void checkExists(TransactionRecord record) {
     if (base == null && !record.isNewTable(target)) {
       throw CommitBlockedException.createForMissingTable(catalog.getAddress());
@@ -313,7 +320,7 @@ final class IcebergVersion implements LoadedTable {
     }
   }
 
-  private static CommitRequest createRequest(
+  static CommitRequest createRequest(
       TransactionRecord record, TableUpdate update, boolean isForced) {
     TableUpdate.DataChange change =
         update instanceof TableUpdate.DataChange data

@@ -113,34 +113,66 @@ public final class ReadValidator {
   }
 
   /**
+   * Throws COMMIT_CONFLICT if {@code scans} have missed one of the {@code commits} of another job,
+   * which has itself missed the writes to {@code targets}.
+   */
+  public static void checkInput(
+      Store store,
+      List<TableTarget> targets,
+      List<TableScan> scans,
+      String writerJobId,
+      TableTarget input,
+      List<TableCommit> commits) {
+    if (commits.stream()
+        .anyMatch(commit -> commit.isTo(input) && hasMissedCommit(store, input, commit, scans))) {
+      throw new LinealException(
+          ErrorCode.COMMIT_CONFLICT,
+          "Cannot commit to the tables %s: job %s has changed table %s since this job read it, and its result depends on their earlier rows"
+              .formatted(
+                  targets.stream().map(TableTarget::name).toList(), writerJobId, input.name()));
+    }
+  }
+
+  /**
    * Returns whether one of {@code scans} would have read other files after another job's {@code
    * commit} to {@code input}, unless that table has snapshot isolation.
    */
-  public static boolean hasMissedCommit(
+  private static boolean hasMissedCommit(
       Store store, TableTarget input, TableCommit commit, List<TableScan> scans) {
-    Long writtenId = commit.getChangedRefs().get(input.branch().name());
+    List<TableScan> changedScans = scans.stream().filter(scan -> scan.isChangedBy(input)).toList();
     TableMetadata table = MetadataCatalog.openForTarget(store, input).loadMetadata();
-    if (writtenId == null
-        || table == null
-        || !Objects.equals(table.uuid(), commit.tableUuid())
-        || hasSnapshotIsolation(table)) {
+    if (table != null && hasSnapshotIsolation(table)) {
+      return false;
+    }
+    boolean isSameTable = table != null && Objects.equals(table.uuid(), commit.tableUuid());
+    if (input.change() != null && input.change().dropsTable()) {
+      // Unless the scan has read a later table of that name.
+      return changedScans.stream()
+          .anyMatch(
+              scan ->
+                  table == null
+                      || isSameTable
+                      || (scan.snapshotId() != null && table.snapshot(scan.snapshotId()) == null));
+    }
+    return table != null
+        && isSameTable
+        && changedScans.stream().anyMatch(scan -> precedesCommit(store, table, commit, scan));
+  }
+
+  private static boolean precedesCommit(
+      Store store, TableMetadata table, TableCommit commit, TableScan scan) {
+    Long writtenId = commit.getChangedRefs().get(scan.getBranch());
+    Snapshot read = scan.snapshotId() == null ? null : table.snapshot(scan.snapshotId());
+    // A rollback takes no sequence number, so it has that of the snapshot which it replaces.
+    long firstLaterNumber = commit.sequenceNumber() + (commit.addsSnapshot() ? 0 : 1);
+    if (writtenId == null || (read != null && read.sequenceNumber() >= firstLaterNumber)) {
       return false;
     }
     Snapshot written = table.snapshot(writtenId);
-    return scans.stream()
-        .filter(scan -> scan.location().equals(input.location()))
-        .filter(scan -> scan.getBranch().equals(input.branch().name()))
-        .anyMatch(
-            scan -> {
-              Snapshot read = scan.snapshotId() == null ? null : table.snapshot(scan.snapshotId());
-              if (read != null && read.sequenceNumber() >= commit.sequenceNumber()) {
-                return false;
-              }
-              // An expired snapshot can no longer be compared.
-              return written == null
-                  || (read == null && scan.snapshotId() != null)
-                  || !new ReadValidator(store, table, read, written).hasSameFiles(scan);
-            });
+    // An expired snapshot can no longer be compared.
+    return written == null
+        || (read == null && scan.snapshotId() != null)
+        || !new ReadValidator(store, table, read, written).hasSameFiles(scan);
   }
 
   /**
@@ -151,7 +183,10 @@ public final class ReadValidator {
     TableTarget target = request.target();
     MetadataCatalog catalog = MetadataCatalog.openForTarget(store, target);
     TableMetadata base = catalog.loadMetadata();
-    if (base == null || target.mode().definesTable() || target.change() != null) {
+    if (base == null
+        || target.mode().definesTable()
+        || target.mode() == TableTarget.WriteMode.ALTER
+        || target.change() != null) {
       return _ -> true;
     }
     TableMetadata staged;
@@ -161,7 +196,7 @@ public final class ReadValidator {
               catalog.getAddress(),
               () ->
                   new SnapshotWriter(store, request, null)
-                      .writeSnapshot(catalog, base, request.jobId())
+                      .writeSnapshot(catalog, base, Map.of())
                       .table());
     } catch (LinealException e) {
       if (e.getCode().getCategory() == ErrorCode.Category.TRANSIENT) {
@@ -242,7 +277,8 @@ public final class ReadValidator {
             scan.tableName(),
             table,
             new PinnedSnapshot(snapshot, table.schema()),
-            excludedIds);
+            excludedIds,
+            null);
     Expression predicate = scan.pruningPredicate();
     boolean isApplicable =
         predicate != null

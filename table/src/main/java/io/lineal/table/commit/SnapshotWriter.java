@@ -80,7 +80,9 @@ public final class SnapshotWriter {
 
   /** Returns the version after {@code base}, the current metadata of {@code catalog}. */
   Change writeSnapshot(
-      MetadataCatalog catalog, @Nullable TableMetadata base, String transactionId) {
+      MetadataCatalog catalog,
+      @Nullable TableMetadata base,
+      Map<String, String> transactionSummary) {
     checkPreconditions(catalog, base);
     long snapshotId =
         request.files().manifests().isEmpty()
@@ -123,7 +125,7 @@ public final class SnapshotWriter {
         copyUri, () -> store.putObject(copyUri, List.of(ByteBuffer.wrap(recordContent))));
     Map<String, String> summary =
         new LinkedHashMap<>(record.createSummary(recordUri, recordContent));
-    summary.put(MarkerProperties.SUMMARY_PROPERTY, transactionId);
+    summary.putAll(transactionSummary);
     if (target.mode() == WriteMode.COMPACT) {
       operations.addCompaction(
           snapshot, FileRewrite.getCompactionScan(request).splits().byteCount());

@@ -78,7 +78,8 @@ public final class IcebergTable implements Catalog.Table {
       String name,
       TableMetadata metadata,
       PinnedSnapshot pinned,
-      Set<Integer> excludedIds) {
+      Set<Integer> excludedIds,
+      @Nullable String catalogUrl) {
     this.store = store;
     this.name = name;
     this.metadata = metadata;
@@ -93,7 +94,7 @@ public final class IcebergTable implements Catalog.Table {
     this.fieldIds = IcebergSchemas.getFieldIds(visibleSchema);
     this.scanOptions =
         VendedCredentials.addScanOptions(
-            createScanOptions(metadata, visibleSchema, pinned.branch()), metadata);
+            createScanOptions(metadata, visibleSchema, pinned.branch(), catalogUrl), metadata);
     this.manifests = new Manifests(store, metadata, fullSchema, true);
     this.liveManifests = manifests.listLiveManifests(snapshot, ManifestContent.DATA);
     this.deleteManifests = manifests.listLiveManifests(snapshot, ManifestContent.DELETES);
@@ -231,7 +232,7 @@ public final class IcebergTable implements Catalog.Table {
   }
 
   private static Map<String, String> createScanOptions(
-      TableMetadata table, Schema schema, String branch) {
+      TableMetadata table, Schema schema, String branch, @Nullable String catalogUrl) {
     String requiredIds =
         IcebergSchemas.indexFields(schema).values().stream()
             .filter(Types.NestedField::isRequired)
@@ -247,6 +248,9 @@ public final class IcebergTable implements Catalog.Table {
     options.values().removeIf(String::isEmpty);
     if (!branch.equals(SnapshotRef.MAIN_BRANCH)) {
       options.put(TableScan.BRANCH, branch);
+    }
+    if (catalogUrl != null) {
+      options.put(TableScan.CATALOG_URL, catalogUrl);
     }
     return options;
   }

@@ -23,9 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class VendedCredentials implements DelegatedAccess.Source {
   static final String DELEGATION = "vended-credentials";
 
-  /** The options by which a scan tells a worker where to ask. */
-  private static final String URL_OPTION = "catalog_url";
-
+  /** With {@link TableScan#CATALOG_URL}, the option by which a scan tells a worker where to ask. */
   private static final String DATA_OPTION = "catalog_data_location";
 
   /** For credentials that state no expiry. A refusal by the store also renews them. */
@@ -45,7 +43,9 @@ public final class VendedCredentials implements DelegatedAccess.Source {
   public static void registerPlan(JobPlan plan) {
     for (TableScan scan : PlanScans.listScans(plan)) {
       registerTable(
-          scan.options().get(URL_OPTION), scan.location(), scan.options().get(DATA_OPTION));
+          scan.options().get(TableScan.CATALOG_URL),
+          scan.location(),
+          scan.options().get(DATA_OPTION));
     }
     for (StagePlan stage : plan.stages()) {
       if (stage.output() instanceof StageOutput.TableWrite(TableTarget target)) {
@@ -97,7 +97,7 @@ public final class VendedCredentials implements DelegatedAccess.Source {
       return options;
     }
     Map<String, String> result = new TreeMap<>(options);
-    result.put(URL_OPTION, source.tableUrl);
+    result.put(TableScan.CATALOG_URL, source.tableUrl);
     result.put(DATA_OPTION, table.property(TableProperties.WRITE_DATA_LOCATION, table.location()));
     return result;
   }

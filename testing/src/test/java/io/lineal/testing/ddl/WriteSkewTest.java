@@ -3,12 +3,10 @@ package io.lineal.testing.ddl;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lineal.testsupport.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Other jobs commit between a job's planning and its commit. */
 class WriteSkewTest extends CatalogFixture {
@@ -105,12 +103,6 @@ class WriteSkewTest extends CatalogFixture {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "Two overlapping jobs each read the other's target, and one changes its target only by `DROP TABLE` or a procedure",
-      effect = "Both commit, with a result that no serial order gives")
-  @ExpectedToFail(value = "Only writes of rows are compared", withExceptions = AssertionError.class)
   void dropConflictsWithAJobThatHasReadTheTableAndChangedItsAudit() {
     runJob(SETUP);
 
@@ -119,6 +111,29 @@ class WriteSkewTest extends CatalogFixture {
                 runAroundAction(
                     "SELECT assert_true(count(*) > 0) FROM b; DROP TABLE a",
                     () -> runJob("DELETE FROM b WHERE EXISTS (TABLE a)")))
+        .hasMessageContaining("since this job read it");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          DROP TABLE a                                                 | id > 5
+          CALL system.fast_forward('a', 'main', 'side')                | id > 5
+          CALL system.set_current_snapshot(table => 'a', ref => 'old') | id > 1
+          """)
+  void statementWithoutAWriteConflictsAsTheFirstOrTheSecondCommit(String statement, String filter) {
+    runJob(SETUP);
+    runJob("ALTER TABLE a CREATE TAG old; INSERT INTO a SELECT 5");
+    runJob("ALTER TABLE a CREATE BRANCH side; INSERT INTO a.branch_side SELECT 6");
+    String audited = "SELECT assert_true(sum(id) < 100) FROM b; " + statement;
+    String append = "INSERT INTO b SELECT count(*) FROM a WHERE " + filter;
+
+    assertThatThrownBy(() -> runAroundAction(audited, () -> runJob(append)))
+        .hasMessageContaining("since this job read it");
+    assertThatThrownBy(() -> runAroundAction(append, () -> runJob(audited)))
         .hasMessageContaining("since this job read it");
   }
 
