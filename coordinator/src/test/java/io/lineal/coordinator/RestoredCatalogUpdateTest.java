@@ -12,7 +12,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The state lacks the end of a job that has created the view v, which a later job has dropped. */
+/**
+ * The state lacks the end of a job that has created the view or namespace v, which a later job has
+ * dropped.
+ */
 @Timeout(120)
 class RestoredCatalogUpdateTest {
   private static final String VIEW_SQL = "CREATE VIEW v AS SELECT 1 id";
@@ -28,11 +31,16 @@ class RestoredCatalogUpdateTest {
   @KnownIssue(
       category = KnownIssue.Category.WRONG_RESULT,
       trigger =
-          "Only the state is restored, with a pending job that writes no table, and later jobs have undone its changes of views or names",
+          "Only the state is restored, with a pending job that writes no table, and later jobs have undone its changes of namespaces, table names or REST views",
       effect = "The job applies them again")
   @ExpectedToFail(
       value = "Only a transaction's directory records the end of a catalog update",
       withExceptions = AssertionError.class)
+  void jobWithoutATableCommitDoesNotRepeatItsChangeOfANamespace() throws Exception {
+    checkNamespaceStaysDropped("/catalog/0", true);
+  }
+
+  @Test
   void jobWithoutATableCommitDoesNotRepeatItsChanges() throws Exception {
     checkViewStaysDropped(VIEW_SQL, "/catalog/0", true);
   }
@@ -41,16 +49,30 @@ class RestoredCatalogUpdateTest {
   @KnownIssue(
       category = KnownIssue.Category.WRONG_RESULT,
       trigger =
-          "A leader dies between a change of a view or namespace and its record, and another cluster, run or engine undoes the change before the next leader resumes the job",
+          "A leader dies between a change of a namespace or a REST view and its record, and another cluster, run or engine undoes the change before the next leader resumes the job",
       effect = "The job applies that one change again")
   @ExpectedToFail(
-      value = "A view that was created and dropped looks like one that was never created",
+      value = "A namespace does not record the job that has changed it",
       withExceptions = AssertionError.class)
+  void nextLeaderDoesNotRepeatAChangeOfANamespaceThatHasNoRecord() throws Exception {
+    checkNamespaceStaysDropped("/_namespace.v1.json", false);
+  }
+
+  @Test
   void nextLeaderDoesNotRepeatAChangeThatHasNoRecord() throws Exception {
     checkViewStaysDropped(VIEW_SQL, "/_view-v.v1.json", false);
   }
 
   private void checkViewStaysDropped(String sql, String lastUriPart, boolean isRestored)
+      throws Exception {
+    checkStaysDropped(sql, "VIEW", lastUriPart, isRestored);
+  }
+
+  private void checkNamespaceStaysDropped(String lastUriPart, boolean isRestored) throws Exception {
+    checkStaysDropped("CREATE NAMESPACE v", "NAMESPACE", lastUriPart, isRestored);
+  }
+
+  private void checkStaysDropped(String sql, String kind, String lastUriPart, boolean isRestored)
       throws Exception {
     try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
       FaultyStore store = fixture.cluster.createStore();
@@ -63,7 +85,7 @@ class RestoredCatalogUpdateTest {
       if (isRestored) {
         fixture.deleteDirectory("state/checkpoints");
       }
-      assertThat(fixture.runScript("DROP VIEW v", null)).isEqualTo("SUCCEEDED");
+      assertThat(fixture.runScript("DROP %s v".formatted(kind), null)).isEqualTo("SUCCEEDED");
 
       Coordinator second = fixture.cluster.startLeader(fixture.cluster.createStore());
       fixture.cluster.startWorker(fixture.cluster.createStore(), second);
@@ -71,7 +93,7 @@ class RestoredCatalogUpdateTest {
 
       assertThat(service.waitForJob(jobId, TestCluster.TIMEOUT).state())
           .isEqualTo(JobState.SUCCEEDED);
-      assertThat(TestCluster.queryRows(service, "SHOW VIEWS")).isEmpty();
+      assertThat(TestCluster.queryRows(service, "SHOW %sS LIKE 'v'".formatted(kind))).isEmpty();
     }
   }
 }

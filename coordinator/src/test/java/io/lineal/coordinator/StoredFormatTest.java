@@ -20,7 +20,6 @@ import io.lineal.storage.file.Directories;
 import io.lineal.storage.log.FencedLog;
 import io.lineal.table.maintenance.TableMaintenance;
 import io.lineal.table.maintenance.Verification;
-import io.lineal.testsupport.KnownIssue;
 import io.lineal.worker.Worker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -35,7 +34,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Opens the job log, history and table that each release wrote. Never change a released sample. To
@@ -90,14 +88,25 @@ class StoredFormatTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "Only the warehouse is restored, to a time before a job that release 0.3.0 ran with a submission key",
-      effect = "The key still reports success. Repeat the job with a new key")
-  @ExpectedToFail(
-      value = "Without a transaction, a restore looks like an expiry or a drop",
-      withExceptions = AssertionError.class)
+  void keyOfAnEarlierReleaseReportsAnExpiredCommit() throws Exception {
+    Store store = loadSample(MODULE.resolve("src/test/resources/stored-formats/0.3.0"));
+    try (Coordinator leader = StoredFormatSample.startLeader(store);
+        Worker _ = StoredFormatSample.startWorker(store, leader, scratchDirectory)) {
+      JobService service = leader.getJobService();
+      service.waitForJob(service.submitJob(StoredFormatSample.COMMITTING_JOB).jobId(), TIMEOUT);
+      TestCluster.queryRows(
+          service,
+          "CALL system.expire_snapshots(table => 't', older_than => TIMESTAMP '2100-01-01 00:00:00')");
+      assertThat(
+              TestCluster.queryRows(
+                  service, "SELECT count(*) FROM t.snapshots WHERE parent_id IS NULL"))
+          .hasToString("[[0]]");
+
+      assertThat(service.submitJob(StoredFormatSample.ENDED_JOB).attached()).isTrue();
+    }
+  }
+
+  @Test
   void keyOfAnEarlierReleaseReportsNoCommitThatARestoreHasUndone() throws Exception {
     Store store = loadSample(MODULE.resolve("src/test/resources/stored-formats/0.3.0"));
     store.deleteObjects(

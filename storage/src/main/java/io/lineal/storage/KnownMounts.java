@@ -2,6 +2,9 @@ package io.lineal.storage;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -9,8 +12,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The mount points that this process had at its start, or has seen in a check. Without them, an
- * empty mount point looks like a warehouse that has no table yet. Thread-safe.
+ * The mount points that this process had at its start or has seen in a check, and those of
+ * /etc/fstab. Without them, an empty mount point looks like a warehouse that has no table yet.
+ * Thread-safe.
  */
 public final class KnownMounts {
   /** Shared by the planner, the listing of inputs and the file store. */
@@ -19,11 +23,19 @@ public final class KnownMounts {
   private final MountTable mountTable;
   private final Set<String> mountPoints = ConcurrentHashMap.newKeySet();
 
+  /** Those of fstab, which tell that a mount is missing even if no process has ever seen it. */
+  private final List<Path> configuredMountPoints;
+
   public KnownMounts() {
-    this(MountTable.PROCESS_TABLE.file());
+    this(MountTable.PROCESS_TABLE.file(), readMountPoints(Path.of("/etc/fstab")));
   }
 
   public KnownMounts(Path mountTableFile) {
+    this(mountTableFile, List.of());
+  }
+
+  KnownMounts(Path mountTableFile, List<Path> configuredMountPoints) {
+    this.configuredMountPoints = configuredMountPoints;
     this.mountTable = new MountTable(mountTableFile);
     mountPoints.addAll(mountTable.listMountPoints());
   }
@@ -66,5 +78,36 @@ public final class KnownMounts {
                 .formatted(directoryUri, mountPoint));
       }
     }
+    for (Path mountPoint : configuredMountPoints) {
+      String prefix = MountTable.escapePath(mountPoint);
+      // An obsolete entry must not block the files that a user keeps in its directory.
+      if (directory.startsWith(prefix)
+          && current.stream().noneMatch(point -> (point + "/").startsWith(prefix))
+          && isEmpty(mountPoint)) {
+        throw new LinealException(
+            ErrorCode.STORE_UNAVAILABLE,
+            "%s is on a file system of /etc/fstab that is not mounted at %s. Mount it, or create the directory to write there without it"
+                .formatted(directoryUri, mountPoint));
+      }
+    }
+  }
+
+  /** Returns the second field of each entry, which has octal escapes such as \040 for a space. */
+  static List<Path> readMountPoints(Path fstab) {
+    try {
+      return Files.readAllLines(fstab, StandardCharsets.ISO_8859_1).stream()
+          .map(line -> line.strip().split("\\s+", -1))
+          .filter(fields -> fields.length > 1 && !fields[0].startsWith("#"))
+          .filter(fields -> fields[1].matches("/([ -\\[\\]-~]|\\\\[01][0-7]{2})++"))
+          .map(fields -> Path.of(fields[1].translateEscapes()))
+          .toList();
+    } catch (IOException _) {
+      return List.of();
+    }
+  }
+
+  private static boolean isEmpty(Path directory) {
+    String[] names = directory.toFile().list();
+    return names == null ? Files.notExists(directory) : names.length == 0;
   }
 }

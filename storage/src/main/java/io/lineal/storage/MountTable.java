@@ -42,7 +42,14 @@ record MountTable(Path file) {
 
   /** Returns the real path with a trailing slash, in the spelling of the mount table. */
   static String escapeDirectory(Path directory) {
-    return (resolveLinks(directory) + "/")
+    return escapePath(resolveLinks(directory));
+  }
+
+  /**
+   * Like {@link #escapeDirectory}, without the lookup, which would hang on an unreachable server.
+   */
+  static String escapePath(Path directory) {
+    return (directory + "/")
         .replace("\\", "\\134")
         .replace(" ", "\\040")
         .replace("\t", "\\011")

@@ -1,5 +1,6 @@
 package io.lineal.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,7 @@ import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -34,10 +36,34 @@ class MountRecordsTest {
   }
 
   @Test
+  void firstProcessRefusesAnEmptyMountPointOfFstab(@TempDir Path directory) throws IOException {
+    Path mountPoint = Files.createDirectory(directory.toRealPath().resolve("the lake"));
+    String escaped = mountPoint.toString().replace(" ", "\\040");
+    String tableUri = Uris.convertToUri(mountPoint.resolve("warehouse/t"));
+    Path mountTable = Files.writeString(directory.resolve("mountinfo"), "");
+    Path fstab =
+        Files.writeString(
+            directory.resolve("fstab"),
+            "#old /old nfs\n\n/dev/a / ext4 defaults\n/dev/b none swap sw\nserver:/lake\t%s/ nfs nofail 0 0\n"
+                .formatted(escaped));
+    assertThat(KnownMounts.readMountPoints(fstab)).containsExactly(mountPoint);
+    Runnable check = () -> new KnownMounts(mountTable, List.of(mountPoint)).checkMounted(tableUri);
+
+    assertThatThrownBy(check::run).hasMessageContaining("not mounted at " + mountPoint);
+
+    Files.writeString(mountTable, "2 1 0:2 / %s rw - nfs server:/lake rw".formatted(escaped));
+    check.run();
+    // The operator has chosen the local disk.
+    Files.writeString(mountTable, "");
+    Files.createDirectory(mountPoint.resolve("warehouse"));
+    check.run();
+  }
+
+  @Test
   @KnownIssue(
       category = KnownIssue.Category.LOST_DATA,
       trigger =
-          "A job creates a table while the file system of its warehouse is not mounted, and its user has never written that warehouse from this machine",
+          "A job creates a table while the file system of its warehouse is not mounted, `/etc/fstab` does not list it, and its user has never written that warehouse from this machine",
       effect = "The job succeeds, and the next mount hides its table")
   @ExpectedToFail(
       value = "Without a record, an empty mount point equals a new warehouse",

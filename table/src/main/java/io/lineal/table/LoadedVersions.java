@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -199,5 +200,14 @@ public final class LoadedVersions {
     return versions.stream()
         .map(version -> version.catalog().getAddress())
         .collect(Collectors.toSet());
+  }
+
+  /** Returns the transactions whose snapshots in these versions have a submission key's digest. */
+  public List<String> listTransactionUris(String keyDigest) {
+    return getVersions().stream()
+        .flatMap(version -> Stream.ofNullable(version.metadata()))
+        .flatMap(table -> MarkerProperties.streamTransactionUris(table, keyDigest))
+        .distinct()
+        .toList();
   }
 }

@@ -130,6 +130,7 @@ public final class Backup {
    * the time in which they must not change does not grow with the warehouse.
    */
   private Summary copyCut() {
+    PendingJobMarkers.markJobs(store, sources);
     Listing earlier = lastListing;
     Set<String> volatileUris = sources.listVolatileDirectories(earlier);
     Listing before = addOtherTrees(new Listing(), volatileUris);

@@ -24,12 +24,14 @@ import java.util.Set;
 /** Tells a state directory that is restored without its tables what has happened there since. */
 final class LaterJobs {
   private final Store store;
+  private final Set<String> copiedUris;
 
   /** The records of the transactions that the backup lacks. */
   private final List<String> recordUris;
 
   LaterJobs(Store store, Collection<String> directoryUris, Set<String> copiedUris) {
     this.store = store;
+    this.copiedUris = copiedUris;
     this.recordUris =
         new Listing()
                 .addTrees(store, directoryUris, uri -> uri.endsWith("/lost+found"))
@@ -63,8 +65,13 @@ final class LaterJobs {
       }
     }
     pendingJobs.values().stream()
-        .filter(job -> endedJobIds.contains(job.getId()))
+        .filter(job -> endedJobIds.contains(job.getId()) || hasLostMarker(job.getSubmission()))
         .forEach(job -> preventCommits(job.getSubmission()));
+  }
+
+  private boolean hasLostMarker(JobSubmission job) {
+    String uri = PendingJobMarkers.findUri(job);
+    return uri != null && copiedUris.contains(uri) && store.findObject(uri) == null;
   }
 
   /**

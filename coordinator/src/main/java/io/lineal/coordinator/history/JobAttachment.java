@@ -1,6 +1,7 @@
 package io.lineal.coordinator.history;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.lineal.client.JobRequest;
 import io.lineal.core.Digests;
 import io.lineal.core.Serialization;
@@ -8,9 +9,11 @@ import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.settings.JobSettings;
 import io.lineal.core.settings.SqlSettings;
+import io.lineal.core.table.CatalogUpdate;
 import io.lineal.core.table.Volume;
 import io.lineal.planner.explain.Explainer;
 import io.lineal.protocol.MessageChannel;
+import io.lineal.table.catalog.ViewChange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -29,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param volumes those of the plan, which cleanup outlives
  * @param submitId identifies the client's call, whose resends attach even after a failure
  * @param literalNames see {@link StageOutput.Result}; null up to release 0.4.0
+ * @param viewChanges null unless the job changes views, and up to release 0.4.0
  */
 @JsonIgnoreProperties("mounts") // Stored by release 0.3.0.
 public record JobAttachment(
@@ -37,7 +41,11 @@ public record JobAttachment(
     @Nullable String stateUri,
     List<Volume> volumes,
     @Nullable Long submitId,
-    @Nullable List<String> literalNames) {
+    @Nullable List<String> literalNames,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ViewChanges viewChanges) {
+  /** The key of a job without a transaction is checked against these. */
+  public record ViewChanges(String warehouse, List<ViewChange> changes) {}
+
   /** Long IN lists and VALUES make long plans, and the scheduler retains many ended jobs. */
   private static final int MAX_TOTAL_PLAN_LENGTH = 256 << 10;
 
@@ -61,15 +69,26 @@ public record JobAttachment(
                     stage.output() instanceof StageOutput.Result result
                         ? result.literalNames().stream()
                         : Stream.empty())
-            .toList());
+            .toList(),
+        findViewChanges(plan.catalogUpdate()));
+  }
+
+  private static @Nullable ViewChanges findViewChanges(@Nullable CatalogUpdate update) {
+    if (update == null || update.warehouse() == null) {
+      return null;
+    }
+    List<ViewChange> changes =
+        update.changes().stream().map(ViewChange::findChange).filter(Objects::nonNull).toList();
+    return changes.isEmpty() ? null : new ViewChanges(update.warehouse(), changes);
   }
 
   public JobAttachment withSubmitId(@Nullable Long id) {
-    return new JobAttachment(requestDigest, stagePlans, stateUri, volumes, id, literalNames);
+    return new JobAttachment(
+        requestDigest, stagePlans, stateUri, volumes, id, literalNames, viewChanges);
   }
 
   static JobAttachment describeRequest(String requestDigest) {
-    return new JobAttachment(requestDigest, List.of(), null, List.of(), null, null);
+    return new JobAttachment(requestDigest, List.of(), null, List.of(), null, null, null);
   }
 
   public static String digestRequest(JobRequest request) {

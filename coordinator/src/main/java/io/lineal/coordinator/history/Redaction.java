@@ -63,7 +63,8 @@ public final class Redaction {
                 attachment.stateUri(),
                 attachment.volumes(),
                 attachment.submitId(),
-                List.of())
+                List.of(),
+                attachment.viewChanges())
             .encodeText(),
         job.resultFiles(),
         job.transactionUris());

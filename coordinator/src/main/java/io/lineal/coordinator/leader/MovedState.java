@@ -37,7 +37,8 @@ final class MovedState {
                     stateUri,
                     attachment.volumes(),
                     attachment.submitId(),
-                    attachment.literalNames())
+                    attachment.literalNames(),
+                    attachment.viewChanges())
                 .encodeText(),
             job.metadata()));
   }

@@ -2,6 +2,7 @@ package io.lineal.coordinator.service;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.client.JobRequest;
+import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.history.JobIdentities;
 import io.lineal.coordinator.history.JobRecord;
 import io.lineal.coordinator.history.RecoveredJobs;
@@ -13,6 +14,7 @@ import io.lineal.core.plan.StageOutput;
 import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.task.Cancellation;
+import io.lineal.storage.log.FencedLog;
 import io.lineal.table.LoadedVersions;
 import io.lineal.table.PinnedVersions;
 import io.lineal.table.SharedInputs;
@@ -110,6 +112,7 @@ final class EarlierTransactions {
       }
       PinnedVersions versions = Objects.requireNonNullElse(pinned.get(), PinnedVersions.NONE);
       markers.addAll(0, versions.markers());
+      markers.addAll(listMarkersOfLostState(versions));
       if (failure != null && failure.getCode() == ErrorCode.TABLE_NOT_FOUND) {
         for (MetadataCatalog table : versions.missingTables()) {
           markers.addAll(PendingCreations.listMarkers(context.store(), table));
@@ -165,6 +168,30 @@ final class EarlierTransactions {
       inputs.addVersions(versions.loadedVersions());
       return new Run(Objects.requireNonNull(plan));
     }
+  }
+
+  /**
+   * Recreates the markers of the request's key in an earlier state directory at this URI, such as
+   * one whose mount is missing. The present state knows its own keys, until it lets them expire.
+   */
+  private List<Marker> listMarkersOfLostState(PinnedVersions versions) {
+    List<String> uris =
+        keyDigest == null ? List.of() : versions.loadedVersions().listTransactionUris(keyDigest);
+    if (uris.isEmpty()) {
+      return List.of();
+    }
+    long startTimeMillis =
+        new FencedLog(context.store(), new StateLayout(stateUri).getLogDirectory(), "reader")
+            .readStartTimeMillis();
+    return uris.stream()
+        .flatMap(
+            uri -> Stream.ofNullable(new TransactionDirectory(context.store(), uri).findRecord()))
+        .filter(
+            record ->
+                record.job().stateUri().equals(stateUri)
+                    && record.startTimeMillis() < startTimeMillis)
+        .map(record -> record.createMarker(Marker.State.PUBLISHED, null, null))
+        .toList();
   }
 
   /** Returns whether the transaction of {@code marker} has published only some pinned tables. */

@@ -3,12 +3,15 @@ package io.lineal.coordinator.service;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.coordinator.common.Threads;
+import io.lineal.coordinator.history.JobAttachment;
 import io.lineal.coordinator.history.JobRecord;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableUpdate;
 import io.lineal.storage.Store;
+import io.lineal.table.Warehouse;
+import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.commit.IcebergCatalog;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.transaction.LoadedTable;
@@ -34,23 +37,59 @@ final class LostCommits {
     if (status.state() != JobState.SUCCEEDED) {
       return;
     }
-    Optional<String> tableName;
+    Optional<String> subject;
     try {
-      tableName =
-          job.transactionUris().stream()
-              .flatMap(uri -> findTable(status, new TransactionDirectory(store, uri)).stream())
-              .findFirst();
+      subject =
+          job.transactionUris().isEmpty()
+              ? findView(job).or(() -> findTableOfEarlierRelease(status))
+              : job.transactionUris().stream()
+                  .flatMap(uri -> findTable(status, new TransactionDirectory(store, uri)).stream())
+                  .findFirst()
+                  .map(name -> "table " + name);
     } catch (LinealException e) {
       // An outage must not hide an outcome.
       Threads.logFailure(e);
       return;
     }
-    if (tableName.isPresent()) {
+    if (subject.isPresent()) {
       throw new LinealException(
           ErrorCode.COMMIT_CONFLICT,
-          "Submission key '%s' belongs to job %s, which has succeeded, but table %s was restored or deleted since, and lacks its commit. Check `lineal table history`, and repeat the job with a new key"
-              .formatted(status.submissionKey(), status.jobId(), tableName.get()));
+          "Submission key '%s' belongs to job %s, which has succeeded, but %s was restored or deleted since, and lacks its commit. Check `lineal table history`, and repeat the job with a new key"
+              .formatted(status.submissionKey(), status.jobId(), subject.get()));
     }
+  }
+
+  private Optional<String> findView(JobRecord job) {
+    JobAttachment.ViewChanges views = JobAttachment.decodeText(job.attachment()).viewChanges();
+    if (views == null) {
+      return Optional.empty();
+    }
+    CatalogClient client = Warehouse.open(store, views.warehouse()).getClient();
+    return views.changes().stream()
+        .filter(change -> change.isLost(client, job.status().jobId()))
+        .map(change -> "view " + String.join(".", change.identifier()))
+        .findFirst();
+  }
+
+  /** Up to release 0.3.0 a job had no transaction, so only its snapshots show its commits. */
+  private Optional<String> findTableOfEarlierRelease(JobStatus status) {
+    return status.outputs().stream()
+        .filter(output -> lacksUnexpiredSnapshot(output, status.submitTimeMillis()))
+        .map(output -> "table " + output.table())
+        .findFirst();
+  }
+
+  /** An expiry leaves a gap before a later snapshot. A restored history reaches past the submit. */
+  private boolean lacksUnexpiredSnapshot(JobStatus.Output output, long submitTimeMillis) {
+    TableMetadata table = new DirectoryCatalog(store, output.location()).loadMetadata();
+    return table == null
+        || (table.snapshot(output.snapshotId()) == null
+            && table.snapshots().stream()
+                .noneMatch(
+                    later ->
+                        later.timestampMillis() >= submitTimeMillis
+                            && later.parentId() != null
+                            && table.snapshot(later.parentId()) == null));
   }
 
   /** A transaction outlasts the expiry of its snapshots and DROP TABLE, but not a restore. */

@@ -81,6 +81,12 @@ public final class FencedLog {
     return entryBytes;
   }
 
+  /** Returns the time of the first takeover, by the store's clock; 0 for an empty log. */
+  public long readStartTimeMillis() {
+    Store.ObjectInfo first = store.findObject(formatEntryUri(1));
+    return first == null ? 0 : first.modifiedTimeMillis();
+  }
+
   public boolean isLeader() {
     return leader;
   }

@@ -6,6 +6,7 @@ import io.lineal.table.iceberg.MetadataCatalog;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -75,6 +76,14 @@ public interface CatalogClient {
    */
   default boolean hasClashingTable(TableIdentifier view) {
     return false;
+  }
+
+  /**
+   * Returns the states that the view's name has had, the latest first, also those before a drop.
+   * Returns null if the catalog forgets a dropped view.
+   */
+  default @Nullable Stream<ViewMetadata> streamViewHistory(TableIdentifier identifier) {
+    return null;
   }
 
   /** Makes the catalog refuse delayed requests of a change that has applied or failed. */

@@ -127,7 +127,7 @@ public final class CatalogUpdater {
           client.removeTable(removal.address(), removal.purges(), context);
       case CatalogChange.RenameTable rename ->
           renameTable(rename, laterChanges, isFirstAttempt, context);
-      case CatalogChange.SetView view -> setView(view, context);
+      case CatalogChange.SetView view -> setView(view, isFirstAttempt, context);
       case CatalogChange.DropView drop -> dropView(drop, isFirstAttempt, context);
     }
   }
@@ -190,10 +190,11 @@ public final class CatalogUpdater {
     return table != null && Objects.equals(table.uuid(), uuid);
   }
 
-  private void setView(CatalogChange.SetView change, ChangeContext context) {
+  private void setView(
+      CatalogChange.SetView change, boolean isFirstAttempt, ChangeContext context) {
     TableIdentifier identifier = CatalogNames.createIdentifier(change.identifier());
     try {
-      commitView(identifier, change, context);
+      commitView(identifier, change, isFirstAttempt, context);
     } catch (LinealException e) {
       if (isRepeatable(e)) {
         throw e;
@@ -231,9 +232,15 @@ public final class CatalogUpdater {
   }
 
   private void commitView(
-      TableIdentifier identifier, CatalogChange.SetView change, ChangeContext context) {
+      TableIdentifier identifier,
+      CatalogChange.SetView change,
+      boolean isFirstAttempt,
+      ChangeContext context) {
     ViewMetadata current = client.loadView(identifier);
-    if (IcebergViews.hasVersionOfJob(current, jobId)) {
+    if (IcebergViews.hasVersionOfJob(current, jobId)
+        || (!isFirstAttempt
+            && new ViewChange(change.identifier(), change.base(), false)
+                .isInHistory(client, jobId))) {
       return;
     }
     if (!Objects.equals(IcebergViews.findVersion(current), change.base())) {

@@ -152,6 +152,13 @@ public final class DirectoryCatalogClient implements CatalogClient {
   }
 
   @Override
+  public Stream<ViewMetadata> streamViewHistory(TableIdentifier identifier) {
+    return openView(identifier)
+        .streamVersions()
+        .flatMap(version -> Stream.ofNullable(parseView(identifier, version.text())));
+  }
+
+  @Override
   public void commitView(
       TableIdentifier identifier,
       @Nullable ViewMetadata base,

@@ -6,6 +6,7 @@ import io.lineal.storage.Store;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,18 @@ record VersionedObject(Store store, String prefixUri) {
   record Version(long number, @Nullable String text) {}
 
   Version readVersion() {
-    long number = NumberedObjects.findLastNumber(store, this::formatUri, 0);
+    return readVersion(NumberedObjects.findLastNumber(store, this::formatUri, 0));
+  }
+
+  /** Reads the versions as they are consumed, the latest first. */
+  Stream<Version> streamVersions() {
+    return Stream.iterate(
+        readVersion(),
+        version -> version.number() > 0,
+        version -> readVersion(version.number() - 1));
+  }
+
+  private Version readVersion(long number) {
     byte[] content = number == 0 ? null : store.readObject(formatUri(number));
     return new Version(
         number,

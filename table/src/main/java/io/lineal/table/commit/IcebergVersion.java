@@ -288,7 +288,7 @@ final class IcebergVersion implements LoadedTable {
 
   private Map<String, String> createSummary(TransactionRecord record) {
     Map<String, String> summary = new HashMap<>(InputWriters.describeReads(record, target));
-    summary.put(MarkerProperties.SUMMARY_PROPERTY, record.getId());
+    summary.putAll(MarkerProperties.createSummary(record));
     return summary;
   }
 

@@ -24,7 +24,6 @@ import org.apache.iceberg.util.SnapshotUtil;
 
 /** Finds the transactions of any process that write a table after a job has pinned it. */
 final class InputWriters {
-  private static final String TRANSACTION_PROPERTY = "lineal.transaction-uri";
 
   /** Hashes of table locations. They spare a request for each commit to a busy table. */
   private static final String READS_PROPERTY = "lineal.read-tables";
@@ -46,7 +45,7 @@ final class InputWriters {
             .collect(Collectors.joining(","));
     return hashes.isEmpty()
         ? Map.of()
-        : Map.of(TRANSACTION_PROPERTY, record.getUri(), READS_PROPERTY, hashes);
+        : Map.of(MarkerProperties.URI_PROPERTY, record.getUri(), READS_PROPERTY, hashes);
   }
 
   /**
@@ -105,7 +104,7 @@ final class InputWriters {
         break;
       }
       Map<String, String> summary = Objects.requireNonNullElse(snapshot.summary(), Map.of());
-      String uri = summary.get(TRANSACTION_PROPERTY);
+      String uri = summary.get(MarkerProperties.URI_PROPERTY);
       if (uri != null
           && hashes.stream().anyMatch(summary.getOrDefault(READS_PROPERTY, "")::contains)) {
         uris.add(uri);

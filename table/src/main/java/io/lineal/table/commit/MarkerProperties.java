@@ -3,12 +3,15 @@ package io.lineal.table.commit;
 import io.lineal.core.Serialization;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.transaction.Marker;
+import io.lineal.transaction.TransactionRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,11 @@ public final class MarkerProperties {
 
   /** Identifies a commit in its snapshot, in case another engine replaces all table properties. */
   public static final String SUMMARY_PROPERTY = "lineal.transaction-id";
+
+  /** In the summary of a snapshot whose job has a submission key, or has read another table. */
+  static final String URI_PROPERTY = "lineal.transaction-uri";
+
+  static final String KEY_PROPERTY = "lineal.key-sha256";
 
   /**
    * Names the last transaction of a job with several table commits, also after its marker's
@@ -71,5 +79,29 @@ public final class MarkerProperties {
         .removeProperties(removedNames)
         .setProperties(properties)
         .build();
+  }
+
+  /** Returns the snapshot properties that outlast the marker of {@code record}. */
+  static Map<String, String> createSummary(TransactionRecord record) {
+    String keyDigest = record.job().keyDigest();
+    return keyDigest == null
+        ? Map.of(SUMMARY_PROPERTY, record.getId())
+        : Map.of(
+            SUMMARY_PROPERTY,
+            record.getId(),
+            URI_PROPERTY,
+            record.getUri(),
+            KEY_PROPERTY,
+            keyDigest);
+  }
+
+  /**
+   * Returns the directories of the transactions that have added a snapshot under a submission key.
+   */
+  public static Stream<String> streamTransactionUris(TableMetadata table, String keyDigest) {
+    return table.snapshots().stream()
+        .map(Snapshot::summary)
+        .filter(summary -> summary != null && keyDigest.equals(summary.get(KEY_PROPERTY)))
+        .flatMap(summary -> Stream.ofNullable(summary.get(URI_PROPERTY)));
   }
 }

@@ -212,12 +212,36 @@ class BackupCutTest {
   @KnownIssue(
       category = KnownIssue.Category.WRONG_RESULT,
       trigger =
-          "Only the warehouse is restored, to a time before a job with a submission key that changed only views or names",
+          "Only the warehouse is restored, to a time before a job with a submission key that only changed namespaces, renamed tables or created REST views",
       effect = "The key still reports success. Repeat the job with a new key")
   @ExpectedToFail(value = "The job has no transaction", withExceptions = AssertionError.class)
-  void keyDoesNotReportAViewThatARestoreHasRemoved() throws Exception {
-    String backupUri = createBackup();
+  void keyDoesNotReportANamespaceThatARestoreHasRemoved() throws Exception {
+    checkKeyIsRefusedAfterRestore("CREATE NAMESPACE n");
+  }
+
+  @Test
+  void keyReportsAViewThatALaterJobHasReplacedAndDropped() {
     String sql = "CREATE VIEW v AS SELECT 1 AS id";
+    fixture.waitForSuccess(fixture.submitJob(sql, "key"));
+    fixture.runJob("CREATE OR REPLACE VIEW v AS SELECT 2 AS id");
+    fixture.runJob("DROP VIEW v");
+
+    assertThat(fixture.submitJob(sql, "key").attached()).isTrue();
+  }
+
+  @Test
+  void keyDoesNotReportTheDropOfAViewThatARestoreHasReturned() throws Exception {
+    fixture.runJob("CREATE VIEW v AS SELECT 1 AS id");
+    checkKeyIsRefusedAfterRestore("DROP VIEW v");
+  }
+
+  @Test
+  void keyDoesNotReportAViewThatARestoreHasRemoved() throws Exception {
+    checkKeyIsRefusedAfterRestore("CREATE VIEW v AS SELECT 1 AS id");
+  }
+
+  private void checkKeyIsRefusedAfterRestore(String sql) throws Exception {
+    String backupUri = createBackup();
     fixture.waitForSuccess(fixture.submitJob(sql, "key"));
 
     fixture.restoreBackup(backupUri, Backup.WAREHOUSE);

@@ -6,6 +6,8 @@ import io.lineal.cli.backup.Backup;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
 import io.lineal.testing.faults.CrashFunctions;
@@ -31,6 +33,7 @@ class RestoredStateTest {
 
   @TempDir private Path directory;
   @AutoClose private BackupFixture fixture;
+  private BackupFixture.RequestListener backupListener = (_, _) -> {};
 
   /** Leaves the cluster without a worker, so that a job stays pending. */
   @BeforeEach
@@ -123,9 +126,39 @@ class RestoredStateTest {
   @KnownIssue(
       category = KnownIssue.Category.LOST_DATA,
       trigger =
-          "A job is pending during a backup and is then cancelled, its cluster commits nothing afterwards, and only `--state` is restored",
+          "A job is pending during a backup whose user cannot write the job's table or does not own its directory, the job is then cancelled, its cluster commits nothing afterwards, and only `--state` is restored",
       effect = "The job runs after all. Cancel it again before you start the workers")
-  @ExpectedToFail(value = "A cancelled job leaves no file", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "Neither the backup nor the cancelled job leaves a file",
+      withExceptions = AssertionError.class)
+  void cancelledOverwriteStaysCancelledAfterAReadOnlyBackup() throws Exception {
+    backupListener =
+        (methodName, uri) -> {
+          if (methodName.startsWith("put")
+              && uri.contains("/warehouse/t/metadata/")
+              && !uri.contains("/backup-")) {
+            throw new LinealException(ErrorCode.ACCESS_DENIED, "Cannot write " + uri);
+          }
+        };
+
+    assertThat(restoreCancelledOverwrite("SELECT 1")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void cleanupOfACancelledJobDeletesItsBackupMarker() throws Exception {
+    String jobId = fixture.submitJob("INSERT OVERWRITE t SELECT 0", null).jobId();
+    fixture.createBackup((_, _) -> {});
+    Path marker = directory.resolve("warehouse/t/metadata/lineal-" + jobId + "/_backed-up");
+    assertThat(marker).exists();
+
+    fixture.getService().cancelJob(jobId);
+
+    while (Files.exists(marker)) {
+      Thread.sleep(10);
+    }
+  }
+
+  @Test
   void cancelledOverwriteOfAnUnchangedTableStaysCancelled() throws Exception {
     assertThat(restoreCancelledOverwrite("SELECT 1")).isEqualTo("[[1]]");
   }
@@ -134,15 +167,26 @@ class RestoredStateTest {
   @KnownIssue(
       category = KnownIssue.Category.WRONG_RESULT,
       trigger =
-          "A coordinator that has no record of its mounts starts while the file system of `--state` is not mounted",
-      effect = "It starts a new cluster, in which a used submission key runs again")
+          "A coordinator starts while the file system of `--state` is not mounted, and `/etc/fstab` does not list it",
+      effect =
+          "It starts a new cluster, in which a used submission key runs again unless a table still has a snapshot of its job")
   @ExpectedToFail(
       value = "An empty mount point looks like a new directory",
       withExceptions = AssertionError.class)
+  void emptyMountPointRunsNoKeyOfAnExpiredSnapshotAgain() throws Exception {
+    checkKeyOutlivesState(
+        "INSERT INTO t SELECT 100; CALL system.expire_snapshots(table => 't', older_than => TIMESTAMP '2100-01-01 00:00:00')");
+  }
+
+  @Test
   void emptyMountPointRunsNoKeyAgain() throws Exception {
+    checkKeyOutlivesState("INSERT INTO t SELECT 100");
+  }
+
+  private void checkKeyOutlivesState(String laterSql) throws Exception {
     fixture.startWorker();
     fixture.waitForSuccess(fixture.submitJob(APPEND, "key"));
-    fixture.runJob("INSERT INTO t SELECT 100");
+    fixture.runJob(laterSql);
     fixture.stopCluster();
     Directories.deleteRecursively(directory.resolve("state"));
 
@@ -154,7 +198,7 @@ class RestoredStateTest {
   /** Returns the table's sum once the restored job has ended. */
   private String restoreCancelledOverwrite(String laterSql) throws Exception {
     String jobId = fixture.submitJob("INSERT OVERWRITE t SELECT 0", null).jobId();
-    String backupUri = fixture.createBackup((_, _) -> {});
+    String backupUri = fixture.createBackup(backupListener);
     fixture.getService().cancelJob(jobId);
     assertThat(fixture.getService().waitForJob(jobId, BackupFixture.JOB_TIMEOUT).state())
         .isEqualTo(JobState.CANCELLED);

@@ -1,0 +1,80 @@
+package io.lineal.cli.backup;
+
+import io.lineal.coordinator.standalone.OpenCommits;
+import io.lineal.core.error.LinealException;
+import io.lineal.scheduler.api.JobSubmission;
+import io.lineal.scheduler.state.DurableJob;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.storage.Volumes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cancelled job leaves no file, so the tables alone cannot tell it from one that still runs. A
+ * backup therefore puts an empty marker into the directory of each pending job. The job's cleanup
+ * deletes it, and a marker that only the backup has shows the job's end.
+ */
+final class PendingJobMarkers {
+  private PendingJobMarkers() {}
+
+  /** Returns null for a job that writes no table. */
+  static @Nullable String findUri(JobSubmission job) {
+    Map.Entry<Integer, String> first = job.listTransactionUris().firstEntry();
+    return first == null ? null : Volumes.getParentUri(first.getValue()) + "/_backed-up";
+  }
+
+  /** A user who can only read the tables still gets a backup. */
+  static void markJobs(Store store, Sources sources) {
+    String stateUri = sources.roots().get(Backup.STATE);
+    if (stateUri == null) {
+      return;
+    }
+    try {
+      Set<String> uris = new HashSet<>(listUris(store, stateUri));
+      uris.removeIf(uri -> sources.findRoot(uri) == null || !ownsDirectory(uri));
+      if (uris.isEmpty()) {
+        return;
+      }
+      uris.forEach(uri -> store.putIfAbsent(uri, new byte[0]));
+      // The cleanup of a job that has ended meanwhile may have preceded its marker.
+      uris.removeAll(listUris(store, stateUri));
+      store.deleteObjects(List.copyOf(uris));
+      uris.forEach(uri -> store.deleteEmptyDirectories(Volumes.getParentUri(uri)));
+    } catch (LinealException e) {
+      System.getLogger(PendingJobMarkers.class.getName())
+          .log(System.Logger.Level.WARNING, "Cannot mark the pending jobs: " + e.getMessage());
+    }
+  }
+
+  private static Set<String> listUris(Store store, String stateUri) {
+    return OpenCommits.readRunningJobs(store, stateUri).stream()
+        .map(DurableJob::getSubmission)
+        .map(PendingJobMarkers::findUri)
+        .filter(Objects::nonNull)
+        .collect(Collectors.toSet());
+  }
+
+  /** The job could not write to a directory that root has created for the marker. */
+  private static boolean ownsDirectory(String uri) {
+    if (!uri.startsWith(Uris.FILE_PREFIX)) {
+      return true;
+    }
+    for (Path path = Uris.convertToPath(uri); path != null; path = path.getParent()) {
+      try {
+        return Files.getOwner(path).getName().equals(System.getProperty("user.name"));
+      } catch (IOException _) {
+        // The directory does not exist yet, so its parent decides.
+      }
+    }
+    return false;
+  }
+}
