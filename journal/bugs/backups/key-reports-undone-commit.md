@@ -7,5 +7,7 @@ Script: `operator-25`, and row R17. Found by a model tester.
 - **Fix.** Before a user's key reports a success, `LostCommits` looks at the job's transactions and tables. A missing transaction without its snapshot, or a table that is behind the commit, gives `COMMIT_CONFLICT`. `backup` takes a catalog's URL, and includes the catalog in its cut.
 - **Rejected.** Running the job again: another of its tables may still have its commit.
 - **Cost.** A repeated key reads two objects per transaction, and loads its tables. It is also refused after someone has deleted the directory of its first table. If they are unreachable, it reports the success.
-- **Remaining.** A job of 0.3.0 has no transaction, and neither has one that changes only views or names. A table that a catalog's own restore has removed looks like a dropped one.
-- **Tests.** `BackupCutTest.keyDoesNotReportACommitThatARestoreHasUndone` and `keyDoesNotReportACommitThatItsCatalogHasLost`. That class has expected failures for the view and for the removed table. A drop by another engine leaves no evidence, so refusing each key of a missing table would break ordinary retries.
+- **Jobs without a transaction.** The record of a job lists its changes of views (`ViewChange`). One is lost if the view has the version that the job replaced or dropped, or if a directory, which keeps every version, has none of the job. A snapshot of 0.3.0 is lost unless it exists, or an expiry has left a gap before a later one. Its key is therefore also refused after a drop of its table.
+- **Remaining.** A namespace, a table's name and a new REST view keep no trace of the job, so a restore looks like a later job's undoing. `lineal restore` could record its time span in the state; that was not built.
+- **No fix is possible for a catalog's own restore** that removes a created table. The catalog answers 404 and the store has all files, exactly as after another engine's drop without a purge, after which the key must report its success.
+- **Tests.** `BackupCutTest.keyDoesNotReportACommitThatARestoreHasUndone` and `keyDoesNotReportACommitThatItsCatalogHasLost`. That class also tests the views, and has expected failures for a namespace and for the removed table. `StoredFormatTest` has the keys of 0.3.0.

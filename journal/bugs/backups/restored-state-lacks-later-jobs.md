@@ -6,6 +6,7 @@ Script: `operator-49`, and rows R16 and R17. Found by a model tester.
 - **Cause.** Only the lost log had the later keys and the cancellation.
 - **Fix.** Such a restore lists the tables' directories. From each transaction that the backup lacks, it derives a history entry under the digest of its key. It closes the undecided transactions of a pending job that one of these [shows to have ended](restored-slow-job-fails.md).
 - **Cost.** One listing of the tables.
-- **Remaining.** A cancelled job after whose end its cluster has committed nothing looks like one that was still running. Keeping its `CLOSE` decision would leave a file for every failed job, against P3, and failing every pending job would withdraw the promise that it continues.
-- **Remaining (R16).** A coordinator without a record of its mounts takes an empty mount point for a new state directory. The same listing at each first start would find the keys, but would delay every new cluster by minutes on a large warehouse. It was not built.
+- **A cancellation without a later commit** looked like a job that was still running. Keeping its `CLOSE` decision would leave a file for every failed job, against P3, and failing every pending job would withdraw the promise that it continues. The evidence is now the absence of a file: the backup writes a marker into each pending job's directory, and the job's cleanup deletes it (`PendingJobMarkers`). That costs two reads of the log per attempt at a cut.
+- **Remaining.** There is no marker if the backup's user cannot write the table, or would create a local directory that the job cannot write, or if the job is submitted during the last attempt. It also stays if the state is lost before the cleanup. The tables and the backup are then the same with and without the cancellation, so no restore can tell.
+- **A lost state (R16).** A coordinator without a record of its mounts takes an empty mount point for a new state directory. Listing the warehouse at each first start would delay it by minutes. Instead a snapshot's summary has the digest of its job's key, and a submit has loaded its tables anyway. A match counts if its transaction has this state's URI and precedes the log's first entry, so a key that this state has let expire stays free. [`/etc/fstab`](../mounts/start-without-the-mount.md) prevents most such starts. The key of a job without a remaining snapshot still runs again.
 - **Tests.** `RestoredStateTest`, with an expected failure for each remainder.

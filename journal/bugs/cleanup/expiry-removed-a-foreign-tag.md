@@ -10,3 +10,7 @@ Found by a model tester.
 - **Remaining.** The tag is absent for a few requests. After `clean_expired_metadata` has removed a schema or spec, the expiry only fails and keeps the files, while the log has its base. If the files are unreadable, or the log no longer has the base, the tag is still lost: the catalog's reply is then the same as after a concurrent change of a property that was undone.
 - **Cost.** No request if the expiry directly follows its base and is the last commit, and usually one metadata file otherwise. Intents have the optional field `base_uri`.
 - **Test.** `CatalogReplyTest.expiryRestoresTheReferencesOfAnotherEngine`; the rest is an expected failure in `RestExpiryTest`.
+
+## Why the tag cannot be kept without the earlier versions
+
+Before the request, the tag does not exist, so no `assert-ref-snapshot-id` can name it, and the other requirements compare a UUID or an id of a schema, field, spec or sort order. After the request, the only place that had the tag's name is the version between the two commits. A catalog that serves no earlier version thus gives the same replies with and without the tag.

@@ -10,3 +10,7 @@ Scripts: `history-27`, `history-29`, `history-32` and `history-33`, found by a m
 - **What remains.** Other engines see a late version until a cleanup pass of its job deletes it, or, if none follows, until the next table is created. An S3 copy that has already read its source can still replace a version. R6 was tested with files, and not with Spark.
 - **Cost.** One local read per commit. A creation saves two listings.
 - **Tests.** `DroppedDirectoryTest`, `StaleRequestSweepTest`.
+
+## Why the delayed copy cannot be fenced
+
+That catalog's rename is an S3 `CopyObject` without a condition. Once the server has read the source, deleting it has no effect, and no state of the destination makes an unconditional write fail. The copy can end after Lineal's last request, and Lineal cannot see that it is in flight. Only a bucket policy that requires conditional writes, or a catalog, excludes it.

@@ -9,3 +9,7 @@ Script: `known-R5`. Found by a model tester.
 - **Remaining.** Against another engine, the failed job's definition is visible for two requests. The restoration reverts its properties to those of its base, which only the attempt that got the reply knows; after a lost reply they stay. The other engine's value of a property that the job has too is lost, because a view keeps no history of properties (expected failure in `CatalogReplyTest`).
 - **Cost.** Two more reads per replacement. A history of 10 versions holds 5 definitions.
 - **Test.** `CatalogReplyTest.replacementKeepsAViewThatChangesBeforeItsRequest`.
+
+## Why the other engine's property cannot be kept
+
+The only requirement on a view is its UUID, and a change of a property alone adds no version, so no update of the job can fail because of it. Afterwards the catalog has the job's value and no earlier one. The job's requests and replies are the same with and without the other engine's change.

@@ -4,6 +4,7 @@ import io.lineal.core.table.OutputFiles;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableUpdate;
 import java.util.List;
 import java.util.Map;
 
@@ -46,6 +47,27 @@ public record CommitRequest(
       List<TableScan> inputs,
       Map<Integer, Long> stageAttemptIds) {
     this(jobId, target, files, inputs, stageAttemptIds, List.of());
+  }
+
+  public static CommitRequest describeUpdate(
+      String jobId,
+      TableUpdate update,
+      List<TableScan> inputs,
+      List<TableCommit> earlierCommits,
+      boolean isForced) {
+    TableUpdate.DataChange change =
+        update instanceof TableUpdate.DataChange data
+            ? data
+            : new TableUpdate.DataChange(update.target(), OutputFiles.NONE, Map.of());
+    return new CommitRequest(
+        jobId,
+        change.target(),
+        change.files(),
+        inputs,
+        change.stageAttemptIds(),
+        earlierCommits,
+        isForced,
+        change.refutedSpeculation());
   }
 
   public List<TableCommit> listEarlierCommitsToTarget() {

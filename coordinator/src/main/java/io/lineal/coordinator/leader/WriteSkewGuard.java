@@ -136,19 +136,10 @@ final class WriteSkewGuard {
 
   private static Predicate<TableScan> previewUpdate(
       Store store, Command.RunTransaction command, TableUpdate update, List<TableScan> scans) {
-    return update instanceof TableUpdate.DataChange change
-        ? ReadValidator.previewCommit(
-            store,
-            new CommitRequest(
-                command.job().jobId(),
-                change.target(),
-                change.files(),
-                scans,
-                change.stageAttemptIds(),
-                command.earlierCommits(),
-                false,
-                false))
-        : _ -> true;
+    return ReadValidator.previewCommit(
+        store,
+        CommitRequest.describeUpdate(
+            command.job().jobId(), update, scans, command.earlierCommits(), false));
   }
 
   private static void checkInputs(Store store, Entry entry, List<TableScan> scans, Entry writer) {

@@ -4,7 +4,6 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.JobLayout;
-import io.lineal.core.table.OutputFiles;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
@@ -320,20 +319,9 @@ final class IcebergVersion implements LoadedTable {
     }
   }
 
-  static CommitRequest createRequest(
+  private static CommitRequest createRequest(
       TransactionRecord record, TableUpdate update, boolean isForced) {
-    TableUpdate.DataChange change =
-        update instanceof TableUpdate.DataChange data
-            ? data
-            : new TableUpdate.DataChange(update.target(), OutputFiles.NONE, Map.of());
-    return new CommitRequest(
-        record.job().jobId(),
-        change.target(),
-        change.files(),
-        record.inputs(),
-        change.stageAttemptIds(),
-        record.earlierCommits(),
-        isForced,
-        change.refutedSpeculation());
+    return CommitRequest.describeUpdate(
+        record.job().jobId(), update, record.inputs(), record.earlierCommits(), isForced);
   }
 }

@@ -3,6 +3,7 @@ package io.lineal.table.commit;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
+import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.DeleteFile;
 import io.lineal.core.table.FileDeletes;
 import io.lineal.core.table.FileList;
@@ -176,17 +177,18 @@ public final class ReadValidator {
   }
 
   /**
-   * Stages {@code request} without committing it, and returns whether a scan of its branch would
+   * Stages {@code request} without committing it, and returns whether a scan of its table would
    * read other files afterwards. The job's cleanup deletes the staged files, as after a lost race.
    */
   public static Predicate<TableScan> previewCommit(Store store, CommitRequest request) {
     TableTarget target = request.target();
     MetadataCatalog catalog = MetadataCatalog.openForTarget(store, target);
     TableMetadata base = catalog.loadMetadata();
+    DefinitionChange change = target.change();
     if (base == null
         || target.mode().definesTable()
-        || target.mode() == TableTarget.WriteMode.ALTER
-        || target.change() != null) {
+        || (change != null
+            && (change.dropsTable() || change.discardsHistory() || change.structure() != null))) {
       return _ -> true;
     }
     TableMetadata staged;
@@ -194,10 +196,12 @@ public final class ReadValidator {
       staged =
           IcebergErrors.translateErrors(
               catalog.getAddress(),
-              () ->
-                  new SnapshotWriter(store, request, null)
-                      .writeSnapshot(catalog, base, Map.of())
-                      .table());
+              () -> {
+                SnapshotWriter writer = new SnapshotWriter(store, request, null);
+                return target.mode() == TableTarget.WriteMode.ALTER
+                    ? writer.changeDefinition(catalog, base).table()
+                    : writer.writeSnapshot(catalog, base, Map.of()).table();
+              });
     } catch (LinealException e) {
       if (e.getCode().getCategory() == ErrorCode.Category.TRANSIENT) {
         throw e;
@@ -205,18 +209,26 @@ public final class ReadValidator {
       // The commit itself reports this failure, unless it is refused first.
       return _ -> true;
     }
-    ReadValidator validator =
-        new ReadValidator(
-            store,
-            staged,
-            TableChanges.findLatestSnapshot(base, target),
-            TableChanges.findLatestSnapshot(staged, target));
+
     // Each run of a frequent job has another snapshot, but usually the same filter.
     Map<List<?>, Boolean> resultsByFilter = new HashMap<>();
     return scan ->
         resultsByFilter.computeIfAbsent(
-            Arrays.asList(scan.schema(), scan.pruningPredicate(), scan.isChangeTarget()),
-            _ -> !validator.hasSameFiles(scan));
+            Arrays.asList(
+                scan.getBranch(), scan.schema(), scan.pruningPredicate(), scan.isChangeTarget()),
+            _ -> changesFiles(store, base, staged, scan));
+  }
+
+  private static boolean changesFiles(
+      Store store, TableMetadata base, TableMetadata staged, TableScan scan) {
+    String branch = scan.getBranch();
+    return (base.ref(branch) != null && staged.ref(branch) == null)
+        || !new ReadValidator(
+                store,
+                staged,
+                TableChanges.findLatestSnapshot(base, branch),
+                TableChanges.findLatestSnapshot(staged, branch))
+            .hasSameFiles(scan);
   }
 
   private boolean hasSameFiles(TableScan scan) {

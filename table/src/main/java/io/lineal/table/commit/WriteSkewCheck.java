@@ -8,6 +8,7 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
 import io.lineal.storage.BackgroundRequest;
 import io.lineal.storage.Store;
+import io.lineal.table.CommitRequest;
 import io.lineal.transaction.Marker;
 import io.lineal.transaction.Outcome;
 import io.lineal.transaction.Transaction;
@@ -143,7 +144,10 @@ final class WriteSkewCheck {
   }
 
   private Predicate<TableScan> previewUpdate(TableUpdate update) {
-    return ReadValidator.previewCommit(store, IcebergVersion.createRequest(record, update, false));
+    return ReadValidator.previewCommit(
+        store,
+        CommitRequest.describeUpdate(
+            record.job().jobId(), update, record.inputs(), record.earlierCommits(), false));
   }
 
   /** Throws while the owner of {@code writer} is active. */

@@ -75,7 +75,9 @@ class WriteSkewTest extends CatalogFixture {
       INSERT INTO e SELECT id FROM q; INSERT INTO a SELECT 7 | INSERT INTO q SELECT id + 4, 2 FROM a WHERE id = 1
       DELETE FROM b WHERE id NOT IN (SELECT id FROM q) | INSERT INTO q SELECT id + 3, 2 FROM b
       INSERT INTO p TABLE q | INSERT INTO q SELECT id + 4, 2 FROM p VERSION AS OF 'fixed'
-      INSERT INTO p TABLE q | INSERT INTO q SELECT id + 4, 2 FROM p.branch_side
+      INSERT INTO p.branch_side TABLE q; CALL system.fast_forward('p', 'main', 'side') | INSERT INTO q SELECT id + 4, 2 FROM p WHERE day = 1
+          INSERT INTO p.branch_side TABLE q; COMMIT; CALL system.fast_forward('p', 'main', 'side') | INSERT INTO q SELECT id + 4, 2 FROM p WHERE day = 1
+          INSERT INTO p TABLE q                                   | INSERT INTO q SELECT id + 4, 2 FROM p.branch_side
       INSERT INTO p SELECT * FROM q VERSION AS OF 'fixed' | INSERT INTO q SELECT id + 4, 2 FROM p
       """)
   void jobCommitsIfTheOtherJobWouldHaveReadTheSameFiles(String sql, String otherSql) {
