@@ -366,6 +366,33 @@ class OwnershipTest {
     }
   }
 
+  /** The ranges are planned when only the first tasks have written their local bytes. */
+  @ParameterizedTest
+  @CsvSource({"30, 0, 185, 215", "40, 58, 5, 150"})
+  void rangesOfAPartlyLocalShuffleHaveEqualBytes(
+      int localPercent, int hotPercent, int minTaskCount, int maxTaskCount) {
+    submitJob(DETERMINISTIC);
+    while (cluster.findAssignment(next -> next.getStageId() == 1).isPresent()) {
+      Assignment assignment = cluster.findAssignment(next -> next.getStageId() == 1).orElseThrow();
+      TaskRange tasks = assignment.getBatch().tasks();
+      long percentBytes = TASK_BYTES * tasks.getTaskCount() / 100;
+      long[] partitionBytes = new long[TASK_COUNT];
+      Arrays.fill(partitionBytes, (100 - localPercent - hotPercent) * percentBytes / TASK_COUNT);
+      for (int task = tasks.start(); task < tasks.end(); task++) {
+        partitionBytes[task] += localPercent * TASK_BYTES / 100;
+      }
+      IntStream.range(0, 20).forEach(hot -> partitionBytes[hot] += hotPercent * percentBytes / 20);
+      cluster.reportSuccess(
+          assignment,
+          new TaskResults(new long[tasks.getTaskCount()], new long[tasks.getTaskCount()]),
+          PartitionSizes.summarize(partitionBytes));
+      cluster.advanceTime(10);
+    }
+    cluster.advanceTime(250);
+
+    assertThat(getPrefetchedRanges(1).get(1L).getTaskCount()).isBetween(minTaskCount, maxTaskCount);
+  }
+
   @Test
   void anAlignedOutputIsReadByItsWritersWithoutAPrefetchOrRelays() {
     Map<Integer, Long> writerIds = completeAlignedStage();

@@ -19,6 +19,12 @@ public record PartitionSizes(long[] bucketBytes, int[] heavyPartitions, long[] h
   private static final int MAX_BUCKET_COUNT = 64;
   private static final int MAX_HEAVY_COUNT = 64;
 
+  // Further partitions are listed only if they are too large for chance, such as the 64 salts of
+  // each of the next hottest keys. Owners balance their ranges by them.
+  private static final int MAX_OUTLIER_COUNT = 512;
+  private static final int OUTLIER_FACTOR = 16;
+  private static final long MIN_OUTLIER_BYTES = 1024;
+
   /** Summarizes the bytes of every partition of a segment. */
   public static PartitionSizes summarize(long[] partitionBytes) {
     int partitionCount = partitionBytes.length;
@@ -29,12 +35,16 @@ public record PartitionSizes(long[] bucketBytes, int[] heavyPartitions, long[] h
       totalBytes += partitionBytes[partition];
     }
     long threshold = 2 * totalBytes / partitionCount;
+    // In a sparse segment, one row alone is many times the mean.
+    long outlierBytes = Math.max(OUTLIER_FACTOR * totalBytes / partitionCount, MIN_OUTLIER_BYTES);
     PriorityQueue<Integer> largest =
         new PriorityQueue<>(Comparator.comparingLong(partition -> partitionBytes[partition]));
     for (int partition = 0; partition < partitionCount; partition++) {
       if (partitionBytes[partition] > threshold) {
         largest.add(partition);
-        if (largest.size() > MAX_HEAVY_COUNT) {
+        if (largest.size() > MAX_OUTLIER_COUNT
+            || (largest.size() > MAX_HEAVY_COUNT
+                && partitionBytes[largest.element()] < outlierBytes)) {
           threshold = partitionBytes[largest.remove()];
         }
       }

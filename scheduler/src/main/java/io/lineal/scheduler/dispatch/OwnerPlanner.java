@@ -1,16 +1,15 @@
 package io.lineal.scheduler.dispatch;
 
-import io.lineal.core.message.PartitionSizes;
-import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.StageInput;
-import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.core.settings.ShuffleSettings;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.scheduler.jobs.TaskOwners.OwnedRange;
+import io.lineal.scheduler.policy.OutputForecast;
+import io.lineal.scheduler.policy.RangeDivider;
 import io.lineal.scheduler.state.AttemptState;
 import io.lineal.scheduler.state.Segment;
 import io.lineal.scheduler.state.StageState;
@@ -19,9 +18,11 @@ import io.lineal.scheduler.workers.WorkerPool;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -37,7 +38,8 @@ final class OwnerPlanner {
   /** A producer's partition sizes are extrapolated once this share of its tasks is accepted. */
   private static final double SAMPLE_SHARE = 0.25;
 
-  private static final int SAMPLE_SEGMENT_COUNT = 64;
+  /** With this share of its bytes in its own tasks' partitions, a stage is co-partitioned. */
+  private static final double MIN_LOCAL_SHARE = 1.0 / 3;
 
   /** Relative to the range of the mean task; the last batches of a stage are about a third. */
   private static final double MIN_RANGE_SHARE = 0.2;
@@ -185,18 +187,22 @@ final class OwnerPlanner {
         return plan;
       }
     }
-    if (isCoPartitioned(largest, stage.taskCount())) {
-      List<OwnedRange> plan = plans.getOrDefault(largest.getId(), List.of());
-      if (largest.isSealed()) {
-        return listWriters(largest, stage);
-      }
-      return plan.isEmpty() ? null : scaleRanges(plan, largest, stage);
-    }
     long[] bytes = new long[stage.taskCount()];
     for (StageState producer : producers) {
       if (isSampled(producer)) {
-        long[] producerBytes = estimatePartitionBytes(producer);
+        long[] producerBytes = OutputForecast.estimatePartitionBytes(producer);
         Arrays.setAll(bytes, partition -> bytes[partition] + producerBytes[partition]);
+      }
+    }
+    double localShare = OutputForecast.estimateLocalShare(largest, stage.taskCount());
+    if (localShare > MIN_LOCAL_SHARE) {
+      List<OwnedRange> plan =
+          largest.isSealed()
+              ? listWriters(largest, stage)
+              : scaleRanges(plans.getOrDefault(largest.getId(), List.of()), largest, stage);
+      // Balanced ranges would fetch all bytes, and these fetch only the ones that are not local.
+      if (!mayPrefetch() || computeImbalance(plan, bytes) * (1 - localShare) <= 1) {
+        return plan.isEmpty() && !largest.isSealed() ? null : plan;
       }
     }
     long totalBytes = Arrays.stream(bytes).sum();
@@ -243,24 +249,6 @@ final class OwnerPlanner {
         && attempt.getAcceptedTaskCount() >= SAMPLE_SHARE * attempt.getTaskCount();
   }
 
-  /** Only a hash sends the rows of the remaining tasks where it sent those of the first ones. */
-  static long[] estimatePartitionBytes(StageState producer) {
-    AttemptState attempt = producer.getAttempt();
-    long[] bytes = attempt.getPartitionStatistics().estimatePartitionBytes();
-    double remainder =
-        (double) attempt.getTaskCount() / Math.max(1, attempt.getAcceptedTaskCount()) - 1;
-    long meanBytes = Arrays.stream(bytes).sum() / bytes.length;
-    boolean hashed =
-        producer.getPlan().output() instanceof StageOutput.Shuffle shuffle
-            && (shuffle.partitioning() instanceof Partitioning.Hash
-                || shuffle.partitioning() instanceof Partitioning.LaterHash)
-            && !isCoPartitioned(producer, bytes.length);
-    Arrays.setAll(
-        bytes,
-        index -> bytes[index] + (long) (remainder * (double) (hashed ? bytes[index] : meanBytes)));
-    return bytes;
-  }
-
   /** Returns the stage whose scan tasks a stage's row lookup repeats, or null. */
   private @Nullable StageState findPairedScan(StagePlan stage) {
     List<String> locations = listRowIdScans(stage.root()).toList();
@@ -278,28 +266,26 @@ final class OwnerPlanner {
         : node.getInputs().stream().flatMap(OwnerPlanner::listRowIdScans);
   }
 
-  /** Returns whether most bytes stay in partitions at the relative position of their tasks. */
-  private static boolean isCoPartitioned(StageState producer, int partitionCount) {
-    int taskCount = producer.getPlan().taskCount();
-    double excessBytes = 0;
-    double totalBytes = 0;
-    for (Segment segment :
-        producer.getAttempt().getSegments().stream().limit(SAMPLE_SEGMENT_COUNT).toList()) {
-      long[] bucketBytes = segment.sizes().bucketBytes();
-      TaskRange tasks = segment.getTasks();
-      if (bucketBytes.length > 0 && tasks.end() <= taskCount) {
-        long firstPartition = (long) tasks.start() * partitionCount / taskCount;
-        long lastPartition = Math.ceilDiv((long) tasks.end() * partitionCount, taskCount) - 1;
-        int start = PartitionSizes.getBucket((int) firstPartition, partitionCount);
-        int end = PartitionSizes.getBucket((int) lastPartition, partitionCount) + 1;
-        double segmentBytes = (double) segment.sizes().sumBytes();
-        excessBytes +=
-            (double) Arrays.stream(bucketBytes, start, end).sum()
-                - segmentBytes * (end - start) / bucketBytes.length;
-        totalBytes += segmentBytes;
-      }
+  /**
+   * Returns the largest factor by which an owner's share of the bytes exceeds that of the tasks.
+   */
+  private static double computeImbalance(List<OwnedRange> plan, long[] bytes) {
+    Map<Worker, LongSummaryStatistics> bytesByOwner = new HashMap<>();
+    for (OwnedRange range : plan) {
+      Arrays.stream(bytes, range.tasks().start(), range.tasks().end())
+          .forEach(bytesByOwner.computeIfAbsent(range.owner(), _ -> new LongSummaryStatistics()));
     }
-    return excessBytes > totalBytes / 3;
+    double meanBytes = Math.max(1, Arrays.stream(bytes).average().orElse(0));
+    // An owner of a few tasks has room for a large one.
+    double minTaskCount = (double) bytes.length / Math.max(1, bytesByOwner.size());
+    return bytesByOwner.values().stream()
+        .mapToDouble(
+            sizes ->
+                (double) sizes.getSum()
+                    / Math.max((double) sizes.getCount(), minTaskCount)
+                    / meanBytes)
+        .max()
+        .orElse(1);
   }
 
   /** Gives each task of {@code stage} to the worker that ran the same share of {@code earlier}. */
@@ -356,31 +342,22 @@ final class OwnerPlanner {
   private List<OwnedRange> dividePartitions(long[] bytes) {
     job.getRuns().forEach(run -> run.speedSamples.updateSpeeds());
     List<Worker> owners = selectOwners(bytes.length, Arrays.stream(bytes).sum());
-    double remainingSpeed = owners.stream().mapToDouble(this::getThroughput).sum();
-    long remainingBytes = Arrays.stream(bytes).sum() + bytes.length;
+    int step = chooseStep(bytes.length, Arrays.stream(bytes).sum() + bytes.length, owners.size());
+    long[] stepBytes = new long[Math.ceilDiv(bytes.length, step)];
+    for (int partition = 0; partition < bytes.length; partition++) {
+      stepBytes[partition / step] += bytes[partition] + 1;
+    }
+    int[] stepEnds =
+        RangeDivider.divideWeights(
+            stepBytes, owners.stream().mapToDouble(this::getThroughput).toArray());
     List<OwnedRange> ranges = new ArrayList<>();
-    int step = chooseStep(bytes.length, remainingBytes, owners.size());
-    int end = 0;
-    for (Worker owner : owners) {
-      double targetBytes = (double) remainingBytes * getThroughput(owner) / remainingSpeed;
-      int start = end;
-      while (end < bytes.length) {
-        int stepEnd = Math.min(end + step, bytes.length);
-        long stepBytes = stepEnd - end;
-        for (int partition = end; partition < stepEnd; partition++) {
-          stepBytes += bytes[partition];
-        }
-        if (2 * targetBytes < (double) stepBytes) {
-          break;
-        }
-        targetBytes -= (double) stepBytes;
-        remainingBytes -= stepBytes;
-        end = stepEnd;
-      }
-      remainingSpeed -= getThroughput(owner);
+    int start = 0;
+    for (int index = 0; index < stepEnds.length; index++) {
+      int end = Math.min(stepEnds[index] * step, bytes.length);
       if (start < end) {
-        ranges.add(new OwnedRange(new TaskRange(start, end), owner));
+        ranges.add(new OwnedRange(new TaskRange(start, end), owners.get(index)));
       }
+      start = end;
     }
     return ranges;
   }

@@ -8,6 +8,7 @@ import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.scheduler.jobs.TaskOwners.OwnedRange;
+import io.lineal.scheduler.policy.OutputForecast;
 import io.lineal.scheduler.policy.SkewPlanner;
 import io.lineal.scheduler.replicas.ReplicaMap;
 import io.lineal.scheduler.state.StageState;
@@ -204,7 +205,7 @@ final class Ownership {
       return;
     }
     prefetch.consumer = consumer;
-    selectRanges(producer, OwnerPlanner.estimatePartitionBytes(producer.stage), plan)
+    selectRanges(producer, OutputForecast.estimatePartitionBytes(producer.stage), plan)
         .forEach(
             (owner, command) -> {
               if (prefetch.shouldReplaceRange(owner, command.partitions())) {
@@ -266,7 +267,7 @@ final class Ownership {
   private Prefetch startPrefetch(StageRun producer, StageState consumer, List<OwnedRange> plan) {
     Prefetch prefetch = new Prefetch();
     prefetch.consumer = consumer;
-    long[] bytes = OwnerPlanner.estimatePartitionBytes(producer.stage);
+    long[] bytes = OutputForecast.estimatePartitionBytes(producer.stage);
     RelayGrid grid =
         isBroadcast(producer, consumer)
             ? relayPlanner.planBroadcast(producer.stage, bytes, consumer.getPlan())

@@ -9,6 +9,19 @@ import org.junit.jupiter.api.Test;
 
 class PartitionStatisticsTest {
   @Test
+  void summariesListMoreThan64PartitionsOnlyIfTheyAreOutliers() {
+    long[] partitionBytes = new long[60_000];
+    Arrays.fill(partitionBytes, 100);
+    IntStream.range(0, 300).forEach(index -> partitionBytes[200 * index + 1] = 500);
+    assertThat(PartitionSizes.summarize(partitionBytes).heavyPartitions()).hasSize(64);
+
+    IntStream.range(0, 300).forEach(index -> partitionBytes[200 * index] = 5000);
+    assertThat(PartitionSizes.summarize(partitionBytes).heavyBytes())
+        .hasSize(300)
+        .containsOnly(5000);
+  }
+
+  @Test
   void summariesKeepTheTotalAndTheHeaviestPartitions() {
     long[] partitionBytes = new long[60_000];
     Arrays.fill(partitionBytes, 100);
