@@ -19,20 +19,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LargePageTest {
   private static final int SOURCE_COUNT = 6;
   private static final TaskRange PRODUCER_TASKS = new TaskRange(0, SOURCE_COUNT);
-  private static final List<Integer> COLUMNS = List.of(0);
 
   @ParameterizedTest
   @CsvSource({"0, false", "2000000, false", "1000000000, false", "0, true"})
   void largeValuesArriveWhateverTheBudget(
       long fetchBytes, boolean isLost, @TempDir Path directory) {
     try (ShuffleFixture fixture =
-        new ShuffleFixture(directory, List.of(DataType.BINARY), SOURCE_COUNT, 1)) {
+        new ShuffleFixture(directory, List.of(DataType.BINARY, DataType.BINARY), SOURCE_COUNT, 1)) {
       Random random = new Random(1);
       for (int task = 0; task < SOURCE_COUNT; task++) {
         byte[] value = new byte[1_200_000];
         random.nextBytes(value);
-        Page page =
-            new Page(1, new Column[] {JavaValues.createColumn(DataType.BINARY, List.of(value))});
+        Column column = JavaValues.createColumn(DataType.BINARY, List.of(value));
+        Page page = new Page(1, new Column[] {column, column});
         LocalSegment segment =
             fixture.writeSegment(
                 fixture.startNode(), new TaskRange(task, task + 1), 1, List.of(page, page), _ -> 0);
@@ -41,14 +40,14 @@ class LargePageTest {
         }
       }
       ShuffleNode reader = fixture.startNode(fetchBytes);
-      try (ShuffleInput input =
-          fixture.openInput(reader, PRODUCER_TASKS, new TaskRange(0, 1), COLUMNS)) {
-        assertThat(
-                fixture
-                    .readRows(input, 0, COLUMNS)
-                    .equals(fixture.getExpectedRows(_ -> true, COLUMNS)))
-            .isTrue();
+      for (List<Integer> columns : List.of(List.of(0, 1), List.of(1))) {
+        try (ShuffleInput input =
+            fixture.openInput(reader, PRODUCER_TASKS, new TaskRange(0, 1), columns)) {
+          var expected = fixture.getExpectedRows(_ -> true, columns);
+          assertThat(fixture.readRows(input, 0, columns).equals(expected)).isTrue();
+        }
       }
+      assertThat(reader.failures).isEmpty();
       assertThat(reader.budget.getReservedBytes()).isZero();
       assertThat(reader.environment.largeCheckpointReads().availablePermits()).isOne();
     }

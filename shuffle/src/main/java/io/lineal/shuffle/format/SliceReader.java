@@ -127,7 +127,18 @@ public final class SliceReader implements AutoCloseable {
 
     private void readExtent(long offset, long endOffset) throws IOException {
       int length = Math.toIntExact(endOffset - offset);
-      if (!hasAllColumns) {
+      boolean isLargePage = length > source.getPreferredReadBytes();
+      if (!hasAllColumns && isLargePage && sink.acceptsTransfers()) {
+        ProjectedPage page =
+            new ProjectedPage(
+                source,
+                offset,
+                length,
+                index.getColumnCount(),
+                selection.columns(),
+                stored.getWriter());
+        var _ = sink.transferPages(page, 0, page.getLength());
+      } else if (!hasAllColumns) {
         sink.addPages(projectFrames(readPages(source, offset, length)));
       } else if (!sink.transferPages(source, offset, length)) {
         sink.addPages(readPages(source, offset, length));

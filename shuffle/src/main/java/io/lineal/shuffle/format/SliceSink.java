@@ -20,4 +20,9 @@ public interface SliceSink {
   default boolean transferPages(SegmentBytes source, long offset, int length) throws IOException {
     return false;
   }
+
+  /** Returns whether {@link #transferPages} takes any pages that it is offered. */
+  default boolean acceptsTransfers() {
+    return false;
+  }
 }

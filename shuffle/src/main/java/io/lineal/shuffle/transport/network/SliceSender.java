@@ -67,6 +67,11 @@ final class SliceSender implements SliceSink, AutoCloseable {
     return true;
   }
 
+  @Override
+  public boolean acceptsTransfers() {
+    return true;
+  }
+
   void endSegment(boolean isComplete) throws IOException {
     beginElement(isComplete ? ResponseTag.SEGMENT_END : ResponseTag.SEGMENT_DAMAGED);
     isInsideElement = false;
