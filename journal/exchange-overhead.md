@@ -29,13 +29,14 @@ The profile was flat: context switches 5%, the server 6%, the client 4%, loading
 
 ## When to ask
 
-The traces of 400 workers showed three waits that no amount of CPU time explains.
+The traces of 400 workers showed four waits that no amount of CPU time explains.
 
 | Observation | Change |
 | --- | --- |
 | Idle readers of the wide shuffle asked each source before its last batch, and so again after the seal: 732 requests for 400 sources. The second round took up to 1.3 s | The segment list says whether a source has further batches. Such a source is asked only for 512 KiB |
 | An owner asked each relay for half of its part, idled through the producer's tail, and asked all 19 again after the seal: 0.1 to 0.3 s per stage | It also asks once about one source per column is unlisted. A half below 128 KiB gets no request of its own |
-| The join fetched the orders after its start, because the deduplication's owners had prefetched other ranges: 0.3 s | The leader commands a second prefetch |
+| The join fetched the orders after its start, because the deduplication's owners had prefetched other ranges. So did 252 workers with the draw's rows in the credits stage: 0.3 s each | The leader commands a second prefetch |
+| The same six relays answered last in every stage, in a mean of 230 to 350 ms against the median relay's 91. Most were in the slowest quarter of the workers | The grid takes the fastest 85%. Exchanging only the slow ones keeps most connections |
 
 ## Idle paths
 

@@ -10,6 +10,7 @@ import io.lineal.core.message.PartitionSizes;
 import io.lineal.core.message.RelayGrid;
 import io.lineal.core.message.SegmentSource;
 import io.lineal.core.message.StageAttempt;
+import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.task.TaskRange;
@@ -161,6 +162,30 @@ class OwnershipTest {
       assertThat(getPrefetchedRanges(1).values())
           .allMatch(range -> rows.stream().anyMatch(row -> row.partitions().contains(range)));
     }
+  }
+
+  @Test
+  void theSlowestWorkersOfALargeClusterAreNoRelays() {
+    IntStream.range(3, 100).forEach(_ -> cluster.addWorker());
+    submitJob(DETERMINISTIC);
+    cluster.setBatchNanos(1_000_000_000);
+    completeBatches(batch -> batch.workerId() == 50 && getCompletedTaskCount() < 30, 1000);
+    cluster.setBatchNanos(1_500_000_000);
+    completeBatches(batch -> batch.workerId() == 1 && getCompletedTaskCount() < 60, 1000);
+    cluster.setBatchNanos(1_000_000_000);
+    completeBatches(batch -> batch.getStageId() == 1, 1000);
+
+    RelayGrid grid =
+        cluster.getMessages(CoordinatorMessage.RelayPartitions.class).getFirst().grid();
+    List<String> workerIds = grid.workers().stream().map(WorkerAddress::workerId).toList();
+    assertThat(grid.columnCount() * grid.rows().size()).isEqualTo(81);
+    assertThat(workerIds).hasSize(100).doesNotHaveDuplicates();
+    assertThat(workerIds.subList(81, 100)).contains("w1");
+    assertThat(workerIds.get(49)).isEqualTo("w50");
+  }
+
+  private long getCompletedTaskCount() {
+    return cluster.getStage(1).completedTaskCount();
   }
 
   @Test

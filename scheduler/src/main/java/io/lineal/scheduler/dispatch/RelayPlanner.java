@@ -1,6 +1,7 @@
 package io.lineal.scheduler.dispatch;
 
 import io.lineal.core.message.RelayGrid;
+import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.core.settings.ShuffleSettings;
 import io.lineal.core.task.TaskRange;
@@ -15,7 +16,9 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +33,14 @@ final class RelayPlanner {
   private static final int MIN_REQUEST_RATIO = 3;
 
   private static final int MIN_RELAY_COUNT = 36;
+
+  /**
+   * All readers of a row wait for its slowest relay, so on a large cluster the slowest workers are
+   * no relays.
+   */
+  private static final double RELAY_SHARE = 0.85;
+
+  private static final int MIN_SELECTIVE_COUNT = 64;
 
   private final WorkerPool workers;
   private final JobRun job;
@@ -79,7 +90,11 @@ final class RelayPlanner {
       long readBytes,
       IntFunction<List<RelayGrid.Row>> rowFactory) {
     List<Worker> members = listMembers();
-    long relayCount = members.stream().filter(this::mayRelay).count();
+    long candidateCount = members.stream().filter(this::mayRelay).count();
+    long relayCount =
+        Math.max(
+            Math.min(candidateCount, MIN_SELECTIVE_COUNT),
+            (long) (RELAY_SHARE * (double) candidateCount));
     long sourceCount = Math.min(members.size(), producer.getPlan().taskCount());
     int columnCount = (int) Math.sqrt((double) Math.min(sourceCount, relayCount));
     int rowCount = (int) Math.sqrt((double) Math.min(readerCount, relayCount));
@@ -107,7 +122,28 @@ final class RelayPlanner {
     double maxRowBytes = columnCount * memoryBytes * ShuffleSettings.PrefetchMode.MEMORY_SHARE / 4;
     return rows.stream().anyMatch(row -> (double) row.estimatedBytes() > maxRowBytes)
         ? null
-        : new RelayGrid(members.stream().map(Worker::getAddress).toList(), columnCount, rows);
+        : new RelayGrid(moveFastestToFront(members, columnCount * rows.size()), columnCount, rows);
+  }
+
+  /**
+   * Exchanges the slower of the first {@code count} members for faster ones. The others keep their
+   * index, and so most of the peers to which they have connections.
+   */
+  private List<WorkerAddress> moveFastestToFront(List<Worker> members, int count) {
+    Set<Worker> relays =
+        members.stream()
+            .filter(this::mayRelay)
+            .sorted(Comparator.comparingDouble(worker -> -workers.getSpeed(worker)))
+            .limit(count)
+            .collect(Collectors.toSet());
+    List<Worker> order = new ArrayList<>(members);
+    int spareIndex = count;
+    for (int index = 0; index < count; index++) {
+      while (!relays.contains(order.get(index))) {
+        Collections.swap(order, index, spareIndex++);
+      }
+    }
+    return order.stream().map(Worker::getAddress).toList();
   }
 
   /** Returns the workers of a grid, of which the first may be its relays. */
