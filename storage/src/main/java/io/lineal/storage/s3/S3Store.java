@@ -103,8 +103,16 @@ public final class S3Store implements Store, AutoCloseable {
   @Override
   public void readRange(
       String uri, @Nullable String expectedVersion, long offset, ByteBuffer target) {
-    if (target.hasRemaining()) {
-      transfers.readRange(locateObject(uri), expectedVersion, offset, target);
+    if (!target.hasRemaining()) {
+      return;
+    }
+    // A server that has the object is the right one, so a scan need not wait for many markers.
+    S3Location location = getServerCount(uri) > 1 ? S3Location.parseUri(uri) : locateObject(uri);
+    try {
+      transfers.readRange(location, expectedVersion, offset, target);
+    } catch (ObjectChangedException e) {
+      verifyServer(location);
+      throw e;
     }
   }
 

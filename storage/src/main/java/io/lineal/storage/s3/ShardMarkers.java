@@ -23,8 +23,8 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
  * Refuses a list of servers that differs from the one with which a bucket was sharded. Each server
- * of a sharded bucket stores its position in the list, which a process reads before its first use
- * of that server.
+ * of a sharded bucket stores its position in the list, which a process reads before it relies on
+ * that server for a write, a listing or the absence of an object.
  */
 final class ShardMarkers {
   private static final String POSITION_KEY = "_lineal-shard-v1";

@@ -86,6 +86,25 @@ class ShardMarkersTest {
     }
   }
 
+  @Test
+  void rangeReadNeedsAMarkerOnlyForAMissingObject() {
+    try (Stores store = createStore("marked", "012")) {
+      writeObjects(store, "marked");
+    }
+    try (Stores store = createStore("marked", "012")) {
+      readObjects(store);
+      assertThat(store.getMetrics().getRequestCount(StoreMetrics.Operation.READ))
+          .isEqualTo(listUris("marked").size() + store.getMetrics().getRetryCount());
+    }
+    try (Stores store = createStore("marked", "021")) {
+      assertThatThrownBy(() -> readObjects(store)).hasMessageContaining("LINEAL_S3_ENDPOINTS");
+    }
+  }
+
+  private static void readObjects(Store store) {
+    listUris("marked").forEach(uri -> store.readRange(uri, null, 0, ByteBuffer.allocate(1)));
+  }
+
   private static void assertRefused(String bucket, String otherList) {
     try (Stores store = createStore(bucket, otherList)) {
       assertThatThrownBy(() -> store.listObjects("s3://" + bucket))
