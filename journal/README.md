@@ -116,6 +116,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [json-parsers](json-parsers.md) | Our JSON parsers against Jackson |
 | [s3-store](s3-store.md) | The S3 client's CPU cost, its timeouts, and sharded buckets |
 | [store-traffic](store-traffic.md) | The input cache, read-ahead and the placement of uploads |
+| [upload-schedule](upload-schedule.md) | File sizes, concurrent uploads and the choice of server in a sharded bucket |
 | [no-guessed-types](no-guessed-types.md) | Refusing results that depend on a guessed type or layout |
 | [partitioned-writes](partitioned-writes.md) | Partition transforms and file sizes |
 | [portable-parquet-encodings](portable-parquet-encodings.md) | Encodings that older readers accept |

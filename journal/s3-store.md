@@ -19,7 +19,7 @@ Over plain HTTP the SDK insists on a SHA-256 of the payload, and the server comp
 
 I expected the larger writes to halve the rest. They gained 18%, because my timer for each write woke a thread 8,000 times per GiB. What remains is mostly the socket write and two copies.
 
-A small GET costs 1 to 1.5 ms of CPU in a young JVM, nearly all in the SDK's request pipeline, so callers should read few large ranges. Using only the SDK's signer would remove most of that, and was not tried. The first request took 0.8 to 1.0 s of class loading, so the AOT training run includes S3 requests.
+A small GET costs 1 to 1.5 ms of CPU in a young JVM, nearly all in the SDK's request pipeline, so callers should read few large ranges. Listed servers now [avoid that](#requests-without-the-sdks-pipeline). The first request took 0.8 to 1.0 s of class loading, so the AOT training run includes S3 requests.
 
 ## HTTPS
 
@@ -42,6 +42,33 @@ The kernel's cost is per byte. Warm, the ciphers take about 0.2 s per GB, so ano
 
 With `benchmarks/run main_job --production --running-cluster` on 1.1 GB and 4 loaded cores, the job took 50.6 and 45.8 CPU s per GB, and 0.3.0 took 41.1 and 48.8.
 The store's client is about an eighth of that, so it cannot bring the job to 0.65 of that release.
+
+## Requests without the SDK's pipeline
+
+A one-core worker makes about 250 requests per job, so the SDK's code never gets warm, and each of 98 servers had its own client. `PathStyleClient` sends the GETs, PUTs, probes and listings of a bucket in
+`LINEAL_S3_ENDPOINTS` with only the SDK's signer. Other buckets keep the SDK: Amazon's addresses, regions and access points cannot be tested here, and the split leaves both paths covered by the same tests.
+
+Profiles of the second to fourth job, with 4 one-core workers, 6 MinIO servers and 7 million clicks, on a loaded machine:
+
+| Change | Its own gain |
+| --- | --- |
+| GETs, PUTs and probes | The client and its compilation, without the sockets, fell from 11.7 to 6.5% of the workers' other work |
+| Listings | The leader's samples in them fell from 289 to 105. On each new virtual thread the SDK searched the class path for an XML parser. A plan lists 12 times on each server, and a commit 4 times |
+| No `Expect: 100-continue` below 1 MiB | One round trip less for each log entry and manifest; not timed |
+| A range read verifies its server's marker only if the object is missing | In its third job on 98 servers, a worker still read 9 markers, each before the request that it needed and at 126 ms in the scan. Uploads still read theirs |
+
+**Wrong guess: the early compilation of the SDK and HttpClient no longer pays.** With their thresholds scaled by 0.05, 0.25 and 1, they and their compilation took 1.3, 1.7 and 1.8 sampled s.
+
+MinIO's CPU time on one core, without a tunnel:
+
+| Request | ms |
+| --- | --- |
+| PUT of 4 KB; of 8 MB | 1.9; 27.3. With a CRC32C 1.9; 27.8 |
+| GET of 4 KB; of 8 MB; a range of up to 1 MB | 0.7; 9.7; 1 to 2.4 |
+| HEAD of a missing object; on a new connection | 0.4; 0.7 |
+| Listing of no key; of 1,000 or more | 0.5; 26 per page |
+
+So our checksum costs the server nothing, and only fewer bytes and requests help it.
 
 ## Timeouts
 

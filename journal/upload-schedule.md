@@ -1,0 +1,49 @@
+# Uploads to a sharded bucket
+
+## Problem
+
+On 400 workers and 98 one-core MinIO servers, the last stage took 16 to 20 s, and plain PUTs of its bytes 12.7 s. A worker wrote one file per batch, of up to 128 MB. The traces show three losses:
+the servers idled for the first 3 s; up to 12 uploads then queued on one server, and a file took up to 11 s; and a worker sent 44 probes, half of them for manifests of 8 KB.
+
+## Model
+
+A fluid model has 400 workers that share one core between encoding and sending, and 98 processor-sharing servers whose speeds differ by a factor of 2. A probe's latency grows with its server's uploads, with log-normal noise.
+It has no work stealing and no reads. Its floor is about 13 s. Times are those of the last worker, as means of four seeds.
+
+| Files of a worker, MB | Any number of uploads | Two at a time | One at a time |
+| --- | --- | --- | --- |
+| 93, 47, 47, as before | 22.1 | 20.4 | 20.5 |
+| Small first files only | 18.9 | | |
+| Small last files only | 22.3 | | |
+| Both, with 51 in the middle | 19.7 | 17.6 | 16.4 |
+| 24 | 18.2 | | |
+| **16** | 17.4 | **15.2** | 16.2 |
+| 8 | 15.8 | 15.2 | 16.3 |
+
+**Wrong guess: the tail needs small last files.** It comes from large files that were placed long before. The limit on concurrent uploads matters because a file chooses its server only when it starts.
+
+A second version has two servers at a third of the mean speed, 12% fewer bytes, and a cost per probe of 1 or 6 ms. The higher cost is from a regression of the real servers' CPU time, and may be confounded with the uploads.
+
+| Choice of server, for files of 16 MB | s at 1 ms | s at 6 ms | Probes per worker |
+| --- | --- | --- | --- |
+| The first of 4 to answer | 13.5 | 14.1 | 43 |
+| Of 3; of 2 | 13.6; 14.7 | 14.1; 15.2 | 32; 21 |
+| Of a fixed set of 4 per worker, which saves connections | 13.3 | 14.2 | 43 |
+| The server of an upload that was faster than the worker's average, or else of 4 | 12.7 | 13.1 | 25 |
+| **The same, up to 1.3 times the average** | 12.7 | 13.0 | 13 |
+
+## Decision
+
+- **A file ends at 14 MiB, or at an eighth of what its slot has written in the stage.** That needs no estimate and no message, and bounds a file's share of the stage at any size.
+  At 30 TB a slot writes about 4.7 GB, and has files of 128 MiB after the first GB (calculated). Locally the output grew by 0.2%. Amazon S3 has no such fixed capacity, and keeps its files, as do compactions and exports.
+- **Two uploads per slot.** One below 4 MB/s returns its permit, or two uploads to a paused server would stop their worker.
+- **A quick upload passes its server on,** at most five times, and only if the first probe had found a busy server. Idle servers keep their equal shares.
+- **A manifest follows its batch's last file** without probes.
+
+Weights from the leader were not built: they would need each worker's rates in its heartbeats, and lag by at least one of those.
+
+## Checkpoints
+
+A batch of the draw is accepted only with its checkpoint. A hash gave the servers 1 to 10 of the 400 objects, and a slow one with 9 ended the stage 1.3 s after its last batch.
+An urgent first upload now takes the quicker of two servers. A rotation would have changed the names of stored checkpoints, and still have given the slow server 4.
+Recording the choice in the log would have touched every segment list. A reader asks the first server and then the second, so a moved object costs a restore or a reading batch one more small request.
