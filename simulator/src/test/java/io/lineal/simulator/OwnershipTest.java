@@ -418,6 +418,25 @@ class OwnershipTest {
     assertThat(getPrefetchedRanges(1).get(1L).getTaskCount()).isBetween(minTaskCount, maxTaskCount);
   }
 
+  /** A partition with a sixth of the bytes is too small for a skew split. */
+  @Test
+  void anOwnerPrefetchesALargePartitionThatCannotBeSplit() {
+    submitJob(DETERMINISTIC);
+    while (cluster.findAssignment(next -> next.getStageId() == 1).isPresent()) {
+      Assignment assignment = cluster.findAssignment(next -> next.getStageId() == 1).orElseThrow();
+      int taskCount = assignment.getBatch().tasks().getTaskCount();
+      long[] partitionBytes = new long[TASK_COUNT];
+      Arrays.fill(partitionBytes, 100L * taskCount);
+      partitionBytes[10] = 12_000L * taskCount;
+      cluster.reportSuccess(
+          assignment,
+          new TaskResults(new long[taskCount], new long[taskCount]),
+          PartitionSizes.summarize(partitionBytes));
+    }
+
+    assertThat(getPrefetchedRanges(1).get(1L).contains(new TaskRange(0, 20))).isTrue();
+  }
+
   @Test
   void anAlignedOutputIsReadByItsWritersWithoutAPrefetchOrRelays() {
     Map<Integer, Long> writerIds = completeAlignedStage();

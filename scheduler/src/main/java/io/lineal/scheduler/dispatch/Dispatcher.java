@@ -1,5 +1,6 @@
 package io.lineal.scheduler.dispatch;
 
+import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.StageAttempt;
@@ -33,6 +34,7 @@ public final class Dispatcher {
   /** A review of a stage's owners visits every worker, so larger clusters have fewer. */
   private static final int REVIEWED_WORKERS_PER_MILLI = 20;
 
+  private final SchedulerConfig config;
   private final IdAllocator ids;
   private final Timers timers;
   private final WorkerPool workers;
@@ -48,6 +50,7 @@ public final class Dispatcher {
   private final SlotShares shares = new SlotShares();
 
   public Dispatcher(
+      SchedulerConfig config,
       IdAllocator ids,
       Timers timers,
       WorkerPool workers,
@@ -56,6 +59,7 @@ public final class Dispatcher {
       ReplicaMap replicas,
       CrashIsolation isolation,
       UserCodeTrials trials) {
+    this.config = config;
     this.ids = ids;
     this.timers = timers;
     this.workers = workers;
@@ -107,7 +111,7 @@ public final class Dispatcher {
 
   private Ownership admitJob(JobRun job) {
     shares.addJob(job);
-    return new Ownership(workers, replicas, job);
+    return new Ownership(workers, replicas, job, config.minSkewSplitBytes());
   }
 
   /**

@@ -67,6 +67,7 @@ final class Ownership {
   private final WorkerPool workers;
   private final ReplicaMap replicas;
   private final JobRun job;
+  private final long minSplitBytes;
   private final OwnerPlanner planner;
   private final RelayPlanner relayPlanner;
 
@@ -76,7 +77,8 @@ final class Ownership {
   private final Map<StageRun, Prefetch> prefetches = new LinkedHashMap<>();
   private long nextReviewMillis = Long.MIN_VALUE;
 
-  Ownership(WorkerPool workers, ReplicaMap replicas, JobRun job) {
+  Ownership(WorkerPool workers, ReplicaMap replicas, JobRun job, long minSplitBytes) {
+    this.minSplitBytes = minSplitBytes;
     this.workers = workers;
     this.replicas = replicas;
     this.job = job;
@@ -290,8 +292,8 @@ final class Ownership {
   private Map<Worker, CoordinatorMessage.PrefetchPartitions> selectRanges(
       StageRun producer, long[] bytes, List<OwnedRange> plan) {
     long maxBytes =
-        SkewPlanner.getMaxTaskBytes(
-            Arrays.stream(bytes).sum(), bytes.length, workers.getPlanningSlotCount());
+        Math.max(minSplitBytes, SkewPlanner.getMaxTaskBytes(
+            Arrays.stream(bytes).sum(), bytes.length, workers.getPlanningSlotCount()));
     boolean shared = job.state.getGraph().getConsumers(producer.stage.getId()).cardinality() > 1;
     Map<Worker, CoordinatorMessage.PrefetchPartitions> commands = new LinkedHashMap<>();
     for (OwnedRange range : plan) {
