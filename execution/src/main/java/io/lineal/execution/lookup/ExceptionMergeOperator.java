@@ -89,11 +89,15 @@ public final class ExceptionMergeOperator implements Operator {
     private @Nullable Page scanPage;
     private int scanRow;
 
+    /** The least id of either cursor, or that of the scan row whose values are being emitted. */
+    private long exceptionId;
+
     Merge(RowIdCursor values, RowIdCursor exceptions, PageSource scanPages, Page defaultRow) {
       this.values = values;
       this.exceptions = exceptions;
       this.scanPages = scanPages;
       this.defaultRow = defaultRow;
+      exceptionId = Math.min(exceptions.getRowId(), values.getRowId());
     }
 
     @Override
@@ -126,7 +130,6 @@ public final class ExceptionMergeOperator implements Operator {
     /** Fills {@code scanRows} and {@code entryIds}, where 0 is the default; returns the count. */
     private int mergeRows(Page scanned, PageBuilder entries, int[] entryIds) {
       long[] scanIds = RowIdCursor.getRowIds(scanned, scanned.columns().length - 1);
-      long exceptionId = exceptions.getRowId();
       int row = scanRow;
       int count = 0;
       int entryCount = 1;
@@ -138,8 +141,10 @@ public final class ExceptionMergeOperator implements Operator {
           scanRows[count++] = row;
           values.advanceRow(entries);
         } else {
-          exceptions.advanceRow(null);
-          exceptionId = exceptions.getRowId();
+          if (exceptions.getRowId() == exceptionId) {
+            exceptions.advanceRow(null);
+          }
+          exceptionId = Math.min(exceptions.getRowId(), values.getRowId());
           row++;
         }
       }

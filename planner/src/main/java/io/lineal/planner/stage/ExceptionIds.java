@@ -30,6 +30,13 @@ record ExceptionIds(
     return new ExceptionIds(rows, returnedIds, null, firstScanStageId, speculation);
   }
 
+  /** Keeps only the duplicates and their survivors, if each other exception has its values. */
+  ExceptionIds omitKeptIds() {
+    Fragment pairs =
+        ids.addFilter(Expressions.createPredicate("is_not_null", ids.columns().getLast()));
+    return new ExceptionIds(rows, pairs, alignedSize, firstScanStageId, speculation);
+  }
+
   Scan extendScan(Scan second, ColumnRegistry registry) {
     return rows.extendScan(
         second,

@@ -174,6 +174,9 @@ final class ScanPlanner {
     IdentifiedScan first = getScan(lookup.sourceRowId());
     ExceptionIds exceptions = exceptionsByRowId.get(lookup.sourceRowId());
     Estimate size = context.estimateSize(lookup.input());
+    if (exceptions != null && keepsAllExceptions(lookup.input(), lookup.sourceRowId())) {
+      exceptions = exceptions.omitKeptIds();
+    }
     Fragment input;
     if (exceptions != null && exceptions.alignedSize() != null) {
       ExceptionReturn.Reads reads =
@@ -220,6 +223,19 @@ final class ScanPlanner {
         .addTraits(StageTraits.createForSource(context.estimateSize(scan)))
         .addStep("look up " + scan.name())
         .selectColumns(lookup.columns());
+  }
+
+  /** Returns whether {@code plan} has at least one row for each surviving exception. */
+  private static boolean keepsAllExceptions(LogicalNode plan, ColumnReference rowId) {
+    return switch (plan) {
+      case LogicalNode.Exceptions node -> node.criteria().rows().getRowId().equals(rowId);
+      case Project project -> keepsAllExceptions(project.input(), rowId);
+      case LogicalNode.SharedRead read -> keepsAllExceptions(read.source().getPlan(), rowId);
+      case Join join ->
+          (join.kind() == JoinKind.LEFT || join.kind() == JoinKind.MARK)
+              && keepsAllExceptions(join.left(), rowId);
+      default -> false;
+    };
   }
 
   private IdentifiedScan getScan(ColumnReference rowId) {

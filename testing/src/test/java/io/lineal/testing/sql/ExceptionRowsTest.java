@@ -89,6 +89,21 @@ class ExceptionRowsTest {
     assertThat(plan.stages().getLast().inputs()).hasSize(1);
   }
 
+  /** An anti join drops exceptions, which must not get the default row's values instead. */
+  @ParameterizedTest
+  @CsvSource({"LEFT, 0", "LEFT ANTI, 200"})
+  void lookupGetsTheIdsOfKeptExceptionsOnlyIfAJoinCanDropThem(String kind, int keptIdCount) {
+    String sql = UNTAGGED_QUERY.replace("b.id FROM s LEFT", "0 FROM s " + kind);
+    JobPlan plan = planQuery(sql, "exceptions");
+
+    long[][] rowCounts = PlanRunner.countShuffledRows(plan, plan.stages().size() - 1, directory);
+
+    // There are 233 exceptions and default rows, and 500 duplicates.
+    assertThat(Arrays.stream(rowCounts).flatMapToLong(Arrays::stream).sum())
+        .isEqualTo(233 + 500 + keptIdCount);
+    givesTheSameRows(true, sql);
+  }
+
   /** Both halves of a split read all ids, and a repeated one would fail the lookup. */
   @Test
   void skewSplitOfTheLastJoinEmitsEachIdOnce() {
