@@ -71,6 +71,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [regular-expressions](regular-expressions.md) | An interruptible matcher on UTF-8 |
 | [interval-fields](interval-fields.md) | Spark's interval types |
 | [exception-rows](exception-rows.md) | One shuffle of keys, after which only exceptions move |
+| [skewed-owners](skewed-owners.md) | Owners' ranges around the partitions of hot keys |
 | [aligned-exceptions](aligned-exceptions.md) | Two all-to-all exchanges fewer, spread hot keys, and a smaller sample |
 | [as-of-join](as-of-join.md) | A range join below a rank bound, without enumerating pairs |
 | [split-manifests](split-manifests.md) | Keeping input files out of the plan |

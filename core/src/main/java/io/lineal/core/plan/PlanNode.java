@@ -109,8 +109,9 @@ public sealed interface PlanNode {
       implements PlanNode {}
 
   /**
-   * Like {@link RowLookup}, but each row of {@code rows} whose id is neither in the input nor in {@code exceptionIds} is
-   * emitted too, with the values that the input has for the task's {@link DefaultRow}.
+   * Like {@link RowLookup}, but each row of {@code rows} whose id is neither in the input nor in
+   * {@code exceptionIds} is emitted too, with the values that the input has for the task's {@link
+   * DefaultRow}.
    *
    * @param exceptionIds one column, with the ids of dropped rows, and optionally those of the input
    * @param rows a scan with row ids, or a filter of one

@@ -1,12 +1,12 @@
 package io.lineal.scheduler.dispatch;
 
-import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.task.TaskRange;
+import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.scheduler.effects.IdAllocator;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;

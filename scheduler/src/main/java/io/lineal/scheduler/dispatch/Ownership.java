@@ -292,8 +292,10 @@ final class Ownership {
   private Map<Worker, CoordinatorMessage.PrefetchPartitions> selectRanges(
       StageRun producer, long[] bytes, List<OwnedRange> plan) {
     long maxBytes =
-        Math.max(minSplitBytes, SkewPlanner.getMaxTaskBytes(
-            Arrays.stream(bytes).sum(), bytes.length, workers.getPlanningSlotCount()));
+        Math.max(
+            minSplitBytes,
+            SkewPlanner.getMaxTaskBytes(
+                Arrays.stream(bytes).sum(), bytes.length, workers.getPlanningSlotCount()));
     boolean shared = job.state.getGraph().getConsumers(producer.stage.getId()).cardinality() > 1;
     Map<Worker, CoordinatorMessage.PrefetchPartitions> commands = new LinkedHashMap<>();
     for (OwnedRange range : plan) {

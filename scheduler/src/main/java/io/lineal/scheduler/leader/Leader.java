@@ -125,7 +125,8 @@ public final class Leader {
     trials = new UserCodeTrials(timers, workers, jobs, replicas, peerCopies);
     isolation = new CrashIsolation(timers, workers, jobs, replicas, trials);
     slotWaits = new SlotWaits(timers, workers, detector, jobs, isolation);
-    dispatcher = new Dispatcher(config, ids, timers, workers, detector, jobs, replicas, isolation, trials);
+    dispatcher =
+        new Dispatcher(config, ids, timers, workers, detector, jobs, replicas, isolation, trials);
     speculator = new Speculator(timers, workers, detector, replicas, copySpeeds, dispatcher);
     membership =
         new Membership(
