@@ -32,8 +32,8 @@ final class PartitionReader implements PartitionSource {
   /** Bounds a value that takes almost no stored bytes, such as the text of a string pattern. */
   private static final int DECODED_BYTES_PER_VALUE = 128;
 
-  /** The unread rows of the group's partition {@code i} are {@code rows[starts[i] .. ends[i])}. */
-  private record GroupPage(Page page, int[] rows, int[] starts, int[] ends) {}
+  /** The unread rows of the group's partition {@code i} are {@code starts[i] .. ends[i])}. */
+  private record GroupPage(Page page, int[] starts, int[] ends) {}
 
   private final SliceMerger merger;
   private final int endPartition;
@@ -76,7 +76,7 @@ final class PartitionReader implements PartitionSource {
       int count = Math.min(source.ends()[index] - start, Page.TARGET_ROW_COUNT);
       if (count > 0) {
         source.starts()[index] += count;
-        return source.page().gatherRows(source.rows(), start, count);
+        return source.page().copyRange(start, count);
       }
     }
     if (partition + 1 == group.end()) {
@@ -123,7 +123,10 @@ final class PartitionReader implements PartitionSource {
     decodedBytes = 0;
   }
 
-  /** The sort is stable, so the rows of one slice keep their order. */
+  /**
+   * Moves the rows while they are in the CPU cache, so that each task reads adjacent ones. The sort
+   * is stable, so the rows of one slice keep their order.
+   */
   private GroupPage sortRows(Page page) {
     int columnCount = page.columns().length - 1;
     long[] partitions = ((LongColumn) page.getColumn(columnCount)).values();
@@ -140,8 +143,8 @@ final class PartitionReader implements PartitionSource {
     for (int row = page.rowCount() - 1; row >= 0; row--) {
       rows[--starts[(int) partitions[row] - firstPartition]] = row;
     }
-    return new GroupPage(
-        new Page(page.rowCount(), Arrays.copyOf(page.columns(), columnCount)), rows, starts, ends);
+    Page values = new Page(page.rowCount(), Arrays.copyOf(page.columns(), columnCount));
+    return new GroupPage(values.gatherRows(rows, 0, rows.length), starts, ends);
   }
 
   private static int chooseGroupSize(List<Slice> slices, TaskRange partitions) {
