@@ -61,6 +61,14 @@ class PageGeometryTest {
     assertThat(writeSegment(output, 2, "last").byteCount()).isLessThan(aloneBytes * 97 / 100);
   }
 
+  @Test
+  void aLargePartitionHasLargePagesAmongManyReaders() {
+    ShuffleOutput output = createOutput(Long.MAX_VALUE);
+    long byteCount = writeSegment(output, 1, "task", 1).byteCount();
+
+    assertThat(byteCount).isLessThan(Long.BYTES * Page.TARGET_ROW_COUNT * 101L / 100);
+  }
+
   private static ShuffleOutput createOutput(long maxReaderBytes) {
     return new ShuffleOutput(
         TYPES, PARTITION_COUNT, 64 * PAGE_COUNT, maxReaderBytes, new TransferCost(false));
@@ -71,6 +79,11 @@ class PageGeometryTest {
   }
 
   private SegmentWriter.Result writeSegment(ShuffleOutput output, int taskCount, String name) {
+    return writeSegment(output, taskCount, name, PARTITION_COUNT);
+  }
+
+  private SegmentWriter.Result writeSegment(
+      ShuffleOutput output, int taskCount, String name, int usedPartitionCount) {
     Random random = new Random(1);
     BatchId id = new BatchId(ID.stage(), ID.executionId(), new TaskRange(0, taskCount));
     Path file = directory.resolve(name + ".segment");
@@ -82,7 +95,7 @@ class PageGeometryTest {
                 DataType.BIGINT, random.longs(Page.TARGET_ROW_COUNT).boxed().toList());
         writer.addPage(
             new Page(column.rowCount(), new Column[] {column}),
-            random.ints(column.rowCount(), 0, PARTITION_COUNT).toArray());
+            random.ints(column.rowCount(), 0, usedPartitionCount).toArray());
       }
       return writer.finishSegment();
     }

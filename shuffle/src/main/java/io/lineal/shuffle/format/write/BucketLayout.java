@@ -27,6 +27,7 @@ final class BucketLayout {
   }
 
   private final int targetPageRows;
+  private final int maxPageRows;
   private final List<Directory> pages = new ArrayList<>();
   private final long[] pagePartitions;
   private final long[] pageRowCounts;
@@ -40,9 +41,11 @@ final class BucketLayout {
       int bucket,
       SortArrays arrays,
       int targetPageRows,
+      int maxPageRows,
       int gridPartitionCount) {
     int rowCount = runPartitions.getCount(bucket);
     this.targetPageRows = targetPageRows;
+    this.maxPageRows = maxPageRows;
     int firstPartition = buckets.getFirstPartition(bucket);
     int[] cursors = new int[buckets.getFirstPartition(bucket + 1) - firstPartition];
     pagePartitions = new long[Math.min(2 * targetPageRows, cursors.length)];
@@ -92,14 +95,17 @@ final class BucketLayout {
     }
   }
 
-  /** Ends a page between grid boundaries only if it would have over twice the target. */
+  /**
+   * Ends a page between grid boundaries only if it would have over twice the target. A larger
+   * partition gets pages of its own, so the reader knows that no other page continues a partition.
+   */
   private void addPartition(int partition, int rowCount) {
     if (pageRowCount + rowCount > 2 * targetPageRows) {
       endPage();
     }
     int remaining = rowCount;
     while (remaining > 0) {
-      int count = Math.ceilDiv(remaining, Math.ceilDiv(remaining, 2 * targetPageRows));
+      int count = Math.ceilDiv(remaining, Math.ceilDiv(remaining, maxPageRows));
       pagePartitions[pageEntryCount] = partition;
       pageRowCounts[pageEntryCount++] = count;
       pageRowCount += count;

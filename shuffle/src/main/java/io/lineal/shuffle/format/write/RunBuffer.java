@@ -80,6 +80,7 @@ final class RunBuffer {
   void writeRun(RunGeometry geometry, FrameOutput output, IndexWriter index, long[] partitionBytes)
       throws IOException {
     int targetPageRows = geometry.getTargetPageRows(rowCount, getBufferedBytes(), encoders.length);
+    int maxPageRows = RunGeometry.getMaxPageRows(rowCount, getBufferedBytes(), targetPageRows);
     int gridPartitionCount = geometry.getGridPartitionCount(rowCount, targetPageRows);
     byte[] header = encodeHeader(geometry.getMaxHeaderBytes(rowCount));
     long firstOffset = output.getOffset();
@@ -87,7 +88,13 @@ final class RunBuffer {
       if (partitions.getCount(bucket) > 0) {
         BucketLayout layout =
             new BucketLayout(
-                partitions, buckets, bucket, sortArrays, targetPageRows, gridPartitionCount);
+                partitions,
+                buckets,
+                bucket,
+                sortArrays,
+                targetPageRows,
+                maxPageRows,
+                gridPartitionCount);
         writePages(layout, encodeColumns(layout), output, partitionBytes);
         chunkArena.releaseBlocks();
       }

@@ -59,16 +59,26 @@ record RunGeometry(int readerCount, int partitionCount) {
     long overheadBytes = PAGE_OVERHEAD_BYTES + (long) COLUMN_OVERHEAD_BYTES * columnCount;
     long balancedBytes =
         (long) Math.sqrt((double) sliceBytes * OVERHEAD_COST_FACTOR * overheadBytes);
-    // Every reader needs whole partitions, so a page of one partition wastes nothing.
-    long minBytes = Math.max(balancedBytes, runByteCount / partitionCount);
     long pageBytes =
         Math.clamp(
             sliceBytes / PAGES_PER_READER,
-            Math.clamp(minBytes, MIN_PAGE_BYTES, SMALL_PAGE_BYTES),
+            Math.clamp(balancedBytes, MIN_PAGE_BYTES, SMALL_PAGE_BYTES),
             MAX_PAGE_BYTES);
     if (columnCount >= MIN_WIDE_COLUMN_COUNT) {
       pageBytes = Math.max(pageBytes, (long) MIN_CHUNK_BYTES * columnCount);
     }
+    return countRows(pageBytes, runRowCount, runByteCount);
+  }
+
+  /**
+   * Returns the rows of a page that has only one partition. Every reader needs whole partitions, so
+   * such a page wastes nothing, whatever its size.
+   */
+  static int getMaxPageRows(int runRowCount, long runByteCount, int targetPageRows) {
+    return Math.max(2 * targetPageRows, countRows(MAX_PAGE_BYTES, runRowCount, runByteCount));
+  }
+
+  private static int countRows(long pageBytes, int runRowCount, long runByteCount) {
     return Math.clamp(
         pageBytes * runRowCount / Math.max(1, runByteCount), 1, Page.TARGET_ROW_COUNT / 2);
   }
