@@ -69,6 +69,30 @@ class ClusteringWindowTest {
     assertThat(countRuns(new MemoryBudget(2 << 20), 1 << 30, true)).isBetween(30_000, 50_000);
   }
 
+  /** Copies of the constant would take 4 GB. */
+  @Test
+  void aPageWithALongConstantBypassesTheBuckets() {
+    Column text = JavaValues.createColumn(DataType.STRING, List.of("x".repeat(100_000)));
+    Page rows = createPages().getFirst();
+    int[] ids = IntStream.range(0, 40_000).map(row -> row % PAGE_ROW_COUNT).toArray();
+    Page page =
+        rows.gatherRows(ids, 0, ids.length)
+            .appendColumns(new ConstantColumn(ids.length, text.flatten()));
+    List<Page> output = new ArrayList<>();
+    MemoryBudget budget = new MemoryBudget(1 << 30);
+
+    new ClusteringWindow(
+            List.of(DataType.BIGINT, DataType.STRING, DataType.STRING),
+            () -> new MemoryReservation(budget, () -> 0),
+            1 << 30,
+            true,
+            output::add)
+        .addPage(page);
+
+    assertThat(output).singleElement().extracting(Page::rowCount).isEqualTo(ids.length);
+    assertThat(output.getFirst().getColumn(2)).isInstanceOf(ConstantColumn.class);
+  }
+
   @Test
   void bucketsKeepTheOrderOfDistinctPrefixes() {
     List<Long> ids = LongStream.range(0, 1000).boxed().toList();

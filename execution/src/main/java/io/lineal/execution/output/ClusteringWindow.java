@@ -118,13 +118,24 @@ public final class ClusteringWindow {
       buckets =
           new PrefixBuckets(types, page, clustering, reservations.get(), bucketsBytes, output);
     }
-    if (buckets == null) {
+    if (buckets == null || estimateExpandedBytes(page) > bucketsBytes) {
       return false;
     }
     if (!buckets.addPage(page, strings)) {
       finishBuckets();
     }
     return true;
+  }
+
+  /** Returns a bound on the copies of the columns that repeat values, such as a long literal. */
+  private static long estimateExpandedBytes(Page page) {
+    long rowBytes = 0;
+    for (Column column : page.columns()) {
+      if (Column.getBase(column).rowCount() < page.rowCount()) {
+        rowBytes += RowSizes.getMaxValueBytes(column);
+      }
+    }
+    return rowBytes * page.rowCount();
   }
 
   private void flushRows() {
