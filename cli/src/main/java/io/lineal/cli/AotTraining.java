@@ -88,6 +88,9 @@ public final class AotTraining {
       List<String> clientCommand = new ArrayList<>(List.of(arguments));
       clientCommand.addAll(List.of(Client.class.getName(), job, report));
       clientCommand.addAll(options);
+      // A cluster usually writes to an object store.
+      clientCommand.add("--set=write.favor_compression=always");
+      clientCommand.add("--set=scan.late_materialization=exceptions");
       trainCluster(data, clientCommand);
     }
     S3Training.sendRequests();

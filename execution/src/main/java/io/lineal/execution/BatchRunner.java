@@ -179,7 +179,7 @@ final class BatchRunner {
         root.outputTypes(),
         resources::createReservation,
         resources.getMemoryLimitBytes(),
-        sink.favorsCompression(),
+        sink,
         page -> writePage(page, null));
   }
 

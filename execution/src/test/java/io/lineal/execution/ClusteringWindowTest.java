@@ -10,6 +10,7 @@ import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.task.MemoryBudget;
+import io.lineal.core.task.PageSink;
 import io.lineal.core.type.DataType;
 import io.lineal.execution.output.ClusteringWindow;
 import io.lineal.execution.runtime.MemoryReservation;
@@ -21,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +32,17 @@ class ClusteringWindowTest {
   private static final int PAGE_ROW_COUNT = 4000;
   private static final int ROW_COUNT = 40 * PAGE_ROW_COUNT;
   private static final List<DataType> TYPES = List.of(DataType.BIGINT, DataType.STRING);
+  private static final PageSink REMOTE_SINK = new RemoteSink(false);
+
+  private record RemoteSink(boolean hasIdleStore) implements PageSink {
+    @Override
+    public void addPage(Page page, int @Nullable [] partitions) {}
+
+    @Override
+    public boolean favorsCompression() {
+      return true;
+    }
+  }
 
   /**
    * An input page has 1,000 hosts, so clustering by page gives 40,000 runs of equal hosts, and 5
@@ -60,13 +73,22 @@ class ClusteringWindowTest {
   @ParameterizedTest
   @CsvSource({"1024, 999, 1500", "48, 2000, 4500"})
   void bucketsClusterAsManyRowsAsFit(long limitMebibytes, int minRunCount, int maxRunCount) {
-    assertThat(countRuns(new MemoryBudget(1 << 30), limitMebibytes << 20, true))
+    assertThat(countRuns(new MemoryBudget(1 << 30), limitMebibytes << 20, REMOTE_SINK))
         .isBetween(minRunCount, maxRunCount);
   }
 
   @Test
+  void bucketsAreSmallerWhileTheStoreIsIdle() {
+    MemoryBudget budget = new MemoryBudget(1 << 30);
+
+    assertThat(countRuns(budget, 48 << 20, new RemoteSink(true)))
+        .isGreaterThan(2 * countRuns(budget, 48 << 20, REMOTE_SINK));
+  }
+
+  @Test
   void bucketsEndWhenTheirMemoryIsRefused() {
-    assertThat(countRuns(new MemoryBudget(2 << 20), 1 << 30, true)).isBetween(30_000, 50_000);
+    assertThat(countRuns(new MemoryBudget(2 << 20), 1 << 30, REMOTE_SINK))
+        .isBetween(30_000, 50_000);
   }
 
   /** Copies of the constant would take 4 GB. */
@@ -85,7 +107,7 @@ class ClusteringWindowTest {
             List.of(DataType.BIGINT, DataType.STRING, DataType.STRING),
             () -> new MemoryReservation(budget, () -> 0),
             1 << 30,
-            true,
+            REMOTE_SINK,
             output::add)
         .addPage(page);
 
@@ -105,7 +127,7 @@ class ClusteringWindowTest {
                   DataType.STRING, ids.stream().map(ClusteringWindowTest::createUrl).toList())
             });
 
-    assertThat(clusterPages(TYPES, List.of(page), new MemoryBudget(1 << 30), 1 << 30, true))
+    assertThat(clusterPages(TYPES, List.of(page), new MemoryBudget(1 << 30), 1 << 30, REMOTE_SINK))
         .extracting(List::getFirst)
         .isEqualTo(ids);
   }
@@ -140,7 +162,8 @@ class ClusteringWindowTest {
       expectedRows.addAll(listRows(types, pages.getLast()));
     }
 
-    List<List<Object>> rows = clusterPages(types, pages, new MemoryBudget(1 << 30), 24 << 20, true);
+    List<List<Object>> rows =
+        clusterPages(types, pages, new MemoryBudget(1 << 30), 24 << 20, REMOTE_SINK);
 
     assertThat(rows).isNotEqualTo(expectedRows);
     rows.sort(Comparator.comparing(row -> (Long) row.getFirst()));
@@ -148,14 +171,13 @@ class ClusteringWindowTest {
   }
 
   private static int countRuns(MemoryBudget budget) {
-    return countRuns(budget, 1 << 30, false);
+    return countRuns(budget, 1 << 30, (_, _) -> {});
   }
 
   /** Also checks that each row is emitted once with its string. */
-  private static int countRuns(MemoryBudget budget, long limitBytes, boolean favorsCompression) {
+  private static int countRuns(MemoryBudget budget, long limitBytes, PageSink sink) {
     List<Long> ids = new ArrayList<>();
-    for (List<Object> row :
-        clusterPages(TYPES, createPages(), budget, limitBytes, favorsCompression)) {
+    for (List<Object> row : clusterPages(TYPES, createPages(), budget, limitBytes, sink)) {
       ids.add((Long) row.getFirst());
       assertThat(row.getLast()).isEqualTo(createUrl(ids.getLast()));
     }
@@ -164,18 +186,14 @@ class ClusteringWindowTest {
 
   /** Also checks that no memory stays reserved. */
   private static List<List<Object>> clusterPages(
-      List<DataType> types,
-      List<Page> pages,
-      MemoryBudget budget,
-      long limitBytes,
-      boolean favorsCompression) {
+      List<DataType> types, List<Page> pages, MemoryBudget budget, long limitBytes, PageSink sink) {
     List<List<Object>> rows = new ArrayList<>();
     ClusteringWindow window =
         new ClusteringWindow(
             types,
             () -> new MemoryReservation(budget, () -> 0),
             limitBytes,
-            favorsCompression,
+            sink,
             page -> rows.addAll(listRows(types, page)));
     pages.forEach(window::addPage);
     window.finishBatch();

@@ -5,6 +5,7 @@ import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
+import io.lineal.core.settings.WriteSettings.CompressionPreference;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.DataFileName;
 import io.lineal.core.table.ExportFormat;
@@ -84,7 +85,8 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
       ExecutionId execution,
       MemoryBudget budget,
       EncodingHistory history,
-      UploadSchedule schedule) {
+      UploadSchedule schedule,
+      CompressionPreference preference) {
     this.executionSequence = execution.sequence();
     // A table that imports an exported file would prefer the staging table's ids to the names.
     boolean isExport =
@@ -97,7 +99,11 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
     this.nullChecker = new NullChecker(tableName, layout);
     this.suffixByChecksum = suffixByChecksum;
     this.options = layout.fileOptions();
-    this.favorsCompression = Uris.isRemote(directoryUri) && layout.partitionFields().isEmpty();
+    this.favorsCompression =
+        layout.partitionFields().isEmpty()
+            && (preference == CompressionPreference.AUTO
+                ? Uris.isRemote(directoryUri)
+                : preference == CompressionPreference.ALWAYS);
     this.rowLimit = new FileRowLimit(layout);
     this.compressor = new PageCompressor(options, history, favorsCompression);
     // A restored or copied job log repeats execution ids, and must not overwrite committed files.
@@ -120,7 +126,8 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
       ExecutionId execution,
       MemoryBudget budget,
       EncodingHistory history,
-      UploadSchedule shardedSchedule) {
+      UploadSchedule shardedSchedule,
+      CompressionPreference preference) {
     return new DataFileWriter(
         store,
         target.name(),
@@ -132,7 +139,8 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
         history,
         store.getServerCount(directoryUri) > 1 && target.mode() != TableTarget.WriteMode.COMPACT
             ? shardedSchedule
-            : UploadSchedule.UNLIMITED);
+            : UploadSchedule.UNLIMITED,
+        preference);
   }
 
   /** Creates a writer of files that {@link ResultFiles} reads. */
@@ -151,7 +159,8 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
         execution,
         budget,
         new EncodingHistory(),
-        UploadSchedule.UNLIMITED);
+        UploadSchedule.UNLIMITED,
+        CompressionPreference.NEVER);
   }
 
   @Override
@@ -168,6 +177,11 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
   @Override
   public boolean favorsCompression() {
     return favorsCompression;
+  }
+
+  @Override
+  public boolean hasIdleStore() {
+    return schedule.isWaitingForFirstFile();
   }
 
   /** Starts to store the buffered rows, and returns the bytes that uploads hold until they end. */

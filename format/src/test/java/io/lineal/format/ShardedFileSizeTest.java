@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
+import io.lineal.core.settings.WriteSettings.CompressionPreference;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableLayout;
 import io.lineal.core.table.TableTarget;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class ShardedFileSizeTest {
@@ -60,6 +62,20 @@ class ShardedFileSizeTest {
     }
 
     assertThat(fileCounts).startsWith(3, 3).contains(2).endsWith(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void shardedBucketIsIdleUntilTheFirstFile(int serverCount) {
+    try (DataFileWriter writer = createWriter(serverCount, TableTarget.WriteMode.APPEND)) {
+      addRandomRows(writer, 1);
+      assertThat(writer.favorsCompression()).isTrue();
+      assertThat(writer.hasIdleStore()).isEqualTo(serverCount > 1);
+
+      addRandomRows(writer, 20);
+
+      assertThat(writer.hasIdleStore()).isFalse();
+    }
   }
 
   private void addRandomRows(DataFileWriter writer, int mebibytes) {
@@ -100,6 +116,7 @@ class ShardedFileSizeTest {
         new ExecutionId(1, 1),
         new MemoryBudget(1 << 28),
         new EncodingHistory(),
-        schedule);
+        schedule,
+        CompressionPreference.AUTO);
   }
 }

@@ -9,6 +9,7 @@ import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
+import io.lineal.core.settings.WriteSettings.CompressionPreference;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.InputFile;
@@ -188,7 +189,8 @@ final class TestFiles {
             new ExecutionId(1, 2),
             budget,
             new EncodingHistory(),
-            UploadSchedule.UNLIMITED)) {
+            UploadSchedule.UNLIMITED,
+            CompressionPreference.AUTO)) {
       pages.forEach(page -> writer.addPage(page, null));
       return writer.finish();
     }

@@ -4,6 +4,7 @@ import io.lineal.core.column.Column;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.Expression;
+import io.lineal.core.settings.WriteSettings.CompressionPreference;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.JobLayout;
@@ -49,7 +50,8 @@ final class TableRows {
             execution,
             new MemoryBudget(1 << 28),
             new EncodingHistory(),
-            UploadSchedule.UNLIMITED)) {
+            UploadSchedule.UNLIMITED,
+            CompressionPreference.AUTO)) {
       writer.addPage(new Page(rows.size(), columns), null);
       return writer.finish();
     }

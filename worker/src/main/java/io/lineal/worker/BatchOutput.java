@@ -3,6 +3,8 @@ package io.lineal.worker;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.StageOutput;
+import io.lineal.core.settings.WriteSettings;
+import io.lineal.core.settings.WriteSettings.CompressionPreference;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.OutputFiles;
 import io.lineal.core.table.OutputManifest;
@@ -43,6 +45,7 @@ final class BatchOutput {
   private final Store tableStore;
   private final JobExchange exchange;
   private final long memoryBytes;
+  private final CompressionPreference compressionPreference;
   private @Nullable ExchangeSink segmentSink;
 
   BatchOutput(
@@ -57,6 +60,7 @@ final class BatchOutput {
     volumes = job.getPlan().volumes();
     tableStore = MountedStore.guardWorkerVolumes(resources.store(), volumes);
     exchange = job.getExchange();
+    compressionPreference = job.getPlan().settings().getValue(WriteSettings.FAVOR_COMPRESSION);
     memoryBytes = resources.memory().getOutputBytes(command.immediate());
   }
 
@@ -118,7 +122,8 @@ final class BatchOutput {
             command.batch().executionId(),
             new MemoryBudget(memoryBytes),
             history,
-            stage.getUploadSchedule())) {
+            stage.getUploadSchedule(),
+            compressionPreference)) {
       List<Long> removedFileKeys = new ArrayList<>();
       TaskResults results =
           tasks.apply(

@@ -14,6 +14,7 @@ public record SettingKey<T>(
             PlannerSettings.KEYS,
             RecoverySettings.KEYS,
             SqlSettings.KEYS,
+            WriteSettings.KEYS,
             JobSettings.KEYS)
         .flatMap(List::stream)
         .toList();

@@ -19,10 +19,15 @@ public interface PageSink {
   }
 
   /**
-   * Returns whether all rows go to the same files in a remote store, where a byte costs more than
-   * the CPU time to save it.
+   * Returns whether all rows go to the same files, and a byte of them costs more than the CPU time
+   * to save it, as in an object store.
    */
   default boolean favorsCompression() {
+    return false;
+  }
+
+  /** Returns whether a store that limits the stage still waits for this worker's first file. */
+  default boolean hasIdleStore() {
     return false;
   }
 

@@ -3,6 +3,7 @@ package io.lineal.execution.output;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.Page;
 import io.lineal.core.column.PageBuilder;
+import io.lineal.core.task.PageSink;
 import io.lineal.core.type.DataType;
 import io.lineal.execution.runtime.MemoryReservation;
 import io.lineal.execution.runtime.RowSizes;
@@ -39,6 +40,7 @@ public final class ClusteringWindow {
   private final Supplier<MemoryReservation> reservations;
   private final MemoryReservation reservation;
   private final long maxBytes;
+  private final PageSink sink;
   private final Consumer<Page> output;
   private PageBuilder rows;
   private final long bucketsBytes;
@@ -49,20 +51,21 @@ public final class ClusteringWindow {
   private boolean isCollecting = true;
 
   /**
-   * @param favorsCompression whether {@link PrefixBuckets} may spend another copy on smaller files
+   * @param sink where the pages of {@code output} go, whose needs decide the size of the window
    * @param output must not retain a page, whose arrays are reused
    */
   public ClusteringWindow(
       List<DataType> types,
       Supplier<MemoryReservation> reservations,
       long memoryLimitBytes,
-      boolean favorsCompression,
+      PageSink sink,
       Consumer<Page> output) {
     this.types = types;
     this.reservations = reservations;
     reservation = reservations.get();
     this.output = output;
-    mayUseBuckets = favorsCompression;
+    this.sink = sink;
+    mayUseBuckets = sink.favorsCompression();
     bucketsBytes = Math.min(memoryLimitBytes / BUCKETS_MEMORY_DIVISOR, MAX_BUCKETS_BYTES);
     maxBytes = Math.min(memoryLimitBytes / MEMORY_DIVISOR, MAX_BYTES);
     rows = new PageBuilder(types);
@@ -121,7 +124,7 @@ public final class ClusteringWindow {
     if (buckets == null || estimateExpandedBytes(page) > bucketsBytes) {
       return false;
     }
-    if (!buckets.addPage(page, strings)) {
+    if (!buckets.addPage(page, strings, sink.hasIdleStore())) {
       finishBuckets();
     }
     return true;

@@ -32,6 +32,11 @@ final class PrefixBuckets {
   /** All buckets are flushed when the dictionaries have the size of this many full ones. */
   private static final int DICTIONARY_BUCKET_COUNT = BUCKET_COUNT / 8;
 
+  /**
+   * A third of the main job's window gives one small file, whose upload the next window overlaps.
+   */
+  private static final int URGENT_DIVISOR = 3;
+
   /** Growing new arrays for each batch would copy and clear twice the bytes of its rows. */
   private static final WeakPool<PageBuilder[]> IDLE_BUCKETS = new WeakPool<>();
 
@@ -86,8 +91,10 @@ final class PrefixBuckets {
    * Copies the rows of {@code page} by the prefixes of {@code strings}, which is one of its
    * columns. Returns false if their memory is refused; the caller must then call {@link
    * #finishRows}.
+   *
+   * @param isUrgent whether a bucket is emitted before it is full
    */
-  boolean addPage(Page page, Column strings) {
+  boolean addPage(Page page, Column strings, boolean isUrgent) {
     int rowCount = page.rowCount();
     long[] keys = PrefixKeys.computeKeys(strings, PrefixKeys.LEVEL_COUNT);
     int[] bucketIds = PrefixKeys.hashLevel(keys, rowCount, 0);
@@ -103,11 +110,11 @@ final class PrefixBuckets {
     addedColumns[dictionaries.size()] = new LongColumn(rowCount, keys, null);
     Page stored = page.selectColumns(flatColumns).appendColumns(addedColumns);
     PageBuilder.appendRanges(ColumnViews.createViews(stored, rows, rowCount), offsets, buckets);
-    return flushFullBuckets();
+    return flushBuckets(isUrgent ? maxBucketBytes / URGENT_DIVISOR : maxBucketBytes);
   }
 
   /** Returns false if the memory of the remaining rows is refused. */
-  private boolean flushFullBuckets() {
+  private boolean flushBuckets(long minBytes) {
     long dictionaryBytes = 0;
     long retainedBytes = 0;
     for (SharedDictionary dictionary : dictionaries) {
@@ -118,7 +125,7 @@ final class PrefixBuckets {
     for (PageBuilder bucket : buckets) {
       Page content = bucket.build();
       retainedBytes += content.getRetainedBytes();
-      if (areDictionariesFull || RowSizes.sumBytes(content) >= maxBucketBytes) {
+      if (areDictionariesFull || RowSizes.sumBytes(content) >= minBytes) {
         flushBucket(bucket);
       }
     }

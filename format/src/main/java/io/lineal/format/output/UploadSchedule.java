@@ -50,6 +50,11 @@ public final class UploadSchedule {
     return Math.max(firstFileBytes, finishedBytes.get() / slotCount / SLOT_OUTPUT_DIVISOR);
   }
 
+  /** Returns whether the servers' capacity is lost until this worker has encoded a file. */
+  public boolean isWaitingForFirstFile() {
+    return firstFileBytes < Long.MAX_VALUE && finishedBytes.get() == 0;
+  }
+
   void recordFinishedFile(long byteCount) {
     finishedBytes.addAndGet(byteCount);
   }
