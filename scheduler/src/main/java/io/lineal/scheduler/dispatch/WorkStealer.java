@@ -170,7 +170,8 @@ final class WorkStealer {
         thief.hasFreeSlot() ? 0 : estimateFinishMillis(run, thief),
         workers.getSpeed(thief),
         workers.getConnectedWorkerCount(),
-        run.weights.getShuffleShare());
+        run.weights.getShuffleShare(),
+        run.sizer.getWaitShare());
   }
 
   private static TaskRange selectLastTasks(StageRun run, TaskRange range, long targetWeight) {

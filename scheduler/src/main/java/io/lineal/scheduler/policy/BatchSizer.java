@@ -73,6 +73,11 @@ public final class BatchSizer {
     return measuredNanos / Math.max(1, measuredWeight);
   }
 
+  /** Returns the part of the finished batches' time in which they did not compute, or 0. */
+  public double getWaitShare() {
+    return measuredNanos == 0 ? 0 : Math.max(0, 1 - measuredCpuNanos / measuredNanos);
+  }
+
   /** Returns the duration that the finished batches predict, or -1 if there are none. */
   public long estimateMillis(long weight) {
     return measuredWeight == 0 ? -1 : (long) (getNanosPerWeight() * weight / 1e6);

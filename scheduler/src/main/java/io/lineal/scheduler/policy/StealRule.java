@@ -8,18 +8,26 @@ package io.lineal.scheduler.policy;
  * @param startMillis when the idle worker's slot is free
  * @param slotSpeed the relative speed of that slot
  * @param shuffleShare the part of the weight that is shuffle input; a row lookup scans the rest
+ * @param waitShare the part of the finished batches' time in which they did not compute
  */
 public record StealRule(
     double millisPerWeight,
     double startMillis,
     double slotSpeed,
     int sourceCount,
-    double shuffleShare) {
+    double shuffleShare,
+    double waitShare) {
   /** The fetch takes about twice as long as the computation; see journal/owner-prefetch.md. */
   private static final double FETCH_FACTOR = 3;
 
   /** The owner of a lookup has only a part of the scanned columns in its cache. */
   private static final double SCAN_FACTOR = 1.25;
+
+  /**
+   * The idle worker repeats reads that the owner has made ahead, and adds footers and boundary
+   * pages. A store that the batches wait for already then delays all workers.
+   */
+  private static final double STORE_WAIT_FACTOR = 3;
 
   /** This includes the wait for the busiest source. */
   private static final double MILLIS_PER_REQUEST = 3;
@@ -44,6 +52,6 @@ public record StealRule(
   }
 
   private double getCostFactor() {
-    return shuffleShare * FETCH_FACTOR + (1 - shuffleShare) * SCAN_FACTOR;
+    return shuffleShare * FETCH_FACTOR + (1 - shuffleShare) * (SCAN_FACTOR + waitShare * STORE_WAIT_FACTOR);
   }
 }
