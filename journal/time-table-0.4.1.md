@@ -35,3 +35,5 @@ One machine has neither tunnels nor one core per process, so it cannot answer th
 ## Question for 400 workers
 
 On 100 workers an idle core seldom lacked a batch, against 27% of the scan's time on 400, and the middle stages took 3.2 s against 8.5. What grows with the number of workers: the leader, the requests or the slowest machine? One traced series, with a profile of the leader.
+
+A second series follows the first group of changes. On 100 workers the stores now limit the job; which stage is furthest from that on 400, and do rarer steals or relays for the wide shuffle help there?

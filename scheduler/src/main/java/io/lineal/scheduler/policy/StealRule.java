@@ -52,6 +52,7 @@ public record StealRule(
   }
 
   private double getCostFactor() {
-    return shuffleShare * FETCH_FACTOR + (1 - shuffleShare) * (SCAN_FACTOR + waitShare * STORE_WAIT_FACTOR);
+    return shuffleShare * FETCH_FACTOR
+        + (1 - shuffleShare) * (SCAN_FACTOR + waitShare * STORE_WAIT_FACTOR);
   }
 }
