@@ -8,9 +8,7 @@ import io.lineal.core.column.Column;
 import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.Int128Column;
 import io.lineal.core.column.LongColumn;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the output of {@link NumberEncoder}. */
@@ -18,18 +16,20 @@ final class NumberDecoder implements ColumnDecoder {
   /** Indexed by word, then by run. */
   private final PackedLongReader[][] readers;
 
-  /** The null rows of each run's page, or null if it has none. */
-  private final @Nullable BitSet[] nullRows;
+  /** The null bitmap of each run's page, or null if it has none. */
+  private final long[] @Nullable [] nullRows;
 
   /** The cursor in each of {@link #nullRows}. */
   private final int[] nextRows;
+
+  private final long[] denseValues = new long[Long.SIZE];
 
   NumberDecoder(int wordCount, int runCount) {
     readers = new PackedLongReader[wordCount][runCount];
     for (PackedLongReader[] wordReaders : readers) {
       Arrays.setAll(wordReaders, _ -> new PackedLongReader());
     }
-    nullRows = new BitSet[runCount];
+    nullRows = new long[runCount][];
     nextRows = Heap.allocateInts(runCount);
   }
 
@@ -39,10 +39,12 @@ final class NumberDecoder implements ColumnDecoder {
     int valueCount = rowCount;
     nullRows[run] = null;
     if (bitmapLength > 0) {
-      BitSet nulls =
-          BitSet.valueOf(
-              ByteBuffer.wrap(chunk.getBytes(), chunk.skipBytes(bitmapLength), bitmapLength));
-      valueCount -= nulls.cardinality();
+      long[] nulls = new long[rowCount / Long.SIZE + 2];
+      for (int i = 0; i < bitmapLength; i++) {
+        int bits = chunk.readByte();
+        nulls[i / Long.BYTES] |= (long) bits << (Byte.SIZE * i);
+        valueCount -= Integer.bitCount(bits);
+      }
       nullRows[run] = nulls;
       nextRows[run] = 0;
     }
@@ -62,10 +64,9 @@ final class NumberDecoder implements ColumnDecoder {
   @Override
   public void skipRows(int run, int rowCount) {
     int valueCount = rowCount;
-    BitSet nulls = nullRows[run];
-    if (nulls != null) {
-      valueCount -= nulls.get(nextRows[run], nextRows[run] + rowCount).cardinality();
-      nextRows[run] += rowCount;
+    long[] nulls = nullRows[run];
+    for (int rest = rowCount; nulls != null && rest > 0; rest -= Long.SIZE) {
+      valueCount -= Long.bitCount(readNullBits(run, nulls, Math.min(rest, Long.SIZE)));
     }
     for (PackedLongReader[] wordReaders : readers) {
       wordReaders[run].skipValues(valueCount);
@@ -118,7 +119,7 @@ final class NumberDecoder implements ColumnDecoder {
     for (int i = 0, offset = 0; i < selection.getSize(); offset += selection.getRowCount(i++)) {
       int run = selection.getRun(i);
       int count = selection.getRowCount(i);
-      BitSet nulls = nullRows[run];
+      long[] nulls = nullRows[run];
       if (nulls == null) {
         readValues(run, words, offset, count);
       } else {
@@ -129,27 +130,42 @@ final class NumberDecoder implements ColumnDecoder {
   }
 
   /**
-   * Alternates between ranges of values and of nulls, so it is quick if either kind is rare.
-   * Returns {@code flags}, which it allocates for the first null row.
+   * Visits the set bits of 64 rows at a time, because a branch on each row's flag would often be
+   * mispredicted. Returns {@code flags}, which it allocates for the first null row.
    */
   private boolean @Nullable [] readNullableRows(
-      int run, BitSet nulls, long[][] words, boolean @Nullable [] flags, int offset, int count) {
+      int run, long[] nulls, long[][] words, boolean @Nullable [] flags, int offset, int count) {
     boolean[] result = flags;
-    int row = nextRows[run];
-    int end = row + count;
-    int shift = offset - row;
-    while (row < end) {
-      int nextNull = nulls.nextSetBit(row);
-      int valueEnd = nextNull < 0 ? end : Math.min(nextNull, end);
-      readValues(run, words, row + shift, valueEnd - row);
-      row = Math.min(nulls.nextClearBit(valueEnd), end);
-      if (row > valueEnd) {
-        result = result == null ? Heap.allocateBooleans(words[0].length) : result;
-        Arrays.fill(result, valueEnd + shift, row + shift, true);
+    for (int start = offset; start < offset + count; start += Long.SIZE) {
+      int length = Math.min(Long.SIZE, offset + count - start);
+      long nullBits = readNullBits(run, nulls, length);
+      if (nullBits == 0) {
+        readValues(run, words, start, length);
+        continue;
+      }
+      long valueBits = ~nullBits & (-1L >>> -length);
+      for (int word = 0; word < words.length; word++) {
+        readers[word][run].readLongs(denseValues, 0, Long.bitCount(valueBits));
+        int index = 0;
+        for (long bits = valueBits; bits != 0; bits &= bits - 1) {
+          words[word][start + Long.numberOfTrailingZeros(bits)] = denseValues[index++];
+        }
+      }
+      result = result == null ? Heap.allocateBooleans(words[0].length) : result;
+      for (long bits = nullBits; bits != 0; bits &= bits - 1) {
+        result[start + Long.numberOfTrailingZeros(bits)] = true;
       }
     }
-    nextRows[run] = end;
     return result;
+  }
+
+  /** Returns the null bits of the run's next {@code count} rows, from 1 to 64. */
+  private long readNullBits(int run, long[] nulls, int count) {
+    int row = nextRows[run];
+    nextRows[run] += count;
+    // Two shifts, because one by 64 would shift by 0.
+    long bits = nulls[row >>> 6] >>> row | nulls[(row >>> 6) + 1] << 1 << ~row;
+    return bits & (-1L >>> -count);
   }
 
   private void readValues(int run, long[][] words, int offset, int count) {

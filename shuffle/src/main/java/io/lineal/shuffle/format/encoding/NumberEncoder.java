@@ -96,13 +96,13 @@ final class NumberEncoder implements ColumnEncoder {
     if (nulls.isEmpty()) {
       return end;
     }
+    long[] nullWords = Arrays.copyOf(nulls.toLongArray(), Math.ceilDiv(end - start, Long.SIZE));
     int targetEnd = start;
-    for (int row = nulls.nextClearBit(0); row < end - start; ) {
-      int nextNull = nulls.nextSetBit(row);
-      int count = (nextNull < 0 ? end - start : nextNull) - row;
-      System.arraycopy(values, start + row, values, targetEnd, count);
-      targetEnd += count;
-      row = nulls.nextClearBit(row + count);
+    for (int word = 0, first = start; first < end; word++, first += Long.SIZE) {
+      long valueBits = ~nullWords[word] & (-1L >>> Math.max(0, first + Long.SIZE - end));
+      for (; valueBits != 0; valueBits &= valueBits - 1) {
+        values[targetEnd++] = values[first + Long.numberOfTrailingZeros(valueBits)];
+      }
     }
     return targetEnd;
   }
