@@ -49,6 +49,21 @@ class RepeatedKeysTest {
     }
   }
 
+  /** The second run starts with the first one's pattern, and the third must find its own. */
+  @Test
+  void aRunKeepsTheLastPatternOnlyIfItMatches() {
+    try (ShuffleFixture fixture = new ShuffleFixture(directory, TYPES, 3, 100)) {
+      ShuffleNode node = fixture.startNode();
+      Random random = new Random(1);
+      writeSegment(fixture, node, 0, createKeys(random, FORMATS.getFirst(), 1), 100);
+      // These are too few to learn a pattern from.
+      List<String> fewKeys = createKeys(random, FORMATS.getFirst(), 1).subList(0, 100);
+      assertThat(writeSegment(fixture, node, 1, fewKeys, 1)).isLessThan(20L * fewKeys.size());
+      assertThat(writeSegment(fixture, node, 2, createKeys(random, FORMATS.get(1), 1), 100))
+          .isLessThan(7L * ROW_COUNT);
+    }
+  }
+
   static IntStream listSeeds() {
     return IntStream.range(0, 16);
   }

@@ -7,12 +7,19 @@ import io.lineal.shuffle.format.memory.BlockArena;
 
 /** Buffers one column of one run by bucket, then encodes each bucket in partition order. */
 public sealed interface ColumnEncoder permits NumberEncoder, StringEncoder, NestedEncoder {
+  /**
+   * @param lastPattern is shared by the runs of one column
+   */
   static ColumnEncoder createEncoder(
-      DataType type, BlockArena arena, int bucketCount, boolean mayCompress) {
+      DataType type,
+      BlockArena arena,
+      int bucketCount,
+      boolean mayCompress,
+      LastPattern lastPattern) {
     return switch (type.getLayout()) {
       case LONG -> new NumberEncoder(1, arena, bucketCount);
       case INT128 -> new NumberEncoder(2, arena, bucketCount);
-      case BYTES -> new StringEncoder(arena, bucketCount, mayCompress);
+      case BYTES -> new StringEncoder(arena, bucketCount, mayCompress, lastPattern);
       case ARRAY, STRUCT -> new NestedEncoder(type, bucketCount);
     };
   }

@@ -30,6 +30,7 @@ final class StringEncoder implements ColumnEncoder {
   private final StringDictionary dictionary = new StringDictionary();
   private final int bucketCount;
   private final boolean mayCompress;
+  private final LastPattern lastPattern;
   private final BucketedLongs ids;
   private @Nullable StringSequence strings;
 
@@ -43,7 +44,8 @@ final class StringEncoder implements ColumnEncoder {
   private int @Nullable [] entryIds;
   private long @Nullable [][] entryWords;
 
-  StringEncoder(BlockArena arena, int bucketCount, boolean mayCompress) {
+  StringEncoder(BlockArena arena, int bucketCount, boolean mayCompress, LastPattern lastPattern) {
+    this.lastPattern = lastPattern;
     this.mayCompress = mayCompress;
     this.arena = arena;
     this.bucketCount = bucketCount;
@@ -60,7 +62,7 @@ final class StringEncoder implements ColumnEncoder {
           appendEntries((BytesColumn) constant.value(), new int[column.rowCount()], buckets);
     }
     if (strings == null && dictionary.getByteCount() > MAX_DICTIONARY_BYTES) {
-      abandonDictionary();
+      lastPattern.setPattern(abandonDictionary());
     }
   }
 
@@ -108,6 +110,12 @@ final class StringEncoder implements ColumnEncoder {
     PackedStrings packed = source.getPacked();
     if (strings == null && packed != null && fitsScratchArrays(packed.pattern())) {
       convertDictionary(packed.pattern());
+    }
+    if (strings == null && ids.getMaxCount() == 0) {
+      StringPattern pattern = lastPattern.findMatching(source, rows, buckets.getRowCount());
+      if (pattern != null) {
+        convertDictionary(pattern);
+      }
     }
     if (strings != null) {
       strings.appendRows(source, rows, buckets);
@@ -165,10 +173,13 @@ final class StringEncoder implements ColumnEncoder {
     ids.appendLongs(target, buckets);
   }
 
-  private void abandonDictionary() {
+  /** Returns the pattern of the run's strings, if they have one. */
+  private @Nullable StringPattern abandonDictionary() {
     BytesColumn entries = dictionary.getEntries();
     boolean hasSample = dictionary.getByteCount() >= MIN_SAMPLE_BYTES;
-    convertDictionary(hasSample ? findPattern(entries) : null);
+    StringPattern pattern = hasSample ? findPattern(entries) : null;
+    convertDictionary(pattern);
+    return pattern;
   }
 
   private void convertDictionary(@Nullable StringPattern pattern) {

@@ -3,6 +3,7 @@ package io.lineal.shuffle.format.write;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
 import io.lineal.shuffle.format.encoding.ColumnEncoder;
+import io.lineal.shuffle.format.encoding.LastPattern;
 import io.lineal.shuffle.format.memory.BlockArena;
 import io.lineal.shuffle.routing.TransferCost;
 import java.util.Arrays;
@@ -16,6 +17,7 @@ public final class ShuffleOutput {
   private final int taskCount;
   private final long maxReaderBytes;
   private final TransferCost transferCost;
+  private final LastPattern[] lastPatterns;
   private final AtomicInteger maxBatchTaskCount = new AtomicInteger();
 
   /**
@@ -32,6 +34,8 @@ public final class ShuffleOutput {
     this.taskCount = taskCount;
     this.maxReaderBytes = maxReaderBytes;
     this.transferCost = transferCost;
+    lastPatterns = new LastPattern[types.size()];
+    Arrays.setAll(lastPatterns, _ -> new LastPattern());
   }
 
   int getPartitionCount() {
@@ -71,7 +75,9 @@ public final class ShuffleOutput {
     ColumnEncoder[] encoders = new ColumnEncoder[types.size()];
     Arrays.setAll(
         encoders,
-        column -> ColumnEncoder.createEncoder(types.get(column), arena, bucketCount, mayCompress));
+        column ->
+            ColumnEncoder.createEncoder(
+                types.get(column), arena, bucketCount, mayCompress, lastPatterns[column]));
     return encoders;
   }
 }
