@@ -52,9 +52,8 @@ Profiles of the second to fourth job, with 4 one-core workers, 6 MinIO servers a
 
 | Change | Its own gain |
 | --- | --- |
-| GETs, PUTs and probes | The client and its compilation, without the sockets, fell from 11.7 to 6.5% of the workers' other work |
+| GETs, PUTs and probes | The client and its compilation, without the sockets, fell from 11.7 to 6.5% of the workers' other work. On 100 VMs the client alone fell from 4.0 to 1.8% of a worker's samples |
 | Listings | The leader's samples in them fell from 289 to 105. On each new virtual thread the SDK searched the class path for an XML parser. A plan lists 12 times on each server, and a commit 4 times |
-| No `Expect: 100-continue` below 1 MiB | One round trip less for each log entry and manifest; not timed |
 | A range read verifies its server's marker only if the object is missing | In its third job on 98 servers, a worker still read 9 markers, each before the request that it needed and at 126 ms in the scan. Uploads still read theirs |
 
 **Wrong guess: the early compilation of the SDK and HttpClient no longer pays.** With their thresholds scaled by 0.05, 0.25 and 1, they and their compilation took 1.3, 1.7 and 1.8 sampled s.

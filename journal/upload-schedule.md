@@ -42,6 +42,17 @@ A second version has two servers at a third of the mean speed, 12% fewer bytes, 
 
 Weights from the leader were not built: they would need each worker's rates in its heartbeats, and lag by at least one of those.
 
+## On 100 workers and 25 servers
+
+A build with the file sizes, the two uploads and the manifests, but without the reuse, ran the last stage in 7.7 to 9.0 s against 12.2 and 14.2. It also had 16% fewer bytes and a better prefetch, so that is not this change's own gain.
+Its own traces are these: the slowest 1% of the uploads fell from 7.3 to 2.9 s, the probes for manifests from 25 to 0.8 per worker, and the servers were over 90% busy from 1.3 s after the first upload, against 2 s.
+One server still collected 21 uploads, because it had answered probes as fast as the others just before it slowed down.
+
+**What stands in the way.** The servers are saturated for 6 of the stage's 8.8 s, so only fewer bytes shorten that part. A batch keeps its position in the leader's queue until its uploads end,
+so its worker can idle with tasks of its own, which others then steal and read again: 21 MB per worker. The commit takes 0.4 s, in about 15 sequential steps of 10 to 75 ms; none was removed.
+
+With one of 6 local servers paused for 25 s from the stage's start, the stage ended after 6.5 s, and 0.4.0 waited for the server (one run each, both verified).
+
 ## Checkpoints
 
 A batch of the draw is accepted only with its checkpoint. A hash gave the servers 1 to 10 of the 400 objects, and a slow one with 9 ended the stage 1.3 s after its last batch.
