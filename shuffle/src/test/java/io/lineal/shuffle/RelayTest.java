@@ -1,5 +1,7 @@
 package io.lineal.shuffle;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.column.Column;
@@ -114,8 +116,10 @@ class RelayTest {
     checkGroups(BOTH_ROWS, COLUMNS);
   }
 
-  @Test
-  void twoInputsWithOneSelectionAskEachRelayOnce() throws InterruptedException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void twoInputsWithOneSelectionAskEachRelayOnce(int columnCount) throws InterruptedException {
+    List<Integer> columns = COLUMNS.subList(COLUMNS.size() - columnCount, COLUMNS.size());
     startRelays(ROWS);
     AtomicInteger requestCount = new AtomicInteger();
     CountDownLatch arrival = new CountDownLatch(1);
@@ -136,12 +140,12 @@ class RelayTest {
         fixture.openInput(nodes.getLast(), ALL_TASKS, partitions, COLUMNS, prefetches.getLast());
     assertThat(arrival.await(1, TimeUnit.MINUTES)).isTrue();
     try (ShuffleInput second =
-        fixture.openInput(nodes.getLast(), ALL_TASKS, partitions, COLUMNS, prefetches.getLast())) {
+        fixture.openInput(nodes.getLast(), ALL_TASKS, partitions, columns, prefetches.getLast())) {
       first.close();
       opening.countDown();
 
-      assertThat(fixture.readRows(second, 3, COLUMNS))
-          .isEqualTo(fixture.getExpectedRowsByPartition(COLUMNS).get(3));
+      assertThat(fixture.readRows(second, 3, columns))
+          .isEqualTo(fixture.getExpectedRowsByPartition(columns).get(3));
     }
     assertThat(requestCount).hasValue(1);
   }

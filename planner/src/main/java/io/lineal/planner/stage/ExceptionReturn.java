@@ -59,11 +59,9 @@ record ExceptionReturn(StageContext context, TaskCount scanTaskCount, ColumnRefe
             List.of(valueRows.root(), new PlanNode.OncePerPartition(idRows.root(), types)), types);
     Fragment stored =
         graph.shuffleByRowId(valueRows.withRoot(union, columns), rowId, scanTaskCount, valueSize);
+    // The first read has all columns, so that the others can share its requests to relays.
     return new Reads(
-        stored
-            .selectColumns(Lists.append(values.columns(), isId))
-            .addFilter(Expressions.createPredicate("not", isId))
-            .selectColumns(values.columns()),
+        stored.addFilter(Expressions.createPredicate("not", isId)).selectColumns(values.columns()),
         stored
             .selectColumns(List.of(rowId, duplicateId, isId))
             .addFilter(isId)

@@ -8,7 +8,7 @@ import java.util.Map;
 
 /**
  * The prefetches through which batches read from relays. Inputs that are open at the same time
- * share one if they select the same, as two filters of one shuffle do. Thread-safe.
+ * share one if the first has the partitions and all columns of the other, as with two filters of one shuffle. Thread-safe.
  */
 final class BatchPrefetches {
   private static final class Entry {
@@ -28,7 +28,14 @@ final class BatchPrefetches {
   }
 
   synchronized ShuffleInput.Part openPart(PrefetchPart part, List<Integer> columns) {
-    Selection selection = new Selection(part.partitions(), columns);
+    Selection selection =
+        entries.keySet().stream()
+            .filter(
+                open ->
+                    open.partitions().equals(part.partitions())
+                        && open.columns().containsAll(columns))
+            .findAny()
+            .orElse(new Selection(part.partitions(), columns));
     Entry entry =
         entries.computeIfAbsent(
             selection, _ -> new Entry(new PartitionPrefetch(environment, part, columns)));
