@@ -3,6 +3,7 @@ package io.lineal.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.type.DataType;
@@ -33,6 +34,18 @@ class SerializationTest {
     assertThat(
             Serialization.BINARY.readValue(
                 Serialization.BINARY.writeValueAsBytes(plan), PlanNode.class))
+        .isEqualTo(plan);
+  }
+
+  @Test
+  void defaultRowOfRelease040HasNoScanStage() throws IOException {
+    PlanNode plan = new PlanNode.DefaultRow(1, 0, List.of(DataType.STRING, DataType.BIGINT));
+    ObjectNode stored = Serialization.JSON.valueToTree(plan);
+    assertThat(stored.remove("scan_stage_id")).isNotNull();
+
+    assertThat(
+            Serialization.BINARY.readValue(
+                Serialization.BINARY.writeValueAsBytes(stored), PlanNode.class))
         .isEqualTo(plan);
   }
 

@@ -229,6 +229,33 @@ class DistinctSpeculationTest {
             warehouse.readRows("SELECT id, url FROM clicks GROUP BY ALL HAVING count(*) > 0"));
   }
 
+  /** The exceptions of a shared view stay in their tasks, and their ids pass the last join. */
+  @ParameterizedTest
+  @CsvSource({"13, true", "14, false"})
+  void deletedRowsStayOutOfAJoinBack(int deleteCount, boolean isRefuted) throws SQLException {
+    String firstFile =
+        warehouse.readRows("SELECT input_file_name() FROM clicks WHERE id = 0").getFirst();
+    addCopies("id % 5 = 0 OR id = 13", "if(id = 13, 'other', url)");
+    commitDeleteFile(
+        "SELECT '%s' AS file_path, range AS pos FROM range(%d)".formatted(firstFile, deleteCount),
+        deleteCount);
+    String query =
+        """
+        WITH u AS (SELECT DISTINCT * FROM clicks),
+        counts AS (SELECT id, count(*) AS n FROM u JOIN range(100) USING (id) GROUP BY id)
+        SELECT * FROM u LEFT JOIN counts USING (id)""";
+
+    JobStatus status = writeResult(query, 3);
+
+    assertThat(isRefuted(status)).isEqualTo(isRefuted);
+    assertThat(status.stages().getLast().inputStageIds()).hasSize(1);
+    assertThat(warehouse.readRows("TABLE t"))
+        .isEqualTo(
+            warehouse.readRows(
+                query.replace(
+                    "DISTINCT * FROM clicks", "* FROM clicks GROUP BY ALL HAVING count(*) > 0")));
+  }
+
   @Test
   void fileNamesTellDuplicatesApart() {
     addCopies("id = 13", "url");

@@ -8,7 +8,8 @@ import java.util.Map;
 
 /**
  * The prefetches through which batches read from relays. Inputs that are open at the same time
- * share one if the first has the partitions and all columns of the other, as with two filters of one shuffle. Thread-safe.
+ * share one if the first has the partitions and all columns of the other, as with two filters of
+ * one shuffle. Thread-safe.
  */
 final class BatchPrefetches {
   private static final class Entry {
