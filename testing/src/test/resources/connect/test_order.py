@@ -53,6 +53,19 @@ class OrderTest(SessionTest):
                 self.assertEqual([row.n for row in sorted(numbered.collect())], values)
                 self.assertEqual([row.n for row in rows.coalesce(1).collect()], values)
 
+    def test_a_cache_stores_the_order_of_every_kind_of_source(self):
+        directory = self.enterContext(tempfile.TemporaryDirectory())
+        self.spark.sql("CREATE TABLE no_rows (id BIGINT)")
+        self.spark.sql("CREATE TABLE one_row AS SELECT 1 AS id")
+        sources = {name: self.spark.table(name) for name in ("no_rows", "one_row", "one_row.snapshots")}
+        for name in "parquet", "json":
+            self.spark.range(30).withColumn("part", F.col("id") % 3).write.format(name).partitionBy("part").save(f"{directory}/{name}")
+            sources[name] = self.spark.read.format(name).load(f"{directory}/{name}").where("part > 0")
+        for name, rows in sources.items():
+            with self.subTest(name):
+                expected = rows.coalesce(1).collect()
+                self.assertEqual(rows.cache().coalesce(1).collect(), expected)
+
     def test_a_single_partition_keeps_the_partitions_of_a_map(self):
         count_rows = lambda batches: [pd.DataFrame({"n": [sum(map(len, batches))]})]
         counts = self.spark.range(0, 100, 1, 4).mapInPandas(lambda batches: iter(count_rows(batches)), "n long")

@@ -1,10 +1,8 @@
 package io.lineal.planner.draw;
 
-import io.lineal.core.plan.Expression;
 import io.lineal.core.table.Catalog;
-import io.lineal.core.table.TableScan;
-import io.lineal.core.type.Field;
 import io.lineal.planner.logical.ExtendedTable;
+import io.lineal.planner.logical.ForwardingTable;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Scan;
@@ -18,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The table of a cache, whose last columns have the keys that {@link StoredKeys} has computed. */
 public record CachedTable(Catalog.Table table, String location, RowKeyLayout layout)
-    implements ExtendedTable {
+    implements ForwardingTable {
   static @Nullable CachedTable findTable(Catalog.Table table) {
     return switch (table) {
       case CachedTable cached -> cached;
@@ -45,20 +43,5 @@ public record CachedTable(Catalog.Table table, String location, RowKeyLayout lay
       }
     }
     return layout.commonKey();
-  }
-
-  @Override
-  public List<Field> getSchema() {
-    return table.getSchema();
-  }
-
-  @Override
-  public void prefetchStatistics() {
-    table.prefetchStatistics();
-  }
-
-  @Override
-  public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
-    return table.planScan(columns, pruningPredicate);
   }
 }
