@@ -39,7 +39,7 @@ final class PrefixKeys {
     int shift = getShift(level);
     int[] hashes = new int[rowCount];
     for (int row = 0; row < rowCount; row++) {
-      hashes[row] = (int) ((keys[row] >>> shift) * MULTIPLIER >>> Integer.SIZE);
+      hashes[row] = (int) (((keys[row] >>> shift) * MULTIPLIER) >>> Integer.SIZE);
     }
     return hashes;
   }
@@ -66,7 +66,8 @@ final class PrefixKeys {
             LittleEndian.getLong(bytes, start + first)
                 + Long.rotateLeft(LittleEndian.getLong(bytes, start + first + Long.BYTES), 21)
                 + Long.rotateLeft(LittleEndian.getLong(bytes, start + length - Long.BYTES), 42);
-        keys[row] |= (sum ^ (sum >>> Integer.SIZE)) * MULTIPLIER >>> discardedBitCount << shift;
+        long hash = (sum ^ (sum >>> Integer.SIZE)) * MULTIPLIER;
+        keys[row] |= (hash >>> discardedBitCount) << shift;
       }
     }
   }
