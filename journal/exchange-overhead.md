@@ -38,6 +38,10 @@ The traces of 400 workers showed four waits that no amount of CPU time explains.
 | The join fetched the orders after its start, because the deduplication's owners had prefetched other ranges. So did 252 workers with the draw's rows in the credits stage: 0.3 s each | The leader commands a second prefetch |
 | The same six relays answered last in every stage, in a mean of 230 to 350 ms against the median relay's 91. Most were in the slowest quarter of the workers | The grid takes the fastest 85%. Exchanging only the slow ones keeps most connections |
 
+On 100 machines, with the first of these changes at 128 KiB, the draw's output took one request per source in place of two (160 with those of stolen batches, against 223).
+In the same run the server's share of the profile fell from 453 to 180 samples of 10 ms on eight workers, and the client's from 230 to 100; the plan had also lost one shuffle.
+The other three changes were made from the traces, and need 400 machines to be measured.
+
 ## Idle paths
 
 The cluster's documentation says that beyond 256 machines, a packet to a peer that was idle for 30 s can be delayed by seconds. The wide shuffle meets every peer once per job.

@@ -203,10 +203,15 @@ final class Ownership {
     StageState consumer = findConsumer(producer);
     List<OwnedRange> plan =
         consumer == null || consumer.isSealed() ? null : findReaders(producer, consumer);
-    if (plan == null || !planner.mayPrefetch()) {
+    if (consumer == null || plan == null || !planner.mayPrefetch()) {
       return;
     }
     prefetch.consumer = consumer;
+    StageRun run = job.findRun(consumer.getId());
+    // The batches of a running consumer have fetched a part of each range already.
+    if (run != null && run.claims.pending.getCount() < run.attempt.getTaskCount()) {
+      return;
+    }
     selectRanges(producer, OutputForecast.estimatePartitionBytes(producer.stage), plan)
         .forEach(
             (owner, command) -> {
