@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
+import io.lineal.core.type.DataType;
 import io.lineal.execution.runtime.SpillPartitioner;
 import io.lineal.execution.subpartition.SubpartitionKeys;
 import io.lineal.execution.support.Reference;
@@ -42,6 +43,17 @@ class SubpartitionTest {
         .containsExactly(List.of(0), List.of(0));
     assertThat(assertSameOutput(generator.stage, root, 2_000_000).spillFileCount())
         .isEqualTo(TreeGenerator.TASK_COUNT * 2 * SpillPartitioner.PARTITION_COUNT);
+  }
+
+  /** The input fills between a quarter and half of the budget. */
+  @Test
+  void aBufferTakesOverTheMemoryOfTheMark() {
+    TreeGenerator generator = new TreeGenerator(directory, 1, 50_000);
+    PlanNode marked = generator.markRows(generator.createRead(), 0);
+    List<DataType> types = marked.outputTypes();
+    PlanNode root = new PlanNode.Buffer(marked, new PlanNode.BufferRead(types), types);
+
+    assertThat(assertSameOutput(generator.stage, root, 11_000_000).spillFileCount()).isZero();
   }
 
   @Test

@@ -91,8 +91,16 @@ public final class FirstRowMarkOperator implements Operator {
         return markInPartitions(heldPages::poll, 0);
       }
     }
-    PageSource markedPages = () -> groupedPages.isEmpty() ? null : markRows(groupedPages.remove());
+    PageSource markedPages =
+        () -> groupedPages.isEmpty() ? null : releasePage(groupedPages.remove());
     return markedPages.runAtEnd(this::clearGroups);
+  }
+
+  /** Marks a held page, and leaves its memory to the consumer, which may be a buffer. */
+  private Page releasePage(GroupedPage grouped) {
+    long byteCount = reservation.getReservedBytes() - grouped.page().getRetainedBytes();
+    reservation.forceResize(Math.max(byteCount, getGroupBytes()));
+    return markRows(grouped);
   }
 
   private PageSource markInPartitions(PageSource pages, int level) {

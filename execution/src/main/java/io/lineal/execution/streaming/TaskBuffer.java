@@ -44,8 +44,8 @@ public final class TaskBuffer {
 
   private void addPage(Page page) {
     long byteCount = residentBytes + page.getRetainedBytes();
-    // Spilling a buffer is sequential, so most of the budget is left to its readers' hash tables.
-    if (byteCount <= resources.getMemoryLimitBytes() / 4 && reservation.tryResize(byteCount)) {
+    // An undivided input has up to half of the budget, and gains marks and hashes on its way here.
+    if (byteCount <= resources.getMemoryLimitBytes() / 8 * 5 && reservation.tryResize(byteCount)) {
       residentBytes = byteCount;
       residentPages.add(page);
       return;
