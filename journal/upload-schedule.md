@@ -48,8 +48,26 @@ A build with the file sizes, the two uploads and the manifests, but without the 
 Its own traces are these: the slowest 1% of the uploads fell from 7.3 to 2.9 s, the probes for manifests from 25 to 0.8 per worker, and the servers were over 90% busy from 1.3 s after the first upload, against 2 s.
 One server still collected 21 uploads, because it had answered probes as fast as the others just before it slowed down.
 
-**What stands in the way.** The servers are saturated for 6 of the stage's 8.8 s, so only fewer bytes shorten that part. A batch keeps its position in the leader's queue until its uploads end,
-so its worker can idle with tasks of its own, which others then steal and read again: 21 MB per worker. The commit takes 0.4 s, in about 15 sequential steps of 10 to 75 ms; none was removed.
+## On 400 workers and 98 servers
+
+The two builds ran on different machines, and the new one also has a fifth fewer bytes, so only the shapes compare. The traces are those of one warm job each.
+
+| | 0.4.0 | All changes |
+| --- | --- | --- |
+| Last stage, s | 15.9 | 9.8 to 11.9 in four jobs |
+| From the first upload until the servers are 90% busy, s | 2.7 | 1.7 |
+| Uploads' slowest 1%; the slowest, s | 8.2; 11.4 | 2.2; 3.3 |
+| Files; probes per worker | 5.9; 43.6 | 12.3; 27.5 |
+| The draw's checkpoints: slowest 1%, s | 2.0 | 0.6 |
+| Planning, s | 1.3 | 0.5 |
+| **Commit, s** | 0.5 | **0.6 to 0.7** |
+
+**What stands in the way.**
+
+- The servers are 98% busy for 5.5 s of the stage, and only fewer bytes shorten that part. Even an idle one was 19% busy once it had exchanged packets with all workers, outside MinIO.
+- A batch keeps its position in the leader's queue until its uploads end. Its worker can then idle with tasks of its own, which others steal and read again: 9 to 21 MB per worker.
+- The commit decodes twice as many files as before. It has three gaps of 50 to 80 ms without a request, and about 15 sequential requests. None was removed.
+- The draw still ends up to 0.9 s after its last batch. Most of its last checkpoints are those of slow workers, which took up to 0.4 s from the command to the first request.
 
 With one of 6 local servers paused for 25 s from the stage's start, the stage ended after 6.5 s, and 0.4.0 waited for the server (one run each, both verified).
 
