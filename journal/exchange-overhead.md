@@ -40,13 +40,24 @@ The traces of 400 workers showed four waits that no amount of CPU time explains.
 
 On 100 machines, with the first of these changes at 128 KiB, the draw's output took one request per source in place of two (160 with those of stolen batches, against 223).
 In the same run the server's share of the profile fell from 453 to 180 samples of 10 ms on eight workers, and the client's from 230 to 100; the plan had also lost one shuffle.
-The other three changes were made from the traces, and need 400 machines to be measured.
+
+All changes then ran on 400 machines, **together with those to the plan, the scan's owners and the store, and on VMs with less steal time.** So the counts are solid, and the times are only an upper bound of this entry's gain.
+
+| Per worker | 0.4.0 | New |
+| --- | --- | --- |
+| Requests for the wide shuffle | 732 | 447 |
+| All shuffle requests, of which the new plan and owners saved about 390 | 1,440 | 730 |
+| Median wait of the first batch, ms: deduplication; join; last touch; credits | 1,053; 390; 99; 328 | 289; 67; 31; 93 |
+| Virtual threads, CPU s; they also serve the store's requests | 4.3 | 1.5 |
+
+With `shuffle.relay_threshold=512k` the job took 27.9 s against 26.1. **It was a wrong guess that relays would win for the wide shuffle.** The choice of relays has no measurement of its own.
 
 ## Idle paths
 
 The cluster's documentation says that beyond 256 machines, a packet to a peer that was idle for 30 s can be delayed by seconds. The wide shuffle meets every peer once per job.
 Its requests of five or more segments before the seal took a median of 84 ms to such a peer, and 48 ms to another; those of one segment took 38 and 20 ms.
-Idle connections now send a keepalive every 20 s, which is 80 packets per second on each of 400 workers. **Its gain is not measured here,** since no smaller cluster has the delay.
+Idle connections now send a keepalive every 20 s, which is 80 packets per second on each of 400 workers. **Its own gain is not measured,** since no smaller cluster has the delay. With it and all other changes, those requests took a median of 47 ms,
+and a machine was busy outside the worker's process for 5.3 s per job in place of 8.8. Machines without traffic had 8% system time, against 6.5% on the earlier cluster.
 
 ## Not built
 
@@ -58,5 +69,6 @@ Idle connections now send a keepalive every 20 s, which is 80 packets per second
 
 ## What stands in the way
 
-During the wide shuffle the cores of 400 workers were 95% busy or stolen, and the process had only a quarter of their time. The rest is the kernel and the tunnel, for 81 MB each way and one request per pair.
+In release 0.4.0, during the wide shuffle, the cores of 400 workers were 95% busy or stolen, and the process had only a quarter of their time. The rest is the kernel and the tunnel, for 81 MB each way and one request per pair.
+The deduplication's first batches still wait about 0.3 s for the last source, which must send its output to every owner.
 Every read of a small shuffle still handles one slice of each segment, so its cost per worker grows with the cluster. Only a relay that merges its sources' rows would end that.
