@@ -56,3 +56,32 @@ Partition keys are not counted, since one visitor can have half of the rows. Tha
 | --- | --- |
 | The short digest | First shuffle 446 to 359 MB |
 | It omits the shuffled strings | Digest 0.98 to 0.41 CPU s, in the profiles of two series on a loaded machine |
+
+## Noticing a refutation early
+
+The sum is complete only after the whole output is written. It remains the proof, and two cheaper comparisons now usually come first.
+
+| Design | Verdict |
+| --- | --- |
+| **Compare a pair whose rows are close together in one batch** | Built, as a table of 16,384 slots in which later rows replace earlier ones. The batch fails with `UNEQUAL_DUPLICATES`, which restarts the stages like a data error |
+| **Each batch reports a few pairs, and the leader compares them** | Built. A batch has one slot per four tasks, and at least four. Each keeps its least hashed id, so both sides tend to choose the same pairs. It finds a difference that a few percent of the pairs have |
+| Sums per pair of tasks | At 30 TB two tasks share about two pairs, so those sums are the pairs themselves |
+| Sums per pair of task ranges | Owners run all ranges at once, so each is complete only near the end |
+| Compare all pairs before the last stage | It decompresses every URL, which is all that the speculation saves |
+| Read the URLs in one of 256 tasks of the first scan | It would bring a frequent difference from 1.4 to about 1.05. But it costs each job about 0.4%, and a table is refuted at most once in 90 days, so it breaks even |
+| Repair only the affected rows | The draw restarts, and its attempt tag is in every output row |
+
+The repeated scan also keeps [its owners](lookup-prefetch.md#keeping-the-stores-busy), which have cached the table.
+
+5.25 million generated clicks (723 MB), three one-core workers and two MinIO servers on a loaded machine; one run each. The three exact jobs of a build took 17.8 to 28.0 CPU s of the workers in 0.4.0, and 17.2 to 20.5 now.
+Each refuted job had the row count of its exact job, and the first and the last also its checksum. In the second, equal click ids with different draws make the credits random.
+
+| Unequal pairs | Workers' CPU s, 0.4.0; now | Over the median exact job | Refuted after s | GETs, MB | PUTs, MB |
+| --- | --- | --- | --- | --- | --- |
+| 266, from one changed URL in 1,000 | 41.5; 27.4 | 2.0; **1.45** | 7.6; 3.9 | 1,463; 789 | 1,183; 490 |
+| 24,500 appended copies, far from their originals | 36.6; 25.5 | 1.8; **1.35** | 7.2; 3.4 | 1,563; 813 | 1,184; 502 |
+| One appended copy | 32.2; 35.2 | 1.6; 1.9 | 6.2; 6.5 | 1,560; 841 | 1,182; 979 |
+
+The third row's CPU times differ by noise, and by the writer's denser files, which have made the repeated stage more expensive.
+**A few unequal pairs whose rows are far apart still cost the whole last stage.** Finding one takes the URLs of two thirds of the rows on average, whatever the bookkeeping.
+The comparisons are within the 0.4% of a worker's CPU time that hashing the pairs takes on 100 VMs.

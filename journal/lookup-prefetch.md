@@ -7,6 +7,8 @@ All figures below are from one loaded machine, with MinIO on one core. None of t
 
 ## The lookup's columns
 
+This was the first design. [The next section](#keeping-the-stores-busy) replaces its three rules.
+
 A worker fills its [input cache](store-traffic.md#input-cache) with the ranges that the lookup will request for the tasks that it scanned. The Parquet reader plans those requests as usual, and a visitor gets them instead of the store, so nothing is decoded.
 
 | Question | Chosen | Rejected, by reasoning only |
@@ -27,6 +29,54 @@ Every output of the first row was verified, and the last pair of the others. An 
 
 **The gain is the idle time, and no more.** In the second row the last stage gains 1.4 s, but the middle stages took 4.0, 3.7 and 5.1 s instead of 3.6, 3.6 and 3.4 s: an idle worker's requests share the store with the other's checkpoints and with the log.
 The third row is noise. The rules for small and slow disks and for large inputs have only unit tests.
+
+## Keeping the stores busy
+
+On 100 VMs the rules above prefetched 75 of about 160 MB per worker, because a worker hardly ever lacks a batch. The last stage then fetched 107 MB beside its uploads, with the stores 89% busy; before it they were half idle.
+A store serves four workers, so a worker's megabyte costs it about 32 ms, and the worker 6. On 400 VMs the slowest servers (60 MB/s) were saturated throughout the scan, while the fastest idled for half of it.
+
+**Wrong guesses.** A second request in the worker's idle time, and a start in the scan's tail, were to suffice; they added 45 to 65 MB of 480 here. And the input was taken to be 219 MB per worker, from the 125 bytes per click in the manual. It is 240, so the waste was smaller than it seemed.
+
+The local runs have 5.25 million generated clicks (723 MB), three one-core workers with 150 tasks each, and two MinIO servers behind `s3_proxy.py` at 45 MB/s each. They are warm jobs on a loaded machine; each series has a verified output.
+The sample reads 47 MB of that, because it takes at least eight files; on 100 workers it reads under 1%.
+
+| Change | Its own gain |
+| --- | --- |
+| Prefetch beside the batches (`scan.lookup_prefetch=always`) | GETs of the last stage 435 to 300 MB, where the proxy is saturated until then. On 100 VMs 20.7 s with `idle`, against 18.7 to 22.1 in five jobs, which is within the noise |
+| **One range of the scan per worker.** Scattered batches each fetched a footer and the pages at both ends, and the smallest ones had no owner in the lookup | 828 to 855 MB in 398 to 437 requests became 790 in 332. On 100 VMs the lookup's tasks on another worker fell from 11% to 6%, and its batches from 670 to 525. The simulated times after losses are unchanged |
+| A read waits for a running request that has a quarter of its bytes | Not measured alone. The running and the queued batch no longer fetch one footer twice, and the lookup's start cancels nothing |
+| One request per file, and a backoff after a slow one | No measurable gain on two servers of 110 and 35 MB/s. It bounds the queues on slow servers, which that setup cannot show |
+| No request in a nondeterministic stage | On 100 VMs the last GET ended 0.35 s into the draw, before most of its checkpoints began |
+| No limit of a quarter of the heap | See the next section |
+| The scan's output is not [narrow](mass-loss.md) | A heavy first partition of the deduplication was extrapolated to ten times its input, so the scan's 208 MB were often uploaded, in 0.4.0 too. The draw then waited: 2.2 to 3.7 s against 0.7 to 0.8, and the job 15.4 to 18.1 s against 13.6 to 14.0 |
+
+| GETs of the clicks on 100 VMs, per worker; the input has 240 MB | Sample and scan | Middle stages | Last stage | All | Requests |
+| --- | --- | --- | --- | --- | --- |
+| Before | 93 MB | 75 | 107 | 275 | 135 |
+| With the first three changes | 143 | 105 | 21 | 269 | 113 |
+
+What remains are the stolen tasks of the lookup (21 MB), the sample (2), and boundaries and revoked batches (6).
+
+| Not built | Evidence |
+| --- | --- |
+| A thief reads the owner's cache | It would save 0.5 s of the stores' 15 s, and need a new request between workers |
+| A cache in the heap | Writing takes 2.5% of a worker's CPU time on the VMs, half of it the kernel's clearing of new pages, and reading 0.8%. The gain would vanish at 30 TB |
+| Computing on a row group's first ranges | The slowest servers' bytes set the scan's time. A first row group has 0.4 s of CPU time to overlap |
+| Offset indexes for chunks under 1 MiB | Adjacent batches now share those chunks, and their parts would need further requests |
+
+## Beyond the cache
+
+The same input, with heaps of 256 MiB and `shuffle.prefetch=disk`, on servers of 110 and 35 MB/s. A trial build limited each worker's directory. The first scan reads 82 MB per worker, and writes 70 MB of segments, which their readers store again.
+All files fit in the page cache, so no run shows a slow disk. Ranges are over three jobs.
+
+| Disk per worker | GETs per input byte, 0.4.0; now | Of those in the last stage | Requests per GB |
+| --- | --- | --- | --- |
+| 130 MB: the shuffle evicts all keys | 1.43 to 1.55; 1.43 to 1.48 | 0.99 to 1.11; **0.72 to 0.80** | 835 to 953; 849 to 895 |
+| 220 MB: the keys fit | 1.17 to 1.22; 1.10 to 1.14 | 0.73 to 0.79; **0.31 to 0.44** | 602 to 632; 545 to 627 |
+| Unlimited | 1.18 to 1.22; 1.10 to 1.15 | 0.74 to 0.78; **0.05 to 0.27** | 593 to 633; 586 to 653 |
+
+A worker used to prefetch nothing once it had cached a quarter of its heap, which at 30 TB the first scan alone does. Now the disk's measured speed and its free space are the limits, and the prefetch takes the space that the first shuffle leaves.
+**Keys that no disk can hold are still read twice, which adds a third to the GETs.** Only their time has changed. The identifiers are 77% of those bytes, and the deduplication needs them; the four narrow columns that it could omit are 13%, but [would refute it often](distinct-speculation.md#designs).
 
 ## The manifests
 

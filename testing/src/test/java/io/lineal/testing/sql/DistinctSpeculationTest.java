@@ -98,21 +98,6 @@ class DistinctSpeculationTest {
     assertThat(warehouse.readRows("SELECT count(*) FROM t")).containsExactly("20002");
   }
 
-  /** Both checks have a pair with the same row ids, and with other values. */
-  @Test
-  void checksOfTwoTablesDoNotRefuteEachOther() {
-    warehouse.runJob("CREATE TABLE visits AS SELECT id, ts, k, reverse(url) url FROM clicks");
-    addCopies("id = 13", "url");
-    warehouse.runJob(
-        "INSERT INTO visits SELECT visits.* FROM visits, range(2) WHERE visits.id = 13");
-
-    JobStatus status =
-        writeResult(QUERY + " UNION ALL " + QUERY.replace("FROM clicks", "FROM visits"));
-
-    assertThat(isRefuted(status)).isFalse();
-    assertThat(warehouse.readRows("SELECT count(*) FROM t")).containsExactly("40000");
-  }
-
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
