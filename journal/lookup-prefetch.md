@@ -55,7 +55,10 @@ The sample reads 47 MB of that, because it takes at least eight files; on 100 wo
 | Before | 93 MB | 75 | 107 | 275 | 135 |
 | With the first three changes | 143 | 105 | 21 | 269 | 113 |
 
-What remains are the stolen tasks of the lookup (21 MB), the sample (2), and boundaries and revoked batches (6).
+On 400 VMs, with the backoff and the lead's rarer steals, a worker fetched 252 MB instead of 289, and 9 of them in the last stage instead of 37. But 97 MB were prefetched during the scan, whose last small batches waited 0.4 to 1.5 s for servers, while the stores idled after the draw.
+So during the scan any request of over 0.1 s now pauses its file; before, that took 0.2 s, and the pause began at zero. **This has not run on VMs.** The scan's three latest batches had another cause: requests of its first second crawled for 5 s on a server that answered new ones quickly.
+
+What remained on 100 VMs are the stolen tasks of the lookup (21 MB), the sample (2), and boundaries and revoked batches (6).
 
 | Not built | Evidence |
 | --- | --- |

@@ -63,10 +63,10 @@ final class LookupPrefetcher implements AutoCloseable {
   /** Each requests another file, so a slow server does not stop the prefetch. */
   private static final int THREAD_COUNT = 3;
 
-  // The slowest servers limit the scan, so they get almost no request before it has ended.
-  // Afterwards they stay busy, but with short queues.
-  private static final int SCAN_BACKOFF_FACTOR = 4;
-  private static final int BACKOFF_FACTOR = 2;
+  /** A server without a queue answers a request within this time. */
+  private static final long UNLOADED_NANOS = 100_000_000;
+
+  private static final long MIN_SCAN_PAUSE_NANOS = 1_000_000_000;
 
   private final JobPlan plan;
   private final LookupPrefetchMode mode;
@@ -227,7 +227,18 @@ final class LookupPrefetcher implements AutoCloseable {
     return mayPrefetch(queue.lookup)
         && !claimedUris.contains(queue.file.uri())
         && cache.hasBackoffExpired(
-            queue.file.uri(), isScanning(queue.lookup) ? SCAN_BACKOFF_FACTOR : BACKOFF_FACTOR);
+            queue.file.uri(), nanos -> computePauseNanos(queue.lookup, nanos));
+  }
+
+  /**
+   * The loaded servers limit the scan, so they get almost no request before it has ended.
+   * Afterwards they stay busy, but with short queues.
+   */
+  private long computePauseNanos(Lookup lookup, long requestNanos) {
+    if (!isScanning(lookup)) {
+      return 2 * (requestNanos - 2 * UNLOADED_NANOS);
+    }
+    return requestNanos <= UNLOADED_NANOS ? 0 : MIN_SCAN_PAUSE_NANOS + 4 * requestNanos;
   }
 
   private boolean mayPrefetch(Lookup lookup) {

@@ -113,9 +113,9 @@ class LookupPrefetcherTest {
     assertThat(requestedFiles).containsExactly("2", "1", "3");
   }
 
-  /** The scan's request takes a second more than the target. */
+  /** The scan's request takes 1.2 s. */
   @ParameterizedTest
-  @CsvSource({"false, 3900, 2", "false, 4000, 3", "true, 1900, 2", "true, 2000, 3"})
+  @CsvSource({"false, 5700, 2", "false, 5800, 3", "true, 1900, 2", "true, 2000, 3"})
   void skipsAFileAfterASlowRequest(boolean isScanFinished, long elapsedMillis, int expectedCount) {
     LookupPrefetcher prefetcher = scanTasks(Long.MAX_VALUE);
     requestListener = () -> clockMillis += 1200;

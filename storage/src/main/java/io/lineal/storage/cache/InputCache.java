@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,8 +102,8 @@ public final class InputCache implements AutoCloseable {
   }
 
   /** See {@link RequestBackoff#hasExpired}. */
-  public boolean hasBackoffExpired(String uri, int factor) {
-    return backoff.hasExpired(uri, factor);
+  public boolean hasBackoffExpired(String uri, LongUnaryOperator pauseNanos) {
+    return backoff.hasExpired(uri, pauseNanos);
   }
 
   /** Gives back the disk space that other files need. The owner calls it periodically. */

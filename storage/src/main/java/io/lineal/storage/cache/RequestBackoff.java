@@ -3,19 +3,17 @@ package io.lineal.storage.cache;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Tells when an object may get a background request. An object has one server, and a slow request
  * shows a queue there, which further requests would only lengthen. Thread-safe.
  */
 final class RequestBackoff {
-  /** A server without a queue sends a few MiB within this time. */
-  private static final long TARGET_NANOS = 200_000_000;
-
   private static final class History {
     int runningCount;
     long endNanos;
-    long excessNanos;
+    long durationNanos;
   }
 
   private final LongSupplier nanoClock;
@@ -36,14 +34,16 @@ final class RequestBackoff {
   }
 
   /**
-   * Returns whether the object has no running request, and {@code factor} times the delay of its
-   * last one has passed.
+   * Returns whether the object has no running request, and the pause after its last one has passed.
+   *
+   * @param pauseNanos computes that pause from the request's duration
    */
-  synchronized boolean hasExpired(String uri, int factor) {
+  synchronized boolean hasExpired(String uri, LongUnaryOperator pauseNanos) {
     History history = histories.get(uri);
     return history == null
         || (history.runningCount == 0
-            && nanoClock.getAsLong() - history.endNanos >= factor * history.excessNanos);
+            && nanoClock.getAsLong() - history.endNanos
+                >= pauseNanos.applyAsLong(history.durationNanos));
   }
 
   private synchronized History startRequest(String uri) {
@@ -55,6 +55,6 @@ final class RequestBackoff {
   private synchronized void finishRequest(History history, long startNanos) {
     history.runningCount--;
     history.endNanos = nanoClock.getAsLong();
-    history.excessNanos = history.endNanos - startNanos - TARGET_NANOS;
+    history.durationNanos = history.endNanos - startNanos;
   }
 }
