@@ -21,10 +21,10 @@ Bytes per row. The entropy follows from the generator's draws, and for the URL i
 | `visitor_id` | 16.2 | 15.0 | 13.5 | Each page has the frequent visitors once |
 | `click_ts` | 4.8 | 5.4 | 3.5 | `PLAIN` microseconds of millisecond values. A window spans two days here, and half an hour on 400 workers |
 | `cost_micros` | 3.0 | 3.0 | 2.1 | Whole bytes |
-| The other nine | 2.9 | 2.4 | | |
-| **All** | **119.1** | **97.5** | | |
+| The other nine | 2.9 | 1.8 | | |
+| **All** | **119.1** | **96.9** | | |
 
-Profile samples of the last stage, in ns per row. The last column is the same work alone, in the cache.
+Profile samples of the last stage before `SubgroupColumn`, in ns per row. The last column is the same work alone, in the cache.
 
 | Part | Before | Now | Alone |
 | --- | --- | --- | --- |
@@ -48,12 +48,14 @@ All but the first follow `write.favor_compression`, which by default applies to 
 | Dictionaries survive the buckets. Without that, the writer hashed each channel and country again | 0 | About -80, included above |
 | A denser search, chosen from 512 KiB. The last 128 KiB of a clustered page can be one host, for which the weakest search suffices | -1.3 | 20 |
 | `RepeatedRecords`: one hash lookup per identifier, and FSE codes for the two kinds of sequence | -1.2 | 25 |
+| `SubgroupColumn`: within a prefix, rows are grouped by a correlated number, here the campaign. On DuckDB's files a weaker search then gives the same URL size | -0.6 | 15 |
 | A worker's first window is a third as large, so that the stores start earlier | About +0.5, estimated | Not measured |
 
-With `BIGINT` identifiers the output falls from 99.0 to 78.8 bytes, and from DuckDB's files on MinIO, whose tasks are large, from 117.9 to 98.3.
+With `BIGINT` identifiers the output falls from 99.0 to 78.8 bytes, and from DuckDB's files on MinIO, whose tasks are large, from 117.9 to 97.8.
+DuckDB reads the new files in 424 ns per row against 468, and pyarrow in 406 against 473 (best of 14).
 On 100 workers the buckets alone took a worker's output from 196 to 165 MB, and the stage's task time from 2.6 to 3.15 s. The job fell from 23.0 to about 19.5 s, together with other changes.
 
-**The batch is the window,** so small batches give larger files:
+**The batch is the window,** so small batches give larger files. These sizes are without `SubgroupColumn`:
 
 | Rows in the batch | 11,000 | 22,000 | 55,000 | 100,000 | 419,000 | 828,000 |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -75,7 +77,8 @@ For a local table the buckets would cost about a tenth of the stage and save onl
   It found 3.7 sequences per URL and an estimated 51.5 bytes, against libzstd's 51.2. But its search alone took 176 to 200 ns, and libzstd takes 300 to 317 with its entropy coding, for which ours would need about 80.
   Comparing 32 bytes without a branch, and copying the literals in a second pass, changed nothing. Without the probe at a match's end it lost 7 bytes.
 - **Stronger libzstd strategies.** The double-fast one saves 0.3 bytes for 150 ns, and the greedy one 1.1 for 1,100. libzstd saves 0.5 bytes on visitors, for three times our time.
-- **Ordering by the campaign first** costs 3 to 5 bytes. As a second key it saves 0.1 to 0.9 beyond a full sort.
+- **Ordering by the campaign first** costs 3 to 5 bytes.
+- **Prefetching a bucket's URLs once, and hashing the prefixes in blocks of 128 rows,** each moved the stage by less than 1%.
 - **The longer prefixes in a local window** of 32,000 rows: 1.1 bytes for about 40 ns.
 - **One id for the six columns of the exception merge** saves 50 of a stored row's 390 bytes, but no time: the writer's gather then misses the cache.
 - **64 buckets, or input pages of 4,000 rows,** were within the noise. We had expected the copy into the buckets to run at the L2 cache's speed, but it is bound by writing to memory.

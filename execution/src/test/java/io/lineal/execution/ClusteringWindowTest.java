@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +84,36 @@ class ClusteringWindowTest {
 
     assertThat(countRuns(budget, 48 << 20, new RemoteSink(true)))
         .isGreaterThan(2 * countRuns(budget, 48 << 20, REMOTE_SINK));
+  }
+
+  /** Each host has two campaigns, and one account, which would not divide its rows. */
+  @Test
+  void bucketsGroupTheRowsOfAPrefixByACorrelatedNumber() {
+    Random random = new Random(1);
+    List<Page> pages = new ArrayList<>();
+    for (Page page : createPages()) {
+      long[] accounts =
+          Arrays.stream(((LongColumn) page.getColumn(0)).values()).map(id -> id % 1000).toArray();
+      long[] campaigns = Arrays.stream(accounts).map(id -> 2 * id + random.nextInt(2)).toArray();
+      pages.add(
+          page.appendColumns(
+              new LongColumn(PAGE_ROW_COUNT, accounts, null),
+              new LongColumn(PAGE_ROW_COUNT, campaigns, null)));
+    }
+
+    List<List<Object>> rows =
+        clusterPages(
+            List.of(DataType.BIGINT, DataType.STRING, DataType.BIGINT, DataType.BIGINT),
+            pages,
+            new MemoryBudget(1 << 30),
+            1 << 30,
+            REMOTE_SINK);
+
+    assertThat(
+            IntStream.range(1, ROW_COUNT)
+                .filter(i -> !rows.get(i).getLast().equals(rows.get(i - 1).getLast()))
+                .count())
+        .isBetween(1999L, 4000L);
   }
 
   @Test

@@ -119,7 +119,8 @@ public final class ClusteringWindow {
   private boolean addToBuckets(Page page, Column strings) {
     if (mayUseBuckets && buckets == null && clustering.hasDistantRepetitions(strings)) {
       buckets =
-          new PrefixBuckets(types, page, clustering, reservations.get(), bucketsBytes, output);
+          new PrefixBuckets(
+              types, page, strings, clustering, reservations.get(), bucketsBytes, output);
     }
     if (buckets == null || estimateExpandedBytes(page) > bucketsBytes) {
       return false;

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -46,6 +47,7 @@ final class PrefixBuckets {
   private final List<Integer> flatColumns;
   private final List<SharedDictionary> dictionaries;
   private final int columnCount;
+  private final OptionalInt subgroupColumn;
   private final int[] offsets = new int[BUCKET_COUNT + 1];
   private final PrefixClustering clustering;
   private final MemoryReservation reservation;
@@ -53,13 +55,16 @@ final class PrefixBuckets {
   private final Consumer<Page> output;
 
   /**
-   * @param firstPage decides which columns are stored as ids; it is not added
+   * @param firstPage decides the order within a prefix, and which columns are stored as ids; it is
+   *     not added
+   * @param firstStrings its column whose prefixes are grouped
    * @param maxBytes the size that the buckets' arrays reach
    * @param output gets clustered pages, and must not retain them, since their arrays are reused
    */
   PrefixBuckets(
       List<DataType> types,
       Page firstPage,
+      Column firstStrings,
       PrefixClustering clustering,
       MemoryReservation reservation,
       long maxBytes,
@@ -70,6 +75,7 @@ final class PrefixBuckets {
     // An array that grows can have twice the size of its content.
     maxBucketBytes = maxBytes / 2 / BUCKET_COUNT;
     columnCount = types.size();
+    subgroupColumn = SubgroupColumn.findColumn(firstPage, clustering.findGroups(firstStrings));
     dictionaries = SharedDictionary.createForPage(types, firstPage);
     Set<Integer> remainingColumns = new TreeSet<>(Columns.createIndexes(0, columnCount));
     dictionaries.forEach(dictionary -> dictionary.getColumns().forEach(remainingColumns::remove));
@@ -96,7 +102,9 @@ final class PrefixBuckets {
    */
   boolean addPage(Page page, Column strings, boolean isUrgent) {
     int rowCount = page.rowCount();
-    long[] keys = PrefixKeys.computeKeys(strings, PrefixKeys.LEVEL_COUNT);
+    long[] keys =
+        PrefixKeys.computeKeys(
+            strings, subgroupColumn.isPresent() ? page.getColumn(subgroupColumn.getAsInt()) : null);
     int[] bucketIds = PrefixKeys.hashLevel(keys, rowCount, 0);
     for (int row = 0; row < rowCount; row++) {
       bucketIds[row] &= BUCKET_COUNT - 1;

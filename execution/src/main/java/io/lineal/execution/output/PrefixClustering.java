@@ -54,7 +54,7 @@ public final class PrefixClustering {
       hasMovedRows = false;
       return page;
     }
-    return clusterRows(page, PrefixKeys.computeKeys(column, 1), 1);
+    return clusterRows(page, PrefixKeys.computeFirstLevel(column), 1);
   }
 
   /**
@@ -76,13 +76,18 @@ public final class PrefixClustering {
 
   /** Returns whether enough rows of {@code strings} repeat a distant prefix to repay a copy. */
   boolean hasDistantRepetitions(Column strings) {
-    int[] groups =
-        findGroups(PrefixKeys.hashLevel(PrefixKeys.computeKeys(strings, 1), strings.rowCount(), 0));
+    int[] groups = findGroups(strings);
     int count = 0;
     for (int row = 1; row < groups.length; row++) {
       count += groups[row] != row && groups[row] != groups[row - 1] ? 1 : 0;
     }
     return count > MIN_MOVED_SHARE * groups.length;
+  }
+
+  /** Returns the first row with each row's shortest prefix. */
+  int[] findGroups(Column strings) {
+    return findGroups(
+        PrefixKeys.hashLevel(PrefixKeys.computeFirstLevel(strings), strings.rowCount(), 0));
   }
 
   /** Orders the rows by their groups, with a stable sort for each level from the last. */

@@ -3,7 +3,6 @@ package io.lineal.format.parquet.write;
 import io.lineal.format.parquet.write.PageCompressor.Effort;
 import io.lineal.format.parquet.write.PageCompressor.FixedWidthValues;
 import io.lineal.format.parquet.zstd.FixedWidthCompressor;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +33,10 @@ final class CompressionPolicy {
   private static final double MAX_SMALL_TABLE_GROWTH = 1.02;
   private static final double MAX_MEDIUM_TABLE_GROWTH = 1.13;
 
-  private static final double MAX_THOROUGH_GROWTH = 1.04;
+  private static final double MAX_THOROUGH_SPARSE_GROWTH = 1.04;
+
+  /** The large table takes 150 ns more for a URL, which 4 bytes of its 55 repay. */
+  private static final double MAX_DENSE_SEARCH_GROWTH = 1.08;
 
   private static final double MAX_FIXED_WIDTH_GROWTH = 1.15;
 
@@ -142,13 +144,14 @@ final class CompressionPolicy {
    */
   private Effort selectThoroughEffort(PageCompressor compressor, int compressedPageBytes) {
     int fullEffortBytes = measureFullEffort(compressor, LONG_SAMPLE_BYTES, compressedPageBytes);
-    return Stream.of(Effort.SPARSE_SEARCH, Effort.DENSE_SEARCH)
-        .filter(
-            effort ->
-                compressor.measureSample(effort, LONG_SAMPLE_BYTES)
-                    <= MAX_THOROUGH_GROWTH * fullEffortBytes)
-        .findFirst()
-        .orElse(fullEffort);
+    if (compressor.measureSample(Effort.SPARSE_SEARCH, LONG_SAMPLE_BYTES)
+        <= MAX_THOROUGH_SPARSE_GROWTH * fullEffortBytes) {
+      return Effort.SPARSE_SEARCH;
+    }
+    return compressor.measureSample(Effort.DENSE_SEARCH, LONG_SAMPLE_BYTES)
+            <= MAX_DENSE_SEARCH_GROWTH * fullEffortBytes
+        ? Effort.DENSE_SEARCH
+        : fullEffort;
   }
 
   private int measureFullEffort(
