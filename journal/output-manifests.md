@@ -46,3 +46,4 @@ which was the id, is now random: a paused attempt would otherwise overwrite the 
 A commit checks its files before and after its decision. In a profile of 120,000 files on a loaded machine, the two checks took 11.4 of the leader's 14.6 CPU s:
 2.3 s for the files' attributes, 5.1 s for the wrappers around each request, which read the mount's identity file before and after it, 2.0 s for normalizing URIs, and 2.0 s for decoding.
 The identity file is now read once per 1,000 files, and each directory is normalized once. Both checks stay: the first lets a job fail without a decision, and the second catches a deletion during the decision.
+Up to 50,000 files, the second check now verifies the manifests' checksums and reuses the decoded sizes. With 5,000 files on 98 servers, the leader had sent no request for 70 ms at that point; the change itself was not timed.

@@ -66,7 +66,7 @@ The two builds ran on different machines, and the new one also has a fifth fewer
 
 - The servers are 98% busy for 5.5 s of the stage, and only fewer bytes shorten that part. Even an idle one was 19% busy once it had exchanged packets with all workers, outside MinIO.
 - A batch keeps its position in the leader's queue until its uploads end. Its worker can then idle with tasks of its own, which others steal and read again: 9 to 21 MB per worker.
-- The commit decodes twice as many files as before. It has three gaps of 50 to 80 ms without a request, and about 15 sequential requests. None was removed.
+- The commit decodes twice as many files as before. It has three gaps of 50 to 80 ms without a request, and about 15 sequential requests. The second check no longer decodes them, which that run did not have.
 - The draw still ends up to 0.9 s after its last batch. Most of its last checkpoints are those of slow workers, which took up to 0.4 s from the command to the first request.
 
 With one of 6 local servers paused for 25 s from the stage's start, the stage ended after 6.5 s, and 0.4.0 waited for the server (one run each, both verified).

@@ -216,6 +216,7 @@ final class IcebergVersion implements LoadedTable {
         MarkerProperties.replaceMarkers(change.table(), markers),
         marker,
         stagingStore,
+        writer.getStagedFiles(),
         request,
         creation);
   }

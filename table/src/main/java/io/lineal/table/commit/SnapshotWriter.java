@@ -44,6 +44,7 @@ public final class SnapshotWriter {
 
   private final Store store;
   private final CommitRequest request;
+  private final StagedFiles stagedFiles;
   private final TableTarget target;
   private final String metadataDirectory;
   private final @Nullable RestCreation creation;
@@ -52,8 +53,13 @@ public final class SnapshotWriter {
     this.creation = creation;
     this.store = store;
     this.request = request;
+    this.stagedFiles = new StagedFiles(store, request);
     this.target = request.target();
     this.metadataDirectory = JobLayout.getMetadataDirectory(target, request.jobId());
+  }
+
+  StagedFiles getStagedFiles() {
+    return stagedFiles;
   }
 
   /** A commit, and the table version that has it. */
@@ -158,7 +164,7 @@ public final class SnapshotWriter {
     if (base == null) {
       checkNewTable(catalog);
     }
-    StagedFiles.checkFilesExist(store, request);
+    stagedFiles.checkFilesExist();
   }
 
   /** Repeats the checks of the table's name and directory that planning made. */

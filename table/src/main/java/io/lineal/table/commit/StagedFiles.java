@@ -26,19 +26,42 @@ import org.jspecify.annotations.Nullable;
 final class StagedFiles {
   private static final int CONCURRENT_CHECK_COUNT = 16;
 
-  private StagedFiles() {}
+  /** Bounds the memory that is held between two checks, to about 8 MB. */
+  private static final int MAX_RETAINED_FILE_COUNT = 50_000;
+
+  private final Store store;
+  private final CommitRequest request;
+  private @Nullable Map<String, Long> decodedSizes;
+
+  StagedFiles(Store store, CommitRequest request) {
+    this.store = store;
+    this.request = request;
+  }
 
   /** Throws COMMIT_CONFLICT unless each manifest is intact, and each data file has its size. */
-  static void checkFilesExist(Store store, CommitRequest request) {
+  void checkFilesExist() {
     TableTarget target = request.target();
     String prefix = JobLayout.getDataDirectory(target, request.jobId()) + "/";
-    Map<String, Long> sizesByName = readManifests(target, () -> readSizes(store, request, prefix));
+    Map<String, Long> sizesByName = readManifests(target, () -> loadSizes(prefix));
     if (prefix.startsWith(Uris.FILE_PREFIX) || sizesByName.size() <= 1) {
       checkEachFile(store, target, prefix, sizesByName);
     } else {
       checkListing(store, target, prefix, sizesByName);
     }
     ExportPaths.checkPaths(store, request);
+  }
+
+  /** A later check reads the manifests again, but their checksums replace the decoding. */
+  private Map<String, Long> loadSizes(String prefix) {
+    if (decodedSizes != null) {
+      OutputManifests.verifyManifests(store, request.files().manifests());
+      return new HashMap<>(decodedSizes);
+    }
+    Map<String, Long> sizesByName = readSizes(store, request, prefix);
+    if (sizesByName.size() <= MAX_RETAINED_FILE_COUNT) {
+      decodedSizes = new HashMap<>(sizesByName);
+    }
+    return sizesByName;
   }
 
   private static Map<String, Long> readSizes(Store store, CommitRequest request, String prefix) {

@@ -31,6 +31,7 @@ final class StagedVersion implements StagedUpdate {
   private final TableMetadata updated;
   private final Marker marker;
   private final StagingStore files;
+  private final StagedFiles stagedFiles;
   private final CommitRequest request;
   private final @Nullable RestCreation creation;
   private DirectoryCatalog.@Nullable CommitReads earlyReads;
@@ -42,6 +43,7 @@ final class StagedVersion implements StagedUpdate {
       TableMetadata updated,
       Marker marker,
       StagingStore files,
+      StagedFiles stagedFiles,
       CommitRequest request,
       @Nullable RestCreation creation) {
     this.catalog = catalog;
@@ -49,6 +51,7 @@ final class StagedVersion implements StagedUpdate {
     this.updated = updated;
     this.marker = marker;
     this.files = files;
+    this.stagedFiles = stagedFiles;
     this.request = request;
     this.creation = creation;
   }
@@ -79,7 +82,7 @@ final class StagedVersion implements StagedUpdate {
       earlyReads = directory.startCommit(base);
     }
     try {
-      StagedFiles.checkFilesExist(files, request);
+      stagedFiles.checkFilesExist();
     } catch (RuntimeException e) {
       files.drainWrites();
       throw e;

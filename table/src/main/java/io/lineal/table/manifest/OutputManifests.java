@@ -77,6 +77,15 @@ public final class OutputManifests {
         .flatMap(List::stream);
   }
 
+  /** Throws {@link ObjectChangedException} if a manifest is missing or damaged. */
+  public static void verifyManifests(Store store, List<OutputManifest> manifests) {
+    manifests.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                CONCURRENT_MANIFEST_COUNT, manifest -> readContent(store, manifest)))
+        .forEach(_ -> {});
+  }
+
   private static List<List<OutputManifest>> groupBySize(List<OutputManifest> manifests) {
     return new BinPacking.ListPacker<OutputManifest>(TARGET_BYTES, 1, false)
         .pack(manifests, OutputManifest::length);
