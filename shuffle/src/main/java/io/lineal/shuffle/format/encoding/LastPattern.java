@@ -7,8 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The pattern of the latest run whose dictionary of one column overflowed. The next run starts with
- * it, which saves filling a dictionary and searching it: a tenth of the time of a run of 300,000
- * rows. Thread-safe.
+ * it, which saves filling a dictionary and searching it. Thread-safe.
  */
 public final class LastPattern {
   private static final int SAMPLE_ROW_COUNT = 256;

@@ -23,7 +23,7 @@ record RunGeometry(int readerCount, int partitionCount) {
 
   /**
    * Writing, verifying, storing and opening a page takes about three times as long as sending its
-   * overhead. See journal/repeated-keys.md.
+   * overhead. See journal/shuffle-pages.md.
    */
   private static final int OVERHEAD_COST_FACTOR = 4;
 
