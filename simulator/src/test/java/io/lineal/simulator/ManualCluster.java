@@ -73,6 +73,7 @@ final class ManualCluster {
   private long durableRecordCount;
   private long totalDiskBytes = 1L << 40;
   private long batchNanos = 1_000_000;
+  private long batchCpuNanos;
 
   ManualCluster(int workerCount, Protection... disabledProtections) {
     this(workerCount, SchedulerConfig.DEFAULT.disableProtections(Set.of(disabledProtections)));
@@ -237,6 +238,10 @@ final class ManualCluster {
     batchNanos = nanos;
   }
 
+  void setBatchCpuNanos(long nanos) {
+    batchCpuNanos = nanos;
+  }
+
   void reportSuccess(Assignment assignment) {
     int taskCount = assignment.getBatch().tasks().getTaskCount();
     reportSuccess(
@@ -258,7 +263,7 @@ final class ManualCluster {
               List.of());
     }
     BatchMetrics metrics =
-        new BatchMetrics(batchNanos, 0, 0, 0, 0, assignment.run().inputs().size(), 0, 0, 0);
+        new BatchMetrics(batchNanos, batchCpuNanos, 0, 0, 0, assignment.run().inputs().size(), 0, 0, 0);
     sendMessage(
         assignment.workerId(),
         new WorkerMessage.BatchSucceeded(batch, results, files, sizes, metrics));

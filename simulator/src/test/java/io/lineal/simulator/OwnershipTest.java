@@ -104,6 +104,25 @@ class OwnershipTest {
   }
 
   @Test
+  void aShuffleIsDividedByTheScansCpuTimeAndNotByItsWaitsForTheStore() {
+    submitJob(DETERMINISTIC);
+    while (cluster.getStage(1).completedTaskCount() < TASK_COUNT / 2) {
+      // Worker 1 waits for a slow server, and worker 2 has a slow processor.
+      Assignment next = cluster.assignments.getFirst();
+      long nanos = 10_000_000L * next.getBatch().tasks().getTaskCount();
+      cluster.setBatchNanos(next.workerId() == 1 ? 3 * nanos : 2 * nanos);
+      cluster.setBatchCpuNanos(next.workerId() == 2 ? 2 * nanos : nanos);
+      completeBatches(next::equals, TASK_BYTES);
+    }
+    cluster.advanceTime(250);
+
+    Map<Long, TaskRange> ranges = getPrefetchedRanges(1);
+    assertThat(ranges.get(1L).getTaskCount())
+        .isGreaterThan(TASK_COUNT / 3)
+        .isGreaterThan(ranges.get(2L).getTaskCount() * 4 / 3);
+  }
+
+  @Test
   void inputBeyondTheWorkersMemoryHasOwners() {
     submitJob(DETERMINISTIC);
     completeBatches(assignment -> assignment.getStageId() == 1, 100 * TASK_BYTES);

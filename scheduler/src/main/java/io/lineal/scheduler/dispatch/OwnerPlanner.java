@@ -1,5 +1,6 @@
 package io.lineal.scheduler.dispatch;
 
+import java.util.function.ToDoubleFunction;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.StageInput;
 import io.lineal.core.plan.StagePlan;
@@ -208,7 +209,7 @@ final class OwnerPlanner {
     long totalBytes = Arrays.stream(bytes).sum();
     boolean small =
         mode == ShuffleSettings.PrefetchMode.AUTO && totalBytes <= StageRun.SMALL_STAGE_BYTES;
-    return !small && mayPrefetch() ? dividePartitions(bytes) : List.of();
+    return !small && mayPrefetch() ? dividePartitions(bytes, workers::getShuffleSpeed) : List.of();
   }
 
   /** The mode ALWAYS takes local tables along this path, for tests. */
@@ -226,7 +227,7 @@ final class OwnerPlanner {
   private List<OwnedRange> divideScan(StagePlan stage) {
     long[] bytes = new long[stage.taskCount()];
     Arrays.fill(bytes, stage.estimatedBytes() / bytes.length);
-    return dividePartitions(bytes);
+    return dividePartitions(bytes, workers::getSpeed);
   }
 
   Stream<StageState> listProducers(StagePlan stage) {
@@ -339,8 +340,8 @@ final class OwnerPlanner {
    * Gives each worker one range, whose bytes are in proportion to the worker's throughput. Ranges
    * end at multiples of a power of two, as pages do, so that two owners rarely fetch one page.
    */
-  private List<OwnedRange> dividePartitions(long[] bytes) {
-    job.getRuns().forEach(run -> run.speedSamples.updateSpeeds());
+  private List<OwnedRange> dividePartitions(long[] bytes, ToDoubleFunction<Worker> slotSpeed) {
+    job.getRuns().forEach(StageRun::updateSpeeds);
     List<Worker> owners = selectOwners(bytes.length, Arrays.stream(bytes).sum());
     int step = chooseStep(bytes.length, Arrays.stream(bytes).sum() + bytes.length, owners.size());
     long[] stepBytes = new long[Math.ceilDiv(bytes.length, step)];
@@ -349,7 +350,7 @@ final class OwnerPlanner {
     }
     int[] stepEnds =
         RangeDivider.divideWeights(
-            stepBytes, owners.stream().mapToDouble(this::getThroughput).toArray());
+            stepBytes, owners.stream().mapToDouble(owner -> owner.getSlotCount() * slotSpeed.applyAsDouble(owner)).toArray());
     List<OwnedRange> ranges = new ArrayList<>();
     int start = 0;
     for (int index = 0; index < stepEnds.length; index++) {
@@ -405,7 +406,5 @@ final class OwnerPlanner {
         .toList();
   }
 
-  private double getThroughput(Worker worker) {
-    return worker.getSlotCount() * workers.getSpeed(worker);
-  }
+  
 }

@@ -1,5 +1,7 @@
 package io.lineal.scheduler.jobs;
 
+import io.lineal.scheduler.workers.WorkerSpeed;
+import java.util.function.Function;
 import io.lineal.scheduler.workers.Worker;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -8,30 +10,35 @@ import java.util.Map;
  * The work of each worker in one stage attempt. It is compared with the stage's mean as late as
  * possible, because the first batches to finish are those of the fastest workers.
  */
-public final class SpeedSamples {
-  private record Sample(long weight, long wallNanos) {
+final class SpeedSamples {
+  private record Sample(long weight, long nanos) {
     Sample add(Sample other) {
-      return new Sample(weight + other.weight, wallNanos + other.wallNanos);
+      return new Sample(weight + other.weight, nanos + other.nanos);
     }
   }
 
+  private final Function<Worker, WorkerSpeed> speedSelector;
   private final Map<Worker, Sample> samples = new LinkedHashMap<>();
   private Sample total = new Sample(0, 0);
 
-  void addBatch(Worker worker, long weight, long wallNanos) {
-    Sample sample = new Sample(weight, wallNanos);
+  SpeedSamples(Function<Worker, WorkerSpeed> speedSelector) {
+    this.speedSelector = speedSelector;
+  }
+
+  void addBatch(Worker worker, long weight, long nanos) {
+    Sample sample = new Sample(weight, nanos);
     samples.merge(worker, sample, Sample::add);
     total = total.add(sample);
   }
 
   /** Moves the samples into the speeds of their workers. */
-  public void updateSpeeds() {
-    double nanosPerWeight = (double) total.wallNanos() / Math.max(1, total.weight());
+  void updateSpeeds() {
+    double nanosPerWeight = (double) total.nanos() / Math.max(1, total.weight());
     samples.forEach(
         (worker, sample) ->
-            worker.speed.addMeasurement(
+            speedSelector.apply(worker).addMeasurement(
                 nanosPerWeight * (double) sample.weight() / worker.getSlotCount(),
-                (double) sample.wallNanos() / worker.getSlotCount()));
+                (double) sample.nanos() / worker.getSlotCount()));
     samples.clear();
   }
 }

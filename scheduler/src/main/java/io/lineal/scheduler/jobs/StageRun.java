@@ -45,7 +45,7 @@ public final class StageRun {
   public final AttemptState attempt;
   public final TaskWeights weights;
   public final BatchSizer sizer;
-  public final SpeedSamples speedSamples = new SpeedSamples();
+  
   public final TaskClaims claims;
   public final RetryCounts failureCounts;
   public final RetryCounts crashCounts;
@@ -72,6 +72,8 @@ public final class StageRun {
   private final WorkerPool workers;
 
   private final StageProgress newTaskProgress = new StageProgress();
+  private final SpeedSamples speedSamples = new SpeedSamples(worker -> worker.speed);
+  private final SpeedSamples shuffleSamples = new SpeedSamples(worker -> worker.shuffleSpeed);
   private final StepCost stepCost = new StepCost();
   private final InputWaits inputWaits = new InputWaits();
 
@@ -233,15 +235,22 @@ public final class StageRun {
     long weight = weights.getWeight(execution.getBatch().tasks());
     sizer.addMeasurement(weight, metrics);
     lastAcceptanceMillis = job.timers.getNowMillis();
-    speedSamples.addBatch(
-        execution.getWorker(),
-        weight,
+    long nanos =
         Math.max(
             metrics.cpuNanos(),
-            metrics.wallNanos() - 1_000_000 * inputWaits.getCommonMillis(execution)));
+            metrics.wallNanos() - 1_000_000 * inputWaits.getCommonMillis(execution));
+    speedSamples.addBatch(execution.getWorker(), weight, nanos);
+    boolean usesStore = weights.getShuffleShare() < 1 || !stage.isShuffle();
+    shuffleSamples.addBatch(execution.getWorker(), weight, usesStore ? metrics.cpuNanos() : nanos);
     if (attempt.isSealed()) {
-      speedSamples.updateSpeeds();
+      updateSpeeds();
     }
+  }
+
+  /** Moves the measurements so far into the speeds of their workers. */
+  public void updateSpeeds() {
+    speedSamples.updateSpeeds();
+    shuffleSamples.updateSpeeds();
   }
 
   /** Returns the time that the finished batches predict for these tasks, or 0 if there are none. */

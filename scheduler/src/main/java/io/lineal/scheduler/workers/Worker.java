@@ -47,6 +47,10 @@ public final class Worker {
   private final int slotCount;
   public final long memoryBytes;
   public final WorkerSpeed speed = new WorkerSpeed();
+
+  /** Without the waits for the store, which depend more on the server than on the worker. */
+  public final WorkerSpeed shuffleSpeed = new WorkerSpeed();
+
   long warmUpEndMillis = Long.MIN_VALUE;
   private final Map<ExecutionId, Execution> executions = new LinkedHashMap<>();
   private long excludedUntilMillis = Long.MIN_VALUE;

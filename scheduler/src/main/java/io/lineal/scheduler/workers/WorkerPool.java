@@ -350,6 +350,7 @@ public final class WorkerPool {
   public void markNewProcess(Worker worker) {
     if (warm) {
       worker.speed.assumeLowestSpeed();
+      worker.shuffleSpeed.assumeLowestSpeed();
     }
     if (clock.getAsLong() - firstRegistrationMillis > CLUSTER_START_MILLIS) {
       worker.warmUpEndMillis = clock.getAsLong() + WARM_UP_MILLIS;
@@ -396,7 +397,15 @@ public final class WorkerPool {
 
   /** Returns the throughput of one of its slots, relative to the mean. */
   public double getSpeed(Worker worker) {
-    double speed = worker.speed.getRatio();
+    return limitSpeed(worker, worker.speed.getRatio());
+  }
+
+  /** Like {@link #getSpeed}, for work that does not wait for the store. */
+  public double getShuffleSpeed(Worker worker) {
+    return limitSpeed(worker, worker.shuffleSpeed.getRatio());
+  }
+
+  private double limitSpeed(Worker worker, double speed) {
     return isSlow(worker) ? Math.min(speed, 1 / getSlowdown(worker)) : speed;
   }
 
