@@ -263,7 +263,8 @@ final class ManualCluster {
               List.of());
     }
     BatchMetrics metrics =
-        new BatchMetrics(batchNanos, batchCpuNanos, 0, 0, 0, assignment.run().inputs().size(), 0, 0, 0);
+        new BatchMetrics(
+            batchNanos, batchCpuNanos, 0, 0, 0, assignment.run().inputs().size(), 0, 0, 0);
     sendMessage(
         assignment.workerId(),
         new WorkerMessage.BatchSucceeded(batch, results, files, sizes, metrics));

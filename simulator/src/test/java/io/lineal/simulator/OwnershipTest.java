@@ -122,6 +122,22 @@ class OwnershipTest {
         .isGreaterThan(ranges.get(2L).getTaskCount() * 4 / 3);
   }
 
+  @ParameterizedTest
+  @CsvSource({"100, 3", "40, 5"})
+  void anOwnerWhoseBatchesWaitForUploadsGetsOneMorePerSlot(int cpuPercent, int expectedBatchCount) {
+    submitJob(DETERMINISTIC);
+    completeBatches(assignment -> assignment.getStageId() == 1, TASK_BYTES);
+    cluster.setBatchNanos(1_000_000);
+    cluster.setBatchCpuNanos(10_000L * cpuPercent);
+    completeBatches(cluster.getAssignmentOn(1)::equals, TASK_BYTES);
+    cluster.advanceTime(250);
+
+    assertThat(cluster.assignments)
+        .allMatch(this::isOwned)
+        .filteredOn(assignment -> assignment.workerId() == 2)
+        .hasSize(expectedBatchCount);
+  }
+
   @Test
   void inputBeyondTheWorkersMemoryHasOwners() {
     submitJob(DETERMINISTIC);

@@ -35,6 +35,10 @@ public final class Dispatcher {
   private static final int REVIEWED_WORKERS_PER_MILLI = 20;
 
   private final SchedulerConfig config;
+
+  /** The ordinary queue, of a quarter of the slots, covers shorter waits. */
+  private static final double MIN_UPLOAD_WAIT_SHARE = 0.3;
+
   private final IdAllocator ids;
   private final Timers timers;
   private final WorkerPool workers;
@@ -221,7 +225,10 @@ public final class Dispatcher {
     TaskOwners owners = run.claims.pending.owners;
     for (Worker owner = owners.takeCandidate(); owner != null; owner = owners.takeCandidate()) {
       boolean immediate = !owner.hasFreeSlot() && owner.hasImmediateCapacity() && isUrgent(run);
-      if ((immediate || owner.hasFreeSlot() || (queueable && owner.hasQueueCapacity()))
+      if ((immediate
+              || owner.hasFreeSlot()
+              || (queueable && owner.hasQueueCapacity())
+              || mayQueueBesideUploads(run, owner))
           && mayRunOwnTasks(run, owner)) {
         assignBatch(run, selector.selectOwnTasks(run, owner), owner, immediate);
         owners.addCandidate(owner);
@@ -229,6 +236,17 @@ public final class Dispatcher {
       }
     }
     return false;
+  }
+
+  /**
+   * The store can balance only the uploads that are ready. A last batch that started after the
+   * owner's earlier uploads would leave the store idle while it computes.
+   */
+  private boolean mayQueueBesideUploads(StageRun run, Worker owner) {
+    return jobs.getCount() == 1
+        && run.stage.getPlan().output() instanceof StageOutput.TableWrite
+        && run.sizer.getWaitShare() > MIN_UPLOAD_WAIT_SHARE
+        && owner.hasCapacityBesideUploads();
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.lineal.scheduler.dispatch;
 
-import java.util.function.ToDoubleFunction;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.StageInput;
 import io.lineal.core.plan.StagePlan;
@@ -27,6 +26,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -350,7 +350,10 @@ final class OwnerPlanner {
     }
     int[] stepEnds =
         RangeDivider.divideWeights(
-            stepBytes, owners.stream().mapToDouble(owner -> owner.getSlotCount() * slotSpeed.applyAsDouble(owner)).toArray());
+            stepBytes,
+            owners.stream()
+                .mapToDouble(owner -> owner.getSlotCount() * slotSpeed.applyAsDouble(owner))
+                .toArray());
     List<OwnedRange> ranges = new ArrayList<>();
     int start = 0;
     for (int index = 0; index < stepEnds.length; index++) {
@@ -405,6 +408,4 @@ final class OwnerPlanner {
         .filter(worker -> worker.isEligible() && !job.exclusions.isExcluded(worker))
         .toList();
   }
-
-  
 }

@@ -154,10 +154,14 @@ final class WorkStealer {
     return tasks;
   }
 
-  /** A duplicate is left alone, because its tasks would not be pending without it. */
+  /**
+   * A duplicate is left alone, because its tasks would not be pending without it. So is a batch
+   * that has started beside the uploads of an earlier one.
+   */
   private static @Nullable Execution findQueuedExecution(StageRun run, Worker worker) {
     for (Execution execution : worker.getQueuedExecutions().reversed()) {
-      if (run.claims.getExecutions(execution.getBatch().tasks()).equals(List.of(execution))) {
+      if (execution.getStepCount() == 0
+          && run.claims.getExecutions(execution.getBatch().tasks()).equals(List.of(execution))) {
         return execution;
       }
     }

@@ -1,10 +1,10 @@
 package io.lineal.scheduler.jobs;
 
-import io.lineal.scheduler.workers.WorkerSpeed;
-import java.util.function.Function;
 import io.lineal.scheduler.workers.Worker;
+import io.lineal.scheduler.workers.WorkerSpeed;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * The work of each worker in one stage attempt. It is compared with the stage's mean as late as
@@ -36,9 +36,11 @@ final class SpeedSamples {
     double nanosPerWeight = (double) total.nanos() / Math.max(1, total.weight());
     samples.forEach(
         (worker, sample) ->
-            speedSelector.apply(worker).addMeasurement(
-                nanosPerWeight * (double) sample.weight() / worker.getSlotCount(),
-                (double) sample.nanos() / worker.getSlotCount()));
+            speedSelector
+                .apply(worker)
+                .addMeasurement(
+                    nanosPerWeight * (double) sample.weight() / worker.getSlotCount(),
+                    (double) sample.nanos() / worker.getSlotCount()));
     samples.clear();
   }
 }

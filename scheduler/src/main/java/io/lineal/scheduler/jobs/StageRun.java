@@ -45,7 +45,7 @@ public final class StageRun {
   public final AttemptState attempt;
   public final TaskWeights weights;
   public final BatchSizer sizer;
-  
+
   public final TaskClaims claims;
   public final RetryCounts failureCounts;
   public final RetryCounts crashCounts;

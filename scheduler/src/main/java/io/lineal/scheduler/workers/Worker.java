@@ -133,6 +133,14 @@ public final class Worker {
     return getLoad() < getCapacity();
   }
 
+  /**
+   * Like {@link #hasQueueCapacity}, with a further position per slot. A batch that only waits for
+   * its uploads has passed its slot on, but keeps its position until it ends.
+   */
+  public boolean hasCapacityBesideUploads() {
+    return !queueClosed && slotBatchCount < getCapacity() + slotCount;
+  }
+
   /** Returns the occupied slots and queue positions. A closed queue counts as full. */
   int getLoad() {
     return queueClosed && !hasFreeSlot() ? Math.max(slotBatchCount, getCapacity()) : slotBatchCount;
