@@ -101,6 +101,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [shuffle-scale-out](shuffle-scale-out.md) | The shuffle on 100 machines and beyond the page cache |
 | [owner-prefetch](owner-prefetch.md) | Fetching partitions while their producer runs, and two-level routing |
 | [shuffle-vector-loops](shuffle-vector-loops.md) | Packing identifiers in vectorized loops |
+| [shuffle-memory](shuffle-memory.md) | Indexes and reader state that do not grow with the shuffle |
 | [shuffle-memory-traffic](shuffle-memory-traffic.md) | Cache misses in sorting and decoding |
 | [shuffle-pages](shuffle-pages.md) | Page sizes for many readers, repeated keys, and the middle stages' CPU time |
 | [shuffle-recovery](shuffle-recovery.md) | Reading past dead, paused and damaged sources |

@@ -109,7 +109,7 @@ class PartitionPrefetchTest {
     checkRows(new TaskRange(1, 6), OWNED_PARTITIONS, PREFETCHED_COLUMNS);
   }
 
-  /** Each extent is charged beside its bytes, and these pages have a few hundred. */
+  /** Each extent is charged beside its bytes, so one per page would add 4%. */
   @Test
   void adjacentPagesShareOneExtent() throws InterruptedException {
     prefetchAllSegments();
@@ -117,7 +117,7 @@ class PartitionPrefetchTest {
     try (ShuffleInput input =
         fixture.openInput(owner, ALL_TASKS, OWNED_PARTITIONS, PREFETCHED_COLUMNS, prefetches)) {
       long pageBytes = input.awaitSize().byteCount();
-      assertThat(owner.budget.getReservedBytes()).isBetween(pageBytes, pageBytes * 104 / 100);
+      assertThat(owner.budget.getReservedBytes()).isBetween(pageBytes, pageBytes * 102 / 100);
     }
   }
 

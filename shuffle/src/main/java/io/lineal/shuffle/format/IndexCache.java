@@ -16,7 +16,21 @@ public final class IndexCache {
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
   /** Each copy has its own entries, because its root proves that it is the expected segment. */
-  private record Key(BatchId id, boolean isCheckpoint, int block) {}
+  private record Key(BatchId id, boolean isCheckpoint, int block) {
+    // A record's generated methods are slow until they are compiled, and each slice calls these.
+    @Override
+    public int hashCode() {
+      return 31 * id.hashCode() + block;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Key key
+          && block == key.block
+          && isCheckpoint == key.isCheckpoint
+          && id.equals(key.id);
+    }
+  }
 
   private record Entry(Object value, long byteCount) {}
 

@@ -23,6 +23,7 @@ public sealed interface Extent {
 
   record InMemory(ByteRange range) implements Extent {
     @Override
+    @SuppressWarnings("ReferenceEquality") // Both must be in the same array.
     public @Nullable Extent tryJoin(Extent next) {
       return next instanceof InMemory(ByteRange other)
               && other.bytes() == range.bytes()

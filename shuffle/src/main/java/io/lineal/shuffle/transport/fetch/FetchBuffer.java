@@ -19,6 +19,8 @@ final class FetchBuffer implements AutoCloseable {
   /** The objects that list an extent, which stay in memory even if its bytes go to the file. */
   private static final int EXTENT_OVERHEAD_BYTES = 80;
 
+  private static final long SLICE_OVERHEAD_BYTES = 144;
+
   private final BlockArena arena;
   private final MemoryBudget budget;
   private final LocalSegments segments;
@@ -40,6 +42,12 @@ final class FetchBuffer implements AutoCloseable {
   /** Like {@link #storePages}, but the header does not count as fetched bytes. */
   Extent storeHeader(ByteRange header) {
     return storeFrames(header, 0);
+  }
+
+  /** Charges the objects that list {@code sliceCount} slices. Pages then spill sooner. */
+  synchronized void chargeSlices(int sliceCount) {
+    budget.forceReserve(SLICE_OVERHEAD_BYTES * sliceCount);
+    reservedBytes += SLICE_OVERHEAD_BYTES * sliceCount;
   }
 
   /** Like {@link Extent#tryJoin}, for two extents of this buffer, which the result replaces. */

@@ -89,6 +89,7 @@ final class FetchState {
   }
 
   void addSegment(BatchId id, List<Slice> slices) {
+    buffer.chargeSlices(slices.size());
     fetched.add(new FetchedSegment(id.tasks(), slices));
     lastArrivalNanos = System.nanoTime();
   }
