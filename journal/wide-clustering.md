@@ -49,6 +49,7 @@ All but the first follow `write.favor_compression`, which by default applies to 
 | A denser search, chosen from 512 KiB. The last 128 KiB of a clustered page can be one host, for which the weakest search suffices | -1.3 | 20 |
 | `RepeatedRecords`: one hash lookup per identifier, and FSE codes for the two kinds of sequence | -1.2 | 25 |
 | `SubgroupColumn`: within a prefix, rows are grouped by a correlated number, here the campaign. On DuckDB's files a weaker search then gives the same URL size | -0.6 | 15 |
+| A bucket gets its final arrays at an eighth of its size, where it doubled them. A cold job's page faults in the buckets fell from 430 to 230 ms | +0.1 | Not measured |
 | A worker's first window is a third as large, so that the stores start earlier | About +0.5, estimated | Not measured |
 
 With `BIGINT` identifiers the output falls from 99.0 to 78.8 bytes, and from DuckDB's files on MinIO, whose tasks are large, from 117.9 to 97.8.
@@ -63,7 +64,7 @@ On 100 workers the buckets alone took a worker's output from 196 to 165 MB, and 
 | With half the memory | | | | | 98.2 | 97.7 |
 | With 1.8 times the memory | | | | | 95.5 | 93.8 |
 
-Half the memory saves about 85 ns per row, and 1.8 times costs 50. The buckets take a third of the operators' memory, which the stage does not otherwise use.
+Half the memory saves about 85 ns per row, and 1.8 times costs 50. The buckets take a fifth of the operators' memory, which the stage does not otherwise use.
 
 **The costs.** The stage takes about a quarter more task time, of which the worker gets about half back when it sends the files. A worker's first job takes 0.5 to 1.1 s more, for page faults and compilation.
 A row group's bounds on a column in input order, such as a timestamp, now cover its whole window.
@@ -84,6 +85,11 @@ For a local table the buckets would cost about a tenth of the stage and save onl
 - **64 buckets, or input pages of 4,000 rows,** were within the noise. We had expected the copy into the buckets to run at the L2 cache's speed, but it is bound by writing to memory.
 - **A faster Snappy decoder.** It takes 6 ns per element, and 0.75 of libsnappy's time. Copies of 16 bytes, lengths without the table, lengths computed in advance by words, and `Unsafe` gave 0.63 to 0.88.
   Without any copy it takes 0.6, so the instructions per element are the limit.
+
+## A cold worker
+
+On 400 new workers the first job took 52 s and the fourth 26, before the buckets were trained or presized. Of a worker's 23 CPU s in the first, C2 took 4.4, C1 2.6, interpreted and C1 code 3.7, and page faults 3.4, of which the buckets had 1.0.
+No method had more than 0.04 s of that slow code, so a change of single loops cannot remove it. What could is the work of an idle new worker: touching its heap, and a warm-up job.
 
 ## One machine
 

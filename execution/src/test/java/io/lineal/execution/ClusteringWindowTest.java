@@ -116,6 +116,12 @@ class ClusteringWindowTest {
         .isBetween(1999L, 4000L);
   }
 
+  /** A fifth of the limit is 9.6 MiB. A refusal would give the runs of single pages. */
+  @Test
+  void bucketsStayNearTheirShareOfTheMemory() {
+    assertThat(countRuns(new MemoryBudget(11 << 20), 48 << 20, REMOTE_SINK)).isLessThan(4500);
+  }
+
   @Test
   void bucketsEndWhenTheirMemoryIsRefused() {
     assertThat(countRuns(new MemoryBudget(2 << 20), 1 << 30, REMOTE_SINK))

@@ -56,6 +56,16 @@ public final class PageBuilder {
     }
   }
 
+  /** Makes room for {@code factor} times the present rows, and for their top-level strings. */
+  public void reserveMultiple(double factor) {
+    reserveRows((int) ((factor - 1) * rowCount));
+    for (ColumnBuilder builder : builders) {
+      if (builder instanceof BytesColumnBuilder strings) {
+        strings.reserveBytes((int) ((factor - 1) * strings.build().offsets()[rowCount]));
+      }
+    }
+  }
+
   public void appendPage(Page page) {
     appendRange(page, 0, page.rowCount());
   }

@@ -24,10 +24,10 @@ public final class ClusteringWindow {
   /** The window takes about this fraction of the operators' memory. */
   private static final int MEMORY_DIVISOR = 8;
 
-  private static final int BUCKETS_MEMORY_DIVISOR = 3;
+  private static final int BUCKETS_MEMORY_DIVISOR = 5;
 
   /** About 500,000 rows of the main job. A larger bucket would not fit the CPU cache. */
-  private static final long MAX_BUCKETS_BYTES = 384 << 20;
+  private static final long MAX_BUCKETS_BYTES = 240 << 20;
 
   /** A smaller page would give each bucket too few rows for the calls that append them. */
   private static final int MIN_DISTRIBUTED_ROW_COUNT = 512;

@@ -38,6 +38,15 @@ final class PrefixBuckets {
    */
   private static final int URGENT_DIVISOR = 3;
 
+  /** A bucket is found full only after a page, which its arrays must still hold. */
+  private static final double CAPACITY_MARGIN = 1.25;
+
+  /**
+   * A bucket with this fraction of its size gets its final arrays. Doubling them would touch three
+   * times as much memory, which takes a new worker a second of page faults.
+   */
+  private static final int PRESIZE_DIVISOR = 8;
+
   /** Growing new arrays for each batch would copy and clear twice the bytes of its rows. */
   private static final WeakPool<PageBuilder[]> IDLE_BUCKETS = new WeakPool<>();
 
@@ -58,7 +67,7 @@ final class PrefixBuckets {
    * @param firstPage decides the order within a prefix, and which columns are stored as ids; it is
    *     not added
    * @param firstStrings its column whose prefixes are grouped
-   * @param maxBytes the size that the buckets' arrays reach
+   * @param maxBytes about the size that the buckets' arrays reach
    * @param output gets clustered pages, and must not retain them, since their arrays are reused
    */
   PrefixBuckets(
@@ -72,8 +81,7 @@ final class PrefixBuckets {
     this.clustering = clustering;
     this.reservation = reservation;
     this.output = output;
-    // An array that grows can have twice the size of its content.
-    maxBucketBytes = maxBytes / 2 / BUCKET_COUNT;
+    maxBucketBytes = (long) (maxBytes / CAPACITY_MARGIN / BUCKET_COUNT);
     columnCount = types.size();
     subgroupColumn = SubgroupColumn.findColumn(firstPage, clustering.findGroups(firstStrings));
     dictionaries = SharedDictionary.createForPage(types, firstPage);
@@ -86,7 +94,8 @@ final class PrefixBuckets {
         Objects.requireNonNullElseGet(
             IDLE_BUCKETS.pollObject(
                 idle ->
-                    idle[0].getTypes().equals(storedTypes) && sumRetainedBytes(idle) <= maxBytes),
+                    idle[0].getTypes().equals(storedTypes)
+                        && sumRetainedBytes(idle) <= 2 * maxBytes),
             () ->
                 Stream.generate(() -> new PageBuilder(storedTypes))
                     .limit(BUCKET_COUNT)
@@ -131,11 +140,14 @@ final class PrefixBuckets {
     }
     boolean areDictionariesFull = dictionaryBytes >= DICTIONARY_BUCKET_COUNT * maxBucketBytes;
     for (PageBuilder bucket : buckets) {
-      Page content = bucket.build();
-      retainedBytes += content.getRetainedBytes();
-      if (areDictionariesFull || RowSizes.sumBytes(content) >= minBytes) {
+      long contentBytes = RowSizes.sumBytes(bucket.build());
+      if (areDictionariesFull || contentBytes >= minBytes) {
         flushBucket(bucket);
+      } else if (contentBytes > maxBucketBytes / PRESIZE_DIVISOR
+          && bucket.getRetainedBytes() < maxBucketBytes) {
+        bucket.reserveMultiple(CAPACITY_MARGIN * maxBucketBytes / contentBytes);
       }
+      retainedBytes += bucket.getRetainedBytes();
     }
     if (areDictionariesFull) {
       dictionaries.forEach(SharedDictionary::clear);
