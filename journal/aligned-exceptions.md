@@ -15,7 +15,9 @@ The deduplication partitioned its output by row id, which only the last stage ne
 | Only the ids of duplicates are forwarded, unless a join or filter can drop an exception | The lookup treats each id of its values as an exception | The last shuffle has 10.0 MB in place of 14.0 for 7 million clicks, against 6.6 without ids |
 | The lookup's three reads share their requests to relays | The first selects all columns | One request per relay and batch in place of two (`RelayTest`) |
 | Keys of a small table that decide a match alone, such as `hot_visitors`, are spread like frequent keys | All their rows are exceptions. Without this, a visitor just below the sample's threshold puts half of a worker's exceptions into one task of the draw | 4 workers: 8 batches of the draw in place of 14, and one join of all rows fewer. **It costs bytes,** because equal visitors are no longer adjacent: 2% in the wide shuffle, and 16% in the next two at 7 million clicks |
-| The sample reads at most 64 files, or one per two slots | The scan waits for the slowest store of the sample. A missed key has at most four slots' shares, and only in a table that is sorted by it | 400 slots: 200 files and tasks in place of 690 and 400 |
+| The sample reads at most 64 files, or one per two slots, and divides no file below 32 MiB | The scan waits for the slowest store of the sample. A missed key has at most four slots' shares, and only in a table that is sorted by it | 11,000 files on 400 slots: 200 are sampled in place of 688. The benchmark was wrongly assumed to have that many; with its larger files the limit is not reached, and only the tasks should fall from 400 to about 200. No gain in time was isolated |
+
+On 400 VMs the four stages then took 4.3 s against 9.4, and the deduplication's output 1.9 requests per worker against 312. That run also had [balanced owners](skewed-owners.md), the other changes of this release, and less steal time.
 
 With four workers on one machine and 8 million clicks of DuckDB, the job took 22.9 and 23.3 CPU s with all changes, against 26.0 and 23.8: within the noise. The workers served 274 MB against 315.
 

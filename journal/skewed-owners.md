@@ -13,10 +13,12 @@ An owner refused a partition of more than twice its target, and so did each next
 | Change | Why | Evidence |
 | --- | --- | --- |
 | A bisection finds the least load at which ranges cover all partitions. An owner with an empty range takes one partition of any size | Removes the skipped workers, and the overshoot of an owner that meets a hot partition at half of its share | With 8 hot keys of 64 salts on 400 owners, only single partitions exceed 1.25 shares, and under 4 owners have no range (`RangeDividerTest`) |
-| A segment lists up to 512 partitions, if those beyond 64 have 16 times the mean | The 64 listed ones were the hottest visitor's. The next visitors' salts have a half and a third of that size | Costs up to 5 kB per report, only in segments with such partitions |
+| A segment lists up to 512 partitions, if those beyond 64 have 16 times the mean | The 64 listed ones were the hottest visitor's. The next visitors' salts have a half and a third of that size | Not measured alone. Adds up to 448 entries to a report, only in segments with such partitions |
 | The forecast treats a stage's local bytes separately | Since the [draw runs in the deduplication's tasks](aligned-exceptions.md), about 30% of its bytes stay in their partitions. At a quarter of the tasks, those of the first workers counted four times | `OwnershipTest` |
 | A co-partitioned consumer keeps its producer's owners only while the largest one fetches no more than a balanced one would | The draw's local share is close to the threshold of a third | `OwnershipTest` |
 | Partitions below the 16 MiB of a skew split are prefetched | One of half a share was left out, with the smaller side of its range | `OwnershipTest` |
+
+On 400 VMs the join's median worker then read 354,000 rows, the 90th percentile 564,000 and the last 792,000. The last tenth of the workers to finish had 1.06 times the median's rows in both joins, against 2.05 and 3.14. The changes were not measured one by one there.
 
 ## Rejected without being built
 

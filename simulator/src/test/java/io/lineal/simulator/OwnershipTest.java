@@ -256,16 +256,8 @@ class OwnershipTest {
     completeBatches(assignment -> assignment.getStageId() == 1, TASK_BYTES);
     cluster.sendMessage(
         1, new WorkerMessage.PartitionsPrefetched(new StageAttempt(ManualCluster.JOB_ID, 1, 1)));
-    List<Assignment> earlier = List.copyOf(cluster.assignments);
 
-    cluster.disconnectWorker(3);
-    // The next tick finds the repair too large for all readers to start during it.
-    cluster.advanceTime(250);
-    Assignment repair = cluster.findAssignment(next -> next.getStageId() == 1).orElseThrow();
-    completeBatches(next -> next.getStageId() == 1 && !next.equals(repair), TASK_BYTES);
-    completeBatches(earlier::contains, TASK_BYTES);
-
-    assertThat(cluster.assignments.stream().filter(next -> !next.equals(repair)))
+    assertThat(listAssignmentsDuringRepair())
         .isNotEmpty()
         .allMatch(next -> next.getStageId() == 2 && next.workerId() == 1 && isOwned(next));
   }
@@ -486,18 +478,23 @@ class OwnershipTest {
   @Test
   void theReadersOfAnAlignedOutputWaitOnlyForTheRepairOfTheirOwnTasks() {
     Map<Integer, Long> writerIds = completeAlignedStage();
-    List<Assignment> earlier = List.copyOf(cluster.assignments);
 
+    assertThat(listAssignmentsDuringRepair())
+        .isNotEmpty()
+        .allMatch(
+            next -> next.getStageId() == 2 && writerIds.get(next.getBatch().tasks().start()) != 3);
+  }
+
+  /** Loses worker 3, and leaves one batch of its repair running. */
+  private List<Assignment> listAssignmentsDuringRepair() {
+    List<Assignment> earlier = List.copyOf(cluster.assignments);
     cluster.disconnectWorker(3);
+    // The next tick finds the repair too large for all readers to start during it.
     cluster.advanceTime(250);
     Assignment repair = cluster.findAssignment(next -> next.getStageId() == 1).orElseThrow();
     completeBatches(next -> next.getStageId() == 1 && !next.equals(repair), TASK_BYTES);
     completeBatches(earlier::contains, TASK_BYTES);
-
-    assertThat(cluster.assignments.stream().filter(next -> !next.equals(repair)))
-        .isNotEmpty()
-        .allMatch(
-            next -> next.getStageId() == 2 && writerIds.get(next.getBatch().tasks().start()) != 3);
+    return cluster.assignments.stream().filter(next -> !next.equals(repair)).toList();
   }
 
   /** Returns the worker of each task. */

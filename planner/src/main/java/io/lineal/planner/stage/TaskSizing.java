@@ -21,6 +21,7 @@ record TaskSizing(int slotCount) {
   private static final double MIN_BYTES_PER_TASK = 1 << 20;
   private static final double MIN_PYTHON_BYTES_PER_TASK = 32 << 10;
   private static final double MAX_INPUT_BYTES_PER_TASK = 16 << 20;
+  private static final double MIN_SAMPLED_PART_BYTES = 32 << 20;
   private static final double MAX_SAMPLED_BYTES_PER_TASK = 128 << 20;
 
   /** A hash table of this size stays in the CPU cache. */
@@ -38,7 +39,7 @@ record TaskSizing(int slotCount) {
    * Dividing a small file would only add requests.
    */
   int countForSample(double byteCount, int fileCount) {
-    int usefulCount = Math.max(fileCount, limitCount(byteCount / MAX_INPUT_BYTES_PER_TASK));
+    int usefulCount = Math.max(fileCount, limitCount(byteCount / MIN_SAMPLED_PART_BYTES));
     return Math.max(
         Math.min(countForOneWave(byteCount), usefulCount),
         limitCount(byteCount / MAX_SAMPLED_BYTES_PER_TASK));

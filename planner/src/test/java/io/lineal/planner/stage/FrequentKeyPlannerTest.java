@@ -29,7 +29,7 @@ class FrequentKeyPlannerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"200, 8, 200", "8, 100, 50", "200, 512, 800"})
+  @CsvSource({"200, 27, 200", "8, 100, 25", "200, 512, 800"})
   void dividesOnlyLargeFilesAmongTasks(int fileCount, long fileMebibytes, int expectedCount) {
     double byteCount = (double) fileCount * (fileMebibytes << 20);
 
