@@ -22,7 +22,7 @@ Bytes per row. The entropy follows from the generator's draws, and for the URL i
 | `click_ts` | 4.8 | 5.4 | 3.5 | `PLAIN` microseconds of millisecond values. A window spans two days here, and half an hour on 400 workers |
 | `cost_micros` | 3.0 | 3.0 | 2.1 | Whole bytes |
 | The other nine | 2.9 | 1.8 | | |
-| **All** | **119.1** | **96.9** | | |
+| **All** | **119.1** | **97.0** | | |
 
 Profile samples of the last stage before `SubgroupColumn`, in ns per row. The last column is the same work alone, in the cache.
 
