@@ -11,6 +11,9 @@ public final class Frames {
   public static final int TRAILER_BYTES = 2 * Integer.BYTES;
   private static final int FORMAT_VERSION = 6;
 
+  /** A job of release 0.4.0 resumes with its checkpoints. */
+  private static final int OLDEST_READABLE_VERSION = 5;
+
   private Frames() {}
 
   /** Returns the frame's offset, which {@link #endFrame} takes after the body is written. */
@@ -49,9 +52,9 @@ public final class Frames {
           "Frame of %d bytes has CRC32C %08x, expected %08x".formatted(length, actual, expected));
     }
     int version = LittleEndian.getInt(bytes, offset + length - TRAILER_BYTES);
-    if (version != FORMAT_VERSION) {
+    if (version < OLDEST_READABLE_VERSION || version > FORMAT_VERSION) {
       throw new CorruptFrameException(
-          "Frame has format version " + version + ", expected " + FORMAT_VERSION);
+          "Frame has format version %d, expected %d to %d".formatted(version, OLDEST_READABLE_VERSION, FORMAT_VERSION));
     }
     return new ByteReader(bytes, offset + HEADER_BYTES);
   }

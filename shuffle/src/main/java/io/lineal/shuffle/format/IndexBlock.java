@@ -36,7 +36,8 @@ public record IndexBlock(
         PackedLongReader.readAll(input, pageCount + 1));
   }
 
-  public void writeFrame(ByteWriter output) {
+  /** Returns the block's entry in the root, with its offset in {@code output}. */
+  public SegmentIndex.BlockEntry writeFrame(int run, ByteWriter output) {
     int frameOffset = Frames.beginFrame(output);
     output.writeVarLong(header.length);
     output.writeBytes(header, 0, header.length);
@@ -45,6 +46,12 @@ public record IndexBlock(
       PackedLongWriter.writeLongs(values, 0, values.length, output);
     }
     Frames.endFrame(output, frameOffset);
+    return new SegmentIndex.BlockEntry(
+        run,
+        firstPartitions[0],
+        lastPartitions[lastPartitions.length - 1],
+        frameOffset,
+        output.getSize() - frameOffset);
   }
 
   long getRetainedBytes() {

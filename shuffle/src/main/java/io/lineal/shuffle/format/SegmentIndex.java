@@ -31,7 +31,7 @@ public final class SegmentIndex {
     }
   }
 
-  private record Locator(long tailOffset, int blockBytes, int rootBytes) {}
+  private record Locator(long tailOffset, int blockBytes, int rootBytes, boolean isVersion5) {}
 
   private final long tailOffset;
   private final byte[] tail;
@@ -65,13 +65,25 @@ public final class SegmentIndex {
     Locator locator = readLocator(source);
     byte[] tail =
         readBytes(source, locator.tailOffset(), locator.blockBytes() + locator.rootBytes());
-    ByteReader root = Frames.verifyFrame(tail, locator.blockBytes(), locator.rootBytes());
+    ByteReader root = openRoot(tail, locator.blockBytes(), expectedId);
+    if (locator.isVersion5()) {
+      ByteWriter converted = new ByteWriter();
+      int rootOffset = Version5Index.convertToTail(root, expectedId, locator.tailOffset(), converted);
+      tail = converted.toByteArray();
+      root = openRoot(tail, rootOffset, expectedId);
+    }
+    return new SegmentIndex(locator.tailOffset(), tail, root);
+  }
+
+  /** Returns a reader of the tail's last frame, after the batch's name. */
+  private static ByteReader openRoot(byte[] tail, int offset, BatchId expectedId) {
+    ByteReader root = Frames.verifyFrame(tail, offset, tail.length - offset);
     String actualId = new String(root.readBytes(root.readVarInt()), StandardCharsets.UTF_8);
     if (!actualId.equals(formatId(expectedId))) {
       throw new CorruptFrameException(
           "File holds segment " + actualId + ", expected " + formatId(expectedId));
     }
-    return new SegmentIndex(locator.tailOffset(), tail, root);
+    return root;
   }
 
   /** Returns the size of a segment. */
@@ -164,11 +176,12 @@ public final class SegmentIndex {
   }
 
   private static Locator readLocator(SegmentBytes source) throws IOException {
-    ByteReader input = Frames.verifyFrame(readBytes(source, 0, LOCATOR_BYTES), 0, LOCATOR_BYTES);
-    return new Locator(
-        LittleEndian.getLong(input.getBytes(), input.skipBytes(Long.BYTES)),
-        input.readInt(),
-        input.readInt());
+    byte[] frame = readBytes(source, 0, LOCATOR_BYTES);
+    ByteReader input = Frames.verifyFrame(frame, 0, LOCATOR_BYTES);
+    long tailOffset = LittleEndian.getLong(frame, input.skipBytes(Long.BYTES));
+    return Frames.getFrameLength(frame, 0, LOCATOR_BYTES) == Version5Index.LOCATOR_BYTES
+        ? new Locator(tailOffset, 0, input.readInt(), true)
+        : new Locator(tailOffset, input.readInt(), input.readInt(), false);
   }
 
   private static byte[] readBytes(SegmentBytes source, long offset, int length) throws IOException {

@@ -36,7 +36,7 @@ final class StringCursor {
     }
     int matchCount = header.pattern() == null ? 0 : input.readVarInt();
     hasOnlyMatches = matchCount == rowCount;
-    int distinctCount = header.pattern() == null ? 0 : input.readVarInt();
+    int distinctCount = header.hasReferences() ? input.readVarInt() : matchCount;
     repeats = distinctCount < matchCount ? new RepeatDecoder(input, distinctCount) : null;
     for (PackedLongReader reader : fieldReaders) {
       reader.openValues(input, distinctCount);

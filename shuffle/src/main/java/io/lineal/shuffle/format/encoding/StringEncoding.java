@@ -13,7 +13,10 @@ final class StringEncoding {
    * RepeatEncoder references}, the distinct ones' packed values of each field, and a PLAIN page
    * with the other strings.
    */
-  static final int PATTERN = 2;
+  static final int PATTERN = 3;
+
+  /** Like {@link #PATTERN} without the references, in the checkpoints of release 0.4.0. */
+  static final int PATTERN_WITHOUT_REFERENCES = 2;
 
   /** Is set in the tag if each page is compressed by {@link ChunkCompressor}. */
   static final int ZSTD_FLAG = 4;

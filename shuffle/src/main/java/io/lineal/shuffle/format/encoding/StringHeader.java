@@ -12,22 +12,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * How one run stores a string column: the merged id of each dictionary entry, a pattern, or none.
  */
-record StringHeader(int @Nullable [] mergedIds, @Nullable StringPattern pattern, boolean usesZstd) {
+record StringHeader(int @Nullable [] mergedIds, @Nullable StringPattern pattern, boolean hasReferences, boolean usesZstd) {
   /** Adds the entries of the run's dictionary, if it has one, to {@code mergedDictionary}. */
   static StringHeader readHeader(ByteRange chunk, StringDictionary mergedDictionary) {
     ByteReader input = new ByteReader(chunk.bytes(), chunk.offset());
     int tag = input.readByte();
     boolean usesZstd = (tag & StringEncoding.ZSTD_FLAG) != 0;
-    return switch (tag & ~StringEncoding.ZSTD_FLAG) {
+    int encoding = tag & ~StringEncoding.ZSTD_FLAG;
+    return switch (encoding) {
       case StringEncoding.DICTIONARY -> {
         BytesColumn entries = (BytesColumn) ColumnCodec.readColumn(input);
         int[] mergedIds = new int[entries.rowCount()];
         Arrays.setAll(mergedIds, id -> mergedDictionary.findOrAddId(entries, id));
-        yield new StringHeader(mergedIds, null, usesZstd);
+        yield new StringHeader(mergedIds, null, false, usesZstd);
       }
-      case StringEncoding.PATTERN ->
-          new StringHeader(null, PatternCodec.readPattern(input), usesZstd);
-      default -> new StringHeader(null, null, usesZstd);
+      case StringEncoding.PATTERN, StringEncoding.PATTERN_WITHOUT_REFERENCES ->
+          new StringHeader(null, PatternCodec.readPattern(input), encoding == StringEncoding.PATTERN, usesZstd);
+      default -> new StringHeader(null, null, false, usesZstd);
     };
   }
 

@@ -31,15 +31,7 @@ final class IndexWriter {
 
   /** Adds the next block of the current run. */
   void addBlock(IndexBlock block) {
-    int offset = pendingFrames.getSize();
-    block.writeFrame(pendingFrames);
-    pendingEntries.add(
-        new SegmentIndex.BlockEntry(
-            runCount,
-            block.firstPartitions()[0],
-            block.lastPartitions()[block.lastPartitions().length - 1],
-            offset,
-            pendingFrames.getSize() - offset));
+    pendingEntries.add(block.writeFrame(runCount, pendingFrames));
   }
 
   /** Blocks are written only between runs, so that the pages of a run are adjacent. */
