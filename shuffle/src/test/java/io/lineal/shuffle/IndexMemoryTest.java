@@ -103,6 +103,20 @@ class IndexMemoryTest {
     }
   }
 
+  @Test
+  void aDamagedTailIsNotCachedForTheRepairedCopy() throws IOException {
+    LocalSegment segment = writeSegment(1);
+    IndexCache cache = new IndexCache(1 << 20);
+    byte[] intactBytes = Files.readAllBytes(segment.getFile());
+    byte[] damagedBytes = intactBytes.clone();
+    damagedBytes[LittleEndian.getInt(damagedBytes, Integer.BYTES) + 20] ^= 1;
+    Files.write(segment.getFile(), damagedBytes);
+    assertThatThrownBy(() -> recordReads(segment, cache)).isInstanceOf(CorruptFrameException.class);
+
+    Files.write(segment.getFile(), intactBytes);
+    assertThat(recordReads(segment, cache)).isNotEmpty();
+  }
+
   private void checkRows(ShuffleNode reader, TaskRange partitions) {
     var expected = fixture.getExpectedRowsByPartition(COLUMNS);
     expected.keySet().removeIf(key -> key < partitions.start() || key >= partitions.end());

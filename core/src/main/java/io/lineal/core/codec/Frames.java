@@ -54,7 +54,8 @@ public final class Frames {
     int version = LittleEndian.getInt(bytes, offset + length - TRAILER_BYTES);
     if (version < OLDEST_READABLE_VERSION || version > FORMAT_VERSION) {
       throw new CorruptFrameException(
-          "Frame has format version %d, expected %d to %d".formatted(version, OLDEST_READABLE_VERSION, FORMAT_VERSION));
+          "Frame has format version %d, expected %d to %d"
+              .formatted(version, OLDEST_READABLE_VERSION, FORMAT_VERSION));
     }
     return new ByteReader(bytes, offset + HEADER_BYTES);
   }

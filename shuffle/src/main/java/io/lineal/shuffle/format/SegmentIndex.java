@@ -65,10 +65,16 @@ public final class SegmentIndex {
     Locator locator = readLocator(source);
     byte[] tail =
         readBytes(source, locator.tailOffset(), locator.blockBytes() + locator.rootBytes());
+    // The tail is cached, and a damaged block in it would outlast the repair of the copy.
+    for (int offset = 0; offset < locator.blockBytes(); ) {
+      Frames.verifyFrame(tail, offset, locator.blockBytes() - offset);
+      offset += Frames.getFrameLength(tail, offset, locator.blockBytes() - offset);
+    }
     ByteReader root = openRoot(tail, locator.blockBytes(), expectedId);
     if (locator.isVersion5()) {
       ByteWriter converted = new ByteWriter();
-      int rootOffset = Version5Index.convertToTail(root, expectedId, locator.tailOffset(), converted);
+      int rootOffset =
+          Version5Index.convertToTail(root, expectedId, locator.tailOffset(), converted);
       tail = converted.toByteArray();
       root = openRoot(tail, rootOffset, expectedId);
     }

@@ -12,7 +12,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * How one run stores a string column: the merged id of each dictionary entry, a pattern, or none.
  */
-record StringHeader(int @Nullable [] mergedIds, @Nullable StringPattern pattern, boolean hasReferences, boolean usesZstd) {
+record StringHeader(
+    int @Nullable [] mergedIds,
+    @Nullable StringPattern pattern,
+    boolean hasReferences,
+    boolean usesZstd) {
   /** Adds the entries of the run's dictionary, if it has one, to {@code mergedDictionary}. */
   static StringHeader readHeader(ByteRange chunk, StringDictionary mergedDictionary) {
     ByteReader input = new ByteReader(chunk.bytes(), chunk.offset());
@@ -27,7 +31,8 @@ record StringHeader(int @Nullable [] mergedIds, @Nullable StringPattern pattern,
         yield new StringHeader(mergedIds, null, false, usesZstd);
       }
       case StringEncoding.PATTERN, StringEncoding.PATTERN_WITHOUT_REFERENCES ->
-          new StringHeader(null, PatternCodec.readPattern(input), encoding == StringEncoding.PATTERN, usesZstd);
+          new StringHeader(
+              null, PatternCodec.readPattern(input), encoding == StringEncoding.PATTERN, usesZstd);
       default -> new StringHeader(null, null, false, usesZstd);
     };
   }
