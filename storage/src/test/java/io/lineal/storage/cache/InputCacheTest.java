@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -120,7 +121,7 @@ class InputCacheTest {
           requestListener = () -> {};
           Thread reader = Thread.ofPlatform().start(read);
           while (reader.isAlive() && reader.getState() != Thread.State.TIMED_WAITING) {
-            Thread.yield();
+            LockSupport.parkNanos(1_000_000);
           }
           if (fails) {
             throw new IllegalStateException("Simulated outage");
