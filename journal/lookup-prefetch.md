@@ -81,6 +81,17 @@ All files fit in the page cache, so no run shows a slow disk. Ranges are over th
 A worker used to prefetch nothing once it had cached a quarter of its heap, which at 30 TB the first scan alone does. Now the disk's measured speed and its free space are the limits, and the prefetch takes the space that the first shuffle leaves.
 **Keys that no disk can hold are still read twice, which adds a third to the GETs.** Only their time has changed. The identifiers are 77% of those bytes, and the deduplication needs them; the four narrow columns that it could omit are 13%, but [would refute it often](distinct-speculation.md#designs).
 
+## The cost on a fast store
+
+`benchmarks/run main_job --production` with 4 million clicks (0.62 GB) and MinIO on the same loaded machine; all outputs verified. The new build includes the release's other changes, such as denser output files.
+
+| CPU s per input GB | 0.4.0 | Now | With `scan.lookup_prefetch=never` |
+| --- | --- | --- | --- |
+| A running cluster of four cores, the shuffle in memory; alternating | 36.1, 37.4, 40.0 | 37.3, 38.6, 41.1 | 37.6, 36.9, 36.0 |
+| Fresh processes on one core, a heap of 256 MiB, `shuffle.prefetch=disk`; simultaneous | 98.4, 96.3 | 103.7, 98.4 | |
+
+**Where the store is no bottleneck, the prefetch gains nothing, and costs about 4%.** A worker whose scan has hardly waited for the store could skip it. That needs a run on VMs, where a worker with only fast servers would skip it too.
+
 ## The manifests
 
 The leader reads a batch's manifest when the batch reports it, and keeps up to a 64th of its heap of them, verified by their checksums. The commit reads whatever is missing, as after a failover.
