@@ -169,3 +169,16 @@ The last row is the most that a list of hot methods could gain: about 1 s of 34,
 In `lineal run`, with a thread that initializes the engine's classes at the start, the job took 72 to 94 CPU s against 35 to 38: the JVMs compile everything that the training has compiled.
 
 So each JVM pays about 9 CPU s in its first job, whatever the options, and four workers pay it four times.
+
+## Code that runs once per request
+
+On 400 workers the virtual threads used 31% of a worker's CPU time in its third job, much of it in the interpreter: a request's methods run about 1,400 times per job, and tier 3 began at 6,000 calls.
+Three groups of 33 one-core VMs ran the same jobs with different options, and the groups rotated once. Cells are CPU seconds of the process per second of the machine's tunnel, which cancels the machine's speed.
+
+| Options of `lineal worker` | First job | Second | Third |
+| --- | --- | --- | --- |
+| As above | 4.75 | 3.00 | 2.78 |
+| **The JDK's tier 3 thresholds** | 4.77 | 2.94 | 2.63 |
+| Those, and a young generation of 768 MiB in place of 192 | 4.95 | 2.92 | 2.54 |
+
+The larger young generation was set at first, and removed again: page faults are a sixth of a new worker's first job, every replacement runs that job, and the stores limit the later ones.
