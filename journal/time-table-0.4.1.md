@@ -37,3 +37,8 @@ One machine has neither tunnels nor one core per process, so it cannot answer th
 On 100 workers an idle core seldom lacked a batch, against 27% of the scan's time on 400, and the middle stages took 3.2 s against 8.5. What grows with the number of workers: the leader, the requests or the slowest machine? One traced series, with a profile of the leader.
 
 A second series follows the first group of changes. On 100 workers the stores now limit the job; which stage is furthest from that on 400, and do rarer steals or relays for the wide shuffle help there?
+
+## Questions for 20 and 100 workers
+
+1. Does the gain hold when a worker's input and shuffle exceed its page cache, also on a disk of 125 MiB/s? This machine has too much memory for that.
+2. Does a loss cost more than in 0.4.0, now that the deduplication's output has no prefetched copy? A hundred workers are the fewest that use relays and lose several machines at once.
