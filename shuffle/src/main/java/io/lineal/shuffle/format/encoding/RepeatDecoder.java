@@ -29,7 +29,7 @@ final class RepeatDecoder {
       int repeatMask = -(bits & 1);
       target[i] = (((bits >>> 1 & mask) - nextIndex) & repeatMask) | (readCount & ~repeatMask);
       readCount += 1 + repeatMask;
-      position += 1 + (width & repeatMask);
+      position += 1L + (width & repeatMask);
     }
     bitPosition = position;
     nextIndex += readCount;
