@@ -431,7 +431,7 @@ class CatalogReplyTest extends CatalogFixture {
         ErrorCode.ACCESS_DENIED,
         "403");
 
-    assertThat(readRows("TABLE v_before_swap UNION TABLE w")).containsExactlyInAnyOrder("1", "2");
+    assertThat(readRows("SELECT * FROM v_before_swap, v, w")).containsExactly("1|2|2");
   }
 
   @Test

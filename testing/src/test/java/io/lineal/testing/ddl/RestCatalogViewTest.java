@@ -39,8 +39,10 @@ class RestCatalogViewTest extends CatalogViewTest {
             () ->
                 warehouse.runJob(request.withSettings(Map.of("spark.sql.defaultCatalog", "lake"))))
         .hasMessageContaining("default catalog legacy");
-    assertThat(warehouse.runJob(request.withSettings(Map.of("spark.sql.defaultCatalog", "legacy"))))
-        .isNotNull();
+    warehouse.runJob(
+        new JobRequest(expandScript("CREATE TABLE copy AS TABLE w"), Map.of(), warehouse.getUri())
+            .withSettings(Map.of("spark.sql.defaultCatalog", "legacy")));
+    assertThat(readRows("TABLE copy")).containsExactly("1");
   }
 
   @Test
