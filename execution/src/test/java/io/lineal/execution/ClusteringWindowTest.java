@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -114,6 +115,42 @@ class ClusteringWindowTest {
                 .filter(i -> !rows.get(i).getLast().equals(rows.get(i - 1).getLast()))
                 .count())
         .isBetween(1999L, 4000L);
+  }
+
+  /** Every 100th row has one of five rare hosts, whose buckets never fill. */
+  @Test
+  void bucketsOfRarePrefixesDelayNoRowByMoreThanAWindow() {
+    List<String> urls =
+        IntStream.range(0, PAGE_ROW_COUNT)
+            .mapToObj(row -> createUrl(row % 100 == 0 ? 100 + row % 500 : row % 2))
+            .toList();
+    Column strings = JavaValues.createColumn(DataType.STRING, urls);
+    LongSummaryStatistics emittedIds = new LongSummaryStatistics();
+    LongSummaryStatistics delays = new LongSummaryStatistics();
+    MemoryBudget budget = new MemoryBudget(1 << 30);
+    ClusteringWindow window =
+        new ClusteringWindow(
+            TYPES,
+            () -> new MemoryReservation(budget, () -> 0),
+            1 << 30,
+            REMOTE_SINK,
+            page -> {
+              long[] values = ((LongColumn) page.getColumn(0).flatten()).values();
+              for (long id : Arrays.copyOf(values, page.rowCount())) {
+                emittedIds.accept(id);
+                delays.accept(emittedIds.getMax() - id);
+              }
+            });
+
+    for (long start = 0; start < 1_200_000; start += PAGE_ROW_COUNT) {
+      long[] ids = LongStream.range(start, start + PAGE_ROW_COUNT).toArray();
+      window.addPage(
+          new Page(ids.length, new Column[] {new LongColumn(ids.length, ids, null), strings}));
+    }
+    window.finishBatch();
+
+    assertThat(emittedIds.getCount()).isEqualTo(1_200_000);
+    assertThat(delays.getMax()).isBetween(100_000L, 500_000L);
   }
 
   /** A fifth of the limit is 9.6 MiB. A refusal would give the runs of single pages. */

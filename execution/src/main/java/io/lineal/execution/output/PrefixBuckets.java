@@ -47,6 +47,12 @@ final class PrefixBuckets {
    */
   private static final int PRESIZE_DIVISOR = 8;
 
+  /**
+   * A bucket is emitted this many input rows after its first, even if it is not full. One with rare
+   * prefixes would otherwise put the batch's first timestamps into the bounds of late row groups.
+   */
+  private static final int MAX_DELAY_ROW_COUNT = 500_000;
+
   /** Growing new arrays for each batch would copy and clear twice the bytes of its rows. */
   private static final WeakPool<PageBuilder[]> IDLE_BUCKETS = new WeakPool<>();
 
@@ -62,6 +68,10 @@ final class PrefixBuckets {
   private final MemoryReservation reservation;
   private final long maxBucketBytes;
   private final Consumer<Page> output;
+  private long addedRowCount;
+
+  /** The last {@link #addedRowCount} at which each bucket was empty. */
+  private final long[] startRowCounts = new long[BUCKET_COUNT];
 
   /**
    * @param firstPage decides the order within a prefix, and which columns are stored as ids; it is
@@ -127,6 +137,7 @@ final class PrefixBuckets {
     addedColumns[dictionaries.size()] = new LongColumn(rowCount, keys, null);
     Page stored = page.selectColumns(flatColumns).appendColumns(addedColumns);
     PageBuilder.appendRanges(ColumnViews.createViews(stored, rows, rowCount), offsets, buckets);
+    addedRowCount += rowCount;
     return flushBuckets(isUrgent ? maxBucketBytes / URGENT_DIVISOR : maxBucketBytes);
   }
 
@@ -139,13 +150,19 @@ final class PrefixBuckets {
       retainedBytes += dictionary.getRetainedBytes();
     }
     boolean areDictionariesFull = dictionaryBytes >= DICTIONARY_BUCKET_COUNT * maxBucketBytes;
-    for (PageBuilder bucket : buckets) {
+    for (int i = 0; i < BUCKET_COUNT; i++) {
+      PageBuilder bucket = buckets[i];
       long contentBytes = RowSizes.sumBytes(bucket.build());
-      if (areDictionariesFull || contentBytes >= minBytes) {
+      if (areDictionariesFull
+          || contentBytes >= minBytes
+          || addedRowCount - startRowCounts[i] >= MAX_DELAY_ROW_COUNT) {
         flushBucket(bucket);
       } else if (contentBytes > maxBucketBytes / PRESIZE_DIVISOR
           && bucket.getRetainedBytes() < maxBucketBytes) {
         bucket.reserveMultiple(CAPACITY_MARGIN * maxBucketBytes / contentBytes);
+      }
+      if (bucket.getRowCount() == 0) {
+        startRowCounts[i] = addedRowCount;
       }
       retainedBytes += bucket.getRetainedBytes();
     }
