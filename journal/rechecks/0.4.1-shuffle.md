@@ -27,7 +27,8 @@ An idle worker never expires its pool, so the probes continue between jobs. It n
 | The main job, started by 0.4.0 and resumed after 3, 6, 8, 11 and 13 of its 14 stages | Verified, with no `COPY_DAMAGED` or rollback |
 | 35 jobs on 4 workers with TLS and 256 MiB: windows, a join, skew, 150 columns, values of 2 MB; relays and each prefetch mode; a paused or killed worker, damaged or truncated segments | Equal to DuckDB |
 | 10 such jobs without TLS, with 160 MiB, on one shared link of 60 Mbit/s | Equal to DuckDB |
-RELAY
-WIDE
+| `relay_faults.py` on 48 workers: 20 cases with every kind of fault | Verified. A further case named a stage that the plan lacks, and ended the first run |
+| A window over 500 columns with 128 MiB and 2,000 partitions, one run each | Equal to DuckDB. 66 s of CPU time before and after the changes; the stage spills 174 MB in place of 43 |
+| The same with 16 partitions | Equal to DuckDB, after three and four batches had failed with `OUT_OF_MEMORY`. Before the changes, the job failed |
 
-Not tested: packet loss and delay, a sharded bucket's second names, and aligned outputs under faults beyond the main job.
+Not tested: packet loss and delay, a sharded bucket's second names, and aligned outputs in particular.

@@ -49,7 +49,9 @@ class MessageChannelTest {
         new CoordinatorMessage.UpdateSegments(new StageAttempt("job", 1, 1), 60_000, true, sources);
     byte[] frame = MessageChannel.compressMessage(message);
 
-    assertThat(frame.length).isLessThanOrEqualTo(maxByteCount).isLessThanOrEqualTo(MessageChannel.encodeMessage(message).length);
+    assertThat(frame.length)
+        .isLessThanOrEqualTo(maxByteCount)
+        .isLessThanOrEqualTo(MessageChannel.encodeMessage(message).length);
     try (Listener listener =
             Listener.startListening(
                 ConnectionTest.ANY_PORT, TransportSecurity.NONE, peer -> peer.sendFrame(frame));
