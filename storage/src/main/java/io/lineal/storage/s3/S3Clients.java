@@ -41,7 +41,8 @@ final class S3Clients implements AutoCloseable {
   }
 
   ObjectClient getObjectClient(String bucket, URI endpoint) {
-    return endpoints.isListed(bucket)
+    // Only the SDK finds the region of a bucket behind Amazon's global address.
+    return endpoints.isListed(bucket) && !endpoint.equals(S3Endpoints.AMAZON)
         ? pathStyleClients.computeIfAbsent(
             endpoint,
             _ -> new PathStyleClient(endpoint, region.id(), credentials, encryption, httpClient))
