@@ -1,14 +1,13 @@
 package io.lineal.storage.s3;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import javax.xml.stream.XMLStreamException;
 import org.apache.hc.client5.http.utils.DateUtils;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -43,8 +42,6 @@ final class PathStyleClient implements ObjectClient {
   /** A smaller body is sent at once, because a refusal wastes less than a round trip of each. */
   private static final long MIN_EXPECT_CONTINUE_BYTES = 1 << 20;
 
-  private static final Pattern ERROR_CODE = Pattern.compile("(?s)<Error\\b.*?<Code>([^<]*)</Code>");
-  private static final Pattern ERROR_MESSAGE = Pattern.compile("<Message>([^<]*)</Message>");
   private static final AwsV4HttpSigner SIGNER = AwsV4HttpSigner.create();
 
   private final URI endpoint;
@@ -79,7 +76,7 @@ final class PathStyleClient implements ObjectClient {
     SdkHttpResponse head = response.httpResponse();
     AbortableInputStream body = getBody(response);
     if (!head.isSuccessful()) {
-      throw convertError(head, readText(body));
+      throw convertError(head, readError(body));
     }
     GatewayPageInterceptor.checkResponse(get, head, body);
     GetObjectResponse.Builder result =
@@ -112,10 +109,10 @@ final class PathStyleClient implements ObjectClient {
     if (head.isSuccessful()) {
       GatewayPageInterceptor.checkResponse(put, head, body);
     }
-    String text = readText(body);
+    XmlElement error = readError(body);
     // A server can report an error after the status 200.
-    if (!head.isSuccessful() || ERROR_CODE.matcher(text).find()) {
-      throw convertError(head, text);
+    if (!head.isSuccessful() || error != null) {
+      throw convertError(head, error);
     }
   }
 
@@ -129,7 +126,7 @@ final class PathStyleClient implements ObjectClient {
     putParameter(request, "continuation-token", list.continuationToken());
     HttpExecuteResponse response = sendRequest(request, null);
     if (!response.httpResponse().isSuccessful()) {
-      throw convertError(response.httpResponse(), readText(getBody(response)));
+      throw convertError(response.httpResponse(), readError(getBody(response)));
     }
     try (InputStream body = getBody(response)) {
       return ListingParser.parsePage(body);
@@ -194,15 +191,20 @@ final class PathStyleClient implements ObjectClient {
     return response.responseBody().orElseGet(AbortableInputStream::createEmpty);
   }
 
-  private static String readText(InputStream body) throws IOException {
+  /** Returns null if {@code body} is not an S3 error, such as a gateway's page. */
+  private static @Nullable XmlElement readError(InputStream body) throws IOException {
     try (body) {
-      return new String(body.readNBytes(PooledHttpClient.MAX_ERROR_BYTES), StandardCharsets.UTF_8);
+      byte[] content = body.readNBytes(PooledHttpClient.MAX_ERROR_BYTES);
+      XmlElement root =
+          content.length == 0 ? null : XmlElement.parseDocument(new ByteArrayInputStream(content));
+      return root != null && root.name().equals("Error") ? root : null;
+    } catch (XMLStreamException _) {
+      return null;
     }
   }
 
-  /** A gateway's page has no error code. */
-  private RuntimeException convertError(SdkHttpResponse head, String text) {
-    String code = findGroup(ERROR_CODE, text);
+  private RuntimeException convertError(SdkHttpResponse head, @Nullable XmlElement reply) {
+    String code = reply == null ? null : reply.findText("Code");
     if ("RequestTimeTooSkewed".equals(code)) {
       head.firstMatchingHeader("Date").map(DateUtils::parseStandardDate).ifPresent(this::setClock);
     }
@@ -215,7 +217,7 @@ final class PathStyleClient implements ObjectClient {
             AwsErrorDetails.builder()
                 .serviceName("S3")
                 .errorCode(code)
-                .errorMessage(findGroup(ERROR_MESSAGE, text))
+                .errorMessage(reply == null ? null : reply.findText("Message"))
                 .sdkHttpResponse(head)
                 .build())
         .build();
@@ -223,10 +225,5 @@ final class PathStyleClient implements ObjectClient {
 
   private void setClock(Instant serverTime) {
     signingClock = Clock.offset(Clock.systemUTC(), Duration.between(Instant.now(), serverTime));
-  }
-
-  private static @Nullable String findGroup(Pattern pattern, String text) {
-    Matcher matcher = pattern.matcher(text);
-    return matcher.find() ? matcher.group(1) : null;
   }
 }

@@ -92,7 +92,7 @@ final class S3Retrier {
         // The connection pool or a timer is closed, which says nothing about the object.
         throw new LinealException(
             ErrorCode.STORE_UNAVAILABLE,
-            "S3 %s of %s failed: %s".formatted(operation, location, e.getMessage()),
+            "S3 %s of %s failed: %s".formatted(operation, location, describeFailure(e)),
             e);
       } catch (SdkException | IOException | UncheckedIOException e) {
         if (e instanceof S3Exception response
@@ -135,7 +135,7 @@ final class S3Retrier {
           throw new LinealException(
               code,
               "S3 %s of %s failed: %s; %s"
-                  .formatted(operation, location, e.getMessage(), getRemedy(code)),
+                  .formatted(operation, location, describeFailure(e), getRemedy(code)),
               e);
         }
       }
@@ -187,6 +187,10 @@ final class S3Retrier {
       default ->
           response.statusCode() >= 500 ? ErrorCode.STORE_UNAVAILABLE : ErrorCode.INVALID_ARGUMENT;
     };
+  }
+
+  private static String describeFailure(Exception failure) {
+    return Objects.toString(failure.getMessage(), failure.toString());
   }
 
   private static String getRemedy(ErrorCode code) {

@@ -99,7 +99,13 @@ class S3ResponseTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "<html>No route</html>", "404 page not found"})
+  @ValueSource(
+      strings = {
+        "",
+        "<html>No route</html>",
+        "404 page not found",
+        "<html><Error><Code>NoSuchKey</Code></Error></html>"
+      })
   void notFoundOfAGatewayIsNotAMissingObject(String body) throws IOException {
     String page =
         "HTTP/1.1 404 Not Found\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
@@ -171,6 +177,17 @@ class S3ResponseTest {
         .containsExactly(
             new Store.ObjectInfo("s3://bucket/d/a b+ä", 5_000_000_000L, "\"v1\"", 1002));
     assertThat(directory.directoryUris()).containsExactly("s3://bucket/d/x=1");
+  }
+
+  @Test
+  void errorMessageIsUnescaped() {
+    String response =
+        "HTTP/1.1 400 Bad\r\nConnection: close\r\n\r\n"
+            + "<Error><Code>InvalidName</Code><Message>No &#34;..&#34; &amp; no dot</Message></Error>";
+
+    assertThatThrownBy(
+            () -> callStore(List.of(response), store -> store.readObject("s3://bucket/object")))
+        .hasMessageContaining("No \"..\" & no dot");
   }
 
   @Test
