@@ -27,7 +27,8 @@ final class RepeatDecoder {
     for (int i = offset; i < offset + count; i++) {
       int bits = LittleEndian.getInt(bytes, (int) (position >>> 3)) >>> (position & 7);
       int repeatMask = -(bits & 1);
-      target[i] = (((bits >>> 1 & mask) - nextIndex) & repeatMask) | (readCount & ~repeatMask);
+      int index = (((bits >>> 1 & mask) - nextIndex) & repeatMask) | (readCount & ~repeatMask);
+      target[i] = index;
       readCount += 1 + repeatMask;
       position += 1L + (width & repeatMask);
     }
