@@ -9,7 +9,7 @@ A model reviewer, who wrote none of these changes, read them and tried to break 
 | Run | Result |
 | --- | --- |
 | Three workers killed in the scan, the draw, the join or the last stage; the leader killed in the draw, the join or the last stage; a server or a worker stopped for 20 s; combinations. Up to 20 checkpoint objects per job had their second name | Verified, without a rollback. No checkpoint, worker file or unused data file remained |
-| A moved checkpoint deleted, and then three workers killed | A recomputation, verified. In another run it was the draw's, and the job rolled back and committed; the script's own directory marker then ended that run before its rows were compared |
+| A moved checkpoint deleted, and then three workers killed | Verified and clean: after a recomputation, or for the draw's checkpoint, in two runs, after one rollback |
 | Over HTTPS: no fault, a failover with kills, a stopped server, and 215 cache files deleted, truncated or overwritten | Verified |
 | Over HTTPS: a cancellation in the draw, in the last stage, or with a stopped server | No file, checkpoint or prefetch thread remained |
 | Over HTTPS: nine input files replaced during the scan, or after the draw | `INPUT_CHANGED` |
