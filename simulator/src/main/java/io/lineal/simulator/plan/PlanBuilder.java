@@ -42,6 +42,10 @@ public final class PlanBuilder {
       this.determinism = determinism;
     }
 
+    int getId() {
+      return id;
+    }
+
     public Stage addInput(StageInput input) {
       inputs.add(input);
       return this;

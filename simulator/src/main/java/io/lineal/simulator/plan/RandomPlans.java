@@ -125,7 +125,8 @@ public final class RandomPlans {
     if (draw == 7) {
       stage.markMislabelled();
     }
-    if (draw % 4 == 3) {
+    // With the id, each determinism class occurs with both partitionings.
+    if ((draw + stage.getId()) % 4 == 3) {
       stage.partitionByTask();
     }
     boolean partitioned = false;
