@@ -71,6 +71,12 @@ class OrderTest(SessionTest):
         counts = self.spark.range(0, 100, 1, 4).mapInPandas(lambda batches: iter(count_rows(batches)), "n long")
         self.assertEqual([row.n for row in counts.coalesce(1).collect()], [25] * 4)
 
+    def test_a_cache_keeps_the_partitions_of_a_map(self):
+        count_rows = lambda batches: iter([pd.DataFrame({"n": [sum(map(len, batches))]})])
+        joined = self.spark.range(0, 100, 1, 4).join(F.broadcast(self.spark.range(50).distinct()), "id", "left")
+        counts = joined.mapInPandas(count_rows, "n long").cache()
+        self.assertEqual([row.n for row in counts.collect()], [25] * 4)
+
     def test_a_union_keeps_the_order_of_its_inputs(self):
         report = self.newest_first.select("price")
         total = report.agg(F.sum("price").alias("price"))

@@ -73,7 +73,7 @@ final class CacheTables {
       List<ColumnReference> columns,
       boolean storesRowKeys,
       QueryContext context) {
-    SourceOrder.KeyedRows source = SourceOrder.addKeys(plan, context);
+    SourceOrder.KeyedRows source = SourceOrder.addKeysWithoutSort(plan, context);
     StoredKeys keys = new StoredKeys(source.plan(), columns, context.registry(), context.factory());
     RowKeyLayout rowKeys = storesRowKeys ? keys.addKeys(context.namespace().getSeeds()) : null;
     return new KeyedRows(

@@ -53,14 +53,26 @@ final class SourceOrder {
   /** The keys of each shared plan, which the plan has got for its first reader. */
   private final Map<SharedPlan, List<ColumnReference>> sharedKeys = new HashMap<>();
 
-  private SourceOrder(QueryContext context) {
+  private final boolean sortsPythonInputs;
+
+  private SourceOrder(QueryContext context, boolean sortsPythonInputs) {
+    this.sortsPythonInputs = sortsPythonInputs;
     registry = context.registry();
     factory = context.factory();
   }
 
   /** Also adds columns to the shared plans that {@code plan} reads. */
   static KeyedRows addKeys(LogicalNode plan, QueryContext context) {
-    return new SourceOrder(context).addKeys(plan);
+    return new SourceOrder(context, true).addKeys(plan);
+  }
+
+  /**
+   * Like {@link #addKeys}, for a cache, whose readers may never observe the order. It returns no
+   * keys where they need a sort, which would give a Python map other partitions than without the
+   * cache.
+   */
+  static KeyedRows addKeysWithoutSort(LogicalNode plan, QueryContext context) {
+    return new SourceOrder(context, false).addKeys(plan);
   }
 
   /** Returns {@code repartition} in the order of a sort or, for one partition, of its sources. */
@@ -157,7 +169,7 @@ final class SourceOrder {
   private KeyedRows addToPythonMap(PythonMap map) {
     LogicalNode input = map.input();
     if (!isStreamedFromSource(input)) {
-      KeyedRows keyed = addKeys(input);
+      KeyedRows keyed = sortsPythonInputs ? addKeys(input) : new KeyedRows(input, List.of());
       if (keyed.keys().isEmpty()) {
         return new KeyedRows(map, List.of());
       }
