@@ -67,7 +67,7 @@ On 100 workers the buckets alone took a worker's output from 196 to 165 MB, and 
 Half the memory saves about 85 ns per row, and 1.8 times costs 50. The buckets take a fifth of the operators' memory, which the stage does not otherwise use.
 
 **The costs.** The stage takes about a quarter more task time, of which the worker gets about half back when it sends the files. A worker's first job takes 0.5 to 1.1 s more, for page faults and compilation.
-A row group's bounds on a column in input order, such as a timestamp, now cover its whole window.
+A row group's bounds on a column in input order, such as a timestamp, now cover its whole window, which a [review](rechecks/0.4.1-output.md) has limited to 500,000 rows.
 For a local table the buckets would cost about a tenth of the stage and save only page cache, so there they are off.
 
 [Earlier buckets](string-clustering.md#across-pages) were deleted because their trigger hardly fired. These depend only on the table's location.
