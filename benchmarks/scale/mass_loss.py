@@ -1,7 +1,7 @@
 """Measures the main job while a large share of the workers is lost at once, and verifies each result.
 
 A scenario is MODE:PERCENT:STAGE, and its fault occurs when half of the tasks of STAGE are complete. STAGE is a stage id, or
-"each" for the nondeterministic stages and those with at least 5% of the CPU time. New workers start at once.
+"each" for the nondeterministic stages and those with at least 5% of all stages' CPU time. New workers start at once.
   kill      SIGKILL
   stop      SIGSTOP, so that connections stay open
   notice    SIGTERM, and SIGKILL after --notice-seconds
@@ -86,8 +86,10 @@ def describe_run(status):
 
 
 def list_stage_ids(status, stage_name):
+    # The job's cpu_seconds also has the workers' other threads, which can be half of it.
+    total_cpu_seconds = sum(stage["cpu_seconds"] for stage in status["stages"])
     return [int(stage_name)] if stage_name != "each" else [
-        stage["id"] for stage in status["stages"] if stage["determinism"] != "DETERMINISTIC" or stage["cpu_seconds"] >= 0.05 * status["cpu_seconds"]]
+        stage["id"] for stage in status["stages"] if stage["determinism"] != "DETERMINISTIC" or stage["cpu_seconds"] >= 0.05 * total_cpu_seconds]
 
 
 failure_count = 0
