@@ -87,6 +87,31 @@ class StoreOutageTest {
     assertThat(cluster.getStage(2).completedTaskCount()).isEqualTo(960);
   }
 
+  /** A cancelled batch keeps its position until its upload has timed out. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 9})
+  void aBatchThatStartedBesideAHangingUploadRunsElsewhere(int cutWorkerCount) {
+    PlanBuilder plan =
+        new PlanBuilder(960)
+            .setSetting("checkpoint", "never")
+            .setSetting("shuffle.prefetch", "always");
+    plan.addStage(DETERMINISTIC);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    cluster.submitJob(plan);
+    cluster.completeStagesBelow(2);
+    List<Assignment> batches =
+        cluster.assignments.stream().filter(batch -> batch.workerId() <= cutWorkerCount).toList();
+    assertThat(batches).as("two slots and a queue position").hasSize(3 * cutWorkerCount);
+    batches.forEach(batch -> cluster.reportProgress(batch, 0, 1));
+
+    for (long elapsedMillis = 0; elapsedMillis < 30_000; elapsedMillis += 250) {
+      cluster.completeBatches(batch -> batch.workerId() > cutWorkerCount);
+      cluster.advanceTime(250);
+    }
+
+    assertThat(cluster.getStage(2).completedTaskCount()).isEqualTo(960);
+  }
+
   @Test
   void anotherWorkerRepeatsALateRestore() {
     completeCheckpointedProducer();

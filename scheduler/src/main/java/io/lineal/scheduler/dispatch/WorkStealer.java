@@ -156,11 +156,13 @@ final class WorkStealer {
 
   /**
    * A duplicate is left alone, because its tasks would not be pending without it. So is a batch
-   * that has started beside the uploads of an earlier one.
+   * that has started beside the uploads of an earlier one, unless a cancelled batch has yet to end:
+   * its upload may hang, and a batch in the queue has no age for the {@link Speculator} to judge.
    */
   private static @Nullable Execution findQueuedExecution(StageRun run, Worker worker) {
     for (Execution execution : worker.getQueuedExecutions().reversed()) {
-      if (execution.getStepCount() == 0
+      if ((execution.getStepCount() == 0
+              || worker.getExecutions().values().stream().anyMatch(Execution::isCancelled))
           && run.claims.getExecutions(execution.getBatch().tasks()).equals(List.of(execution))) {
         return execution;
       }
