@@ -42,3 +42,7 @@ A second series follows the first group of changes. On 100 workers the stores no
 
 1. Does the gain hold when a worker's input and shuffle exceed its page cache, also on a disk of 125 MiB/s? This machine has too much memory for that.
 2. Does a loss cost more than in 0.4.0, now that the deduplication's output has no prefetched copy? A hundred workers are the fewest that use relays and lose several machines at once.
+
+## Questions for the last series on 400 workers
+
+How does the reviewed build compare with 0.4.0 and with plain transfers, on the same machines and a new seed? Do the keepalives of idle shuffle connections gain anything? They matter only above 256 of these machines.
