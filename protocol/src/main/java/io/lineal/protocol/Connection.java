@@ -26,7 +26,6 @@ import java.time.Duration;
 import javax.net.ssl.ExtendedSSLSession;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
-import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,13 +114,6 @@ public final class Connection implements Closeable {
   /** Has this host's packet queue, and routers that honor the mark, send its packets first. */
   public void prioritizePackets() throws IOException {
     channel.setOption(StandardSocketOptions.IP_TOS, LOW_DELAY_SERVICE);
-  }
-
-  /** Has the kernel exchange a packet with the peer whenever the connection is idle for so long. */
-  public void setKeepAliveInterval(Duration interval) throws IOException {
-    int seconds = Math.toIntExact(interval.toSeconds());
-    channel.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, seconds);
-    channel.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, seconds);
   }
 
   public DataInputStream getInput() {

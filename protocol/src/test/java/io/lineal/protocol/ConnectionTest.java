@@ -27,13 +27,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,29 +50,6 @@ class ConnectionTest {
         Connection connection = Connection.connectTo(listener.getAddress(), SECURITY, TIMEOUT)) {
       connection.sendFrame(new byte[] {1, 2, 3});
       assertThat(connection.receiveFrame(3)).containsExactly(1, 2, 3);
-    }
-  }
-
-  @Test
-  @EnabledOnOs(OS.LINUX)
-  void theKernelProbesAnIdleConnectionWithinItsKeepAliveInterval() throws Exception {
-    try (Listener listener = startEchoListener(SECURITY);
-        Connection connection = Connection.connectTo(listener.getAddress(), SECURITY, TIMEOUT)) {
-      connection.setKeepAliveInterval(Duration.ofSeconds(20));
-
-      // A row has the remote port, and later the keepalive timer (02) with its hundredths of a
-      // second.
-      Pattern row =
-          Pattern.compile(":%04X 01 \\S+ 02:(\\S+)".formatted(listener.getAddress().getPort()));
-      Matcher timer;
-      do {
-        Path ipv6Table = Path.of("/proc/net/tcp6");
-        timer =
-            row.matcher(
-                Files.readString(Path.of("/proc/net/tcp"))
-                    + (Files.exists(ipv6Table) ? Files.readString(ipv6Table) : ""));
-      } while (!timer.find());
-      assertThat(Long.parseLong(timer.group(1), 16)).isLessThanOrEqualTo(2000);
     }
   }
 

@@ -28,12 +28,6 @@ public final class ShuffleClient implements Closeable {
    */
   public static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(30);
 
-  /**
-   * Neighbor caches and overlay networks forget a path after about 30 idle seconds. A wide shuffle
-   * would then set up those of all pairs of workers at once, which can take seconds.
-   */
-  private static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(20);
-
   private final TransportSecurity security;
   private final LargePageReceiver largePages;
   private final ConnectionPool<Connection> pool =
@@ -159,20 +153,9 @@ public final class ShuffleClient implements Closeable {
 
   private void completeAttempt(CompletableFuture<Connection> attempt, InetSocketAddress address) {
     try {
-      Connection connection = Connection.connectTo(address, security, CONNECTION_TIMEOUT);
-      attempt.complete(enableKeepAlive(connection));
+      attempt.complete(Connection.connectTo(address, security, CONNECTION_TIMEOUT));
     } catch (IOException | RuntimeException e) {
       attempt.completeExceptionally(e);
-    }
-  }
-
-  private static Connection enableKeepAlive(Connection connection) throws IOException {
-    try {
-      connection.setKeepAliveInterval(KEEPALIVE_INTERVAL);
-      return connection;
-    } catch (IOException e) {
-      connection.close();
-      throw e;
     }
   }
 
