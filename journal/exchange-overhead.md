@@ -56,7 +56,7 @@ With `shuffle.relay_threshold=512k` the job took 27.9 s against 26.1. **It was a
 
 The cluster's documentation says that beyond 256 machines, a packet to a peer that was idle for 30 s can be delayed by seconds. The wide shuffle meets every peer once per job.
 Its requests of five or more segments before the seal took a median of 84 ms to such a peer, and 48 ms to another; those of one segment took 38 and 20 ms.
-Idle connections now send a keepalive every 20 s, which is 80 packets per second on each of 400 workers. **Its own gain is not measured,** since no smaller cluster has the delay. With it and all other changes, those requests took a median of 47 ms,
+Idle connections sent a keepalive every 20 s, which is 80 packets per second on each of 400 workers. **It [gained nothing](time-table-0.4.1.md#changes) there, and was removed.** With it and all other changes, those requests took a median of 47 ms,
 and a machine was busy outside the worker's process for 5.3 s per job in place of 8.8. Machines without traffic had 8% system time, against 6.5% on the earlier cluster.
 
 ## Not built
