@@ -137,6 +137,6 @@ On 100 workers the jobs started later than their faults' schedule assumed, so on
 | Five barriers on uneven machines | The tails take 7.0 to 10.3 s, or 26 to 37% of the job, against 10.0 s (22%) before. That sum includes the sample and the scan of orders, which overlap. The stores are a third busy in stages 11 to 13 |
 | The draw's checkpoint | 0.8 s after its last batch. Accepting a batch without its copy would make a loss a rollback |
 | New processes | The first job takes 1.7 times as long. In one profile, with a larger young generation, the compilers had 29% of its samples, and page faults 16% |
-| One machine | Unchanged within the noise: 11.2 s against 11.3 with new workers, and 7.6 against 7.7 on a running cluster (medians of three alternating runs, seed 5207). The codecs [are its floor](last-stage-floor.md) |
+| One machine | Unchanged within the noise: 11.2 s against 11.3 with new workers, and 7.6 against 7.7 on a running cluster (medians of three alternating runs, seed 5207). On seed 5209 the speed over Polars was 1.67 (1.57 to 2.04) on a running cluster and 1.12 (1.01 to 1.33) with new workers, against targets of 2 and 1.5. Simple data takes 1.05 of 0.3.0's CPU time, against 1. The codecs [are its floor](last-stage-floor.md) |
 
 The next steps would be to start a draw task when its deduplication task is accepted, to read ahead during the sample, and to let an idle new worker compile and touch its heap.
