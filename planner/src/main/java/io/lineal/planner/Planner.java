@@ -4,13 +4,11 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Settings;
-import io.lineal.core.plan.StagePlan;
 import io.lineal.core.settings.PlannerSettings;
 import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.ColumnDescription;
 import io.lineal.core.table.Metastore;
-import io.lineal.core.task.Cancellation;
 import io.lineal.functions.Functions;
 import io.lineal.functions.kernel.Environment;
 import io.lineal.planner.analyzer.ScriptAnalyzer;
@@ -24,34 +22,21 @@ import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
-import io.lineal.planner.logical.SharedPlan;
-import io.lineal.planner.optimizer.LateMaterialization;
 import io.lineal.planner.optimizer.Optimizer;
-import io.lineal.planner.optimizer.SharedPlanReduction;
 import io.lineal.planner.parser.ScriptParser;
 import io.lineal.planner.parser.ScriptSettings;
 import io.lineal.planner.parser.SourceText;
 import io.lineal.planner.parser.Statement;
 import io.lineal.planner.session.CacheUsage;
 import io.lineal.planner.session.SessionState;
-import io.lineal.planner.stage.StagePlanner;
-import java.lang.System.Logger.Level;
+import io.lineal.planner.stage.PlanLimits;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a SQL script to a graph of stages. */
 public final class Planner {
-  private static final System.Logger LOG = System.getLogger(Planner.class.getName());
-
-  /**
-   * Rows too narrow for any other lookup are shuffled far more cheaply than their size suggests. On
-   * such rows exceptions had 0.63 of the estimated cost, and took 1.16 times the CPU time.
-   */
-  private static final double NARROW_ROW_MARGIN = 2;
-
   /** A job, and the state that its session has once it has succeeded. */
   public record PlannedStatements(JobPlan plan, SessionState session) {}
 
@@ -122,7 +107,7 @@ public final class Planner {
     ExpressionFactory factory = createFactory(functions, settings, context);
     ScriptAnalyzer analyzer =
         new ScriptAnalyzer(source, session.withSettings(settings), catalog, registry, factory);
-    List<StagePlan> stages =
+    PlanSelector.Selection selection =
         limitDepth(
             () -> {
               statements.forEach(analyzer::analyzeStatement);
@@ -136,26 +121,23 @@ public final class Planner {
                           SeededDraws.bindCalls(
                               outputs, analyzer.getGeneratedSeeds(), registry, factory));
               Settings stageSettings = avoidRefutedSpeculation(settings, catalog, context);
-              return planCheapestStages(
-                  optimized,
-                  settings,
-                  () -> new LateMaterialization(registry, factory),
-                  new SharedPlanReduction(registry, factory, settings, context.hasRemoteWorkers()),
-                  () -> new StagePlanner(source, registry, factory, stageSettings, context));
+              return new PlanSelector(optimized, source, registry, factory, stageSettings, context)
+                  .selectPlan();
             });
     Metastore metastore = catalog.findMetastore();
     JobPlan plan =
         new JobPlan(
             source.getScript(),
-            stages,
+            selection.stages(),
             settings,
             context.submitTimeMicros(),
             context.jarUris(),
             metastore == null || session.caches().targetKey() != null
                 ? null
                 : metastore.createUpdate(),
-            List.of());
-    return new PlannedStatements(plan, analyzer.getSession());
+            List.of(),
+            selection.fallback());
+    return new PlannedStatements(PlanLimits.dropOversizedFallback(plan), analyzer.getSession());
   }
 
   /** Returns the columns of the statements' result, without optimizing or running them. */
@@ -217,72 +199,6 @@ public final class Planner {
           ErrorCode.SQL_UNSUPPORTED,
           "The script nests operators too deeply; split it into several statements");
     }
-  }
-
-  /** Plans the stages with each permitted degree of late materialization; returns the cheapest. */
-  private static List<StagePlan> planCheapestStages(
-      List<QueryOutput> outputs,
-      Settings settings,
-      Supplier<LateMaterialization> rewriteFactory,
-      SharedPlanReduction reduction,
-      Supplier<StagePlanner> plannerFactory) {
-    List<SharedPlan> sharedPlans = Plans.listSharedPlans(Lists.map(outputs, QueryOutput::plan));
-    Map<SharedPlan, LogicalNode> originals =
-        Lists.zipToMap(sharedPlans, Lists.map(sharedPlans, SharedPlan::getPlan));
-    StagePlanner earlyPlanner = plannerFactory.get();
-    List<StagePlan> cheapestStages = earlyPlanner.planStages(reduction.rewriteOutputs(outputs));
-    PlannerSettings.LateMaterialization mode =
-        settings.getValue(PlannerSettings.LATE_MATERIALIZATION);
-    double leastCost = earlyPlanner.getCost();
-    Supplier<@Nullable List<QueryOutput>> outputLookup =
-        () -> rewriteFactory.get().rewriteOutputs(outputs, false);
-    Supplier<@Nullable List<QueryOutput>> keyLookups =
-        () -> rewriteFactory.get().rewriteOutputs(outputs, true);
-    Supplier<@Nullable List<QueryOutput>> exceptions =
-        () ->
-            rewriteFactory
-                .get()
-                .rewriteWithExceptions(
-                    outputs, settings.getValue(PlannerSettings.BROADCAST_THRESHOLD));
-    List<Supplier<@Nullable List<QueryOutput>>> rewrites =
-        switch (mode) {
-          case NEVER -> List.of();
-          case OUTPUT -> List.of(outputLookup);
-          case ALWAYS -> List.of(keyLookups);
-          case EXCEPTIONS -> List.of(outputLookup, exceptions);
-          case AUTO -> List.of(outputLookup, keyLookups, exceptions);
-        };
-    for (Supplier<@Nullable List<QueryOutput>> rewrite : rewrites) {
-      originals.forEach(SharedPlan::setPlan);
-      StagePlanner latePlanner = plannerFactory.get();
-      List<StagePlan> lateStages;
-      try {
-        List<QueryOutput> lateOutputs = rewrite.get();
-        if (lateOutputs == null) {
-          break;
-        }
-        lateStages = latePlanner.planStages(reduction.rewriteOutputs(lateOutputs));
-      } catch (RuntimeException | StackOverflowError e) {
-        // A variant has more stages and operators than the first plan, so it alone can exceed a
-        // limit.
-        Cancellation.checkCancelled();
-        if (mode != PlannerSettings.LateMaterialization.AUTO) {
-          throw e;
-        }
-        LOG.log(
-            e instanceof LinealException ? Level.DEBUG : Level.WARNING,
-            "Skipping a plan with late materialization",
-            e);
-        continue;
-      }
-      boolean needsMargin = rewrite.equals(exceptions) && leastCost == earlyPlanner.getCost();
-      double cost = latePlanner.getCost() * (needsMargin ? NARROW_ROW_MARGIN : 1);
-      if (mode != PlannerSettings.LateMaterialization.AUTO || cost < leastCost) {
-        cheapestStages = lateStages;
-        leastCost = latePlanner.getCost();
-      }
-    }
-    return cheapestStages;
   }
 
   private static Settings avoidRefutedSpeculation(

@@ -1,5 +1,6 @@
 package io.lineal.simulator;
 
+import java.util.function.UnaryOperator;
 import io.lineal.client.Pool;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.scheduler.api.Command;
@@ -54,6 +55,7 @@ public final class RandomSchedule {
   private final Simulation simulation;
   private final List<Fault> enabledFaults = new ArrayList<>();
   private Consumer<Object> observer = _ -> {};
+  private UnaryOperator<SimulatedPlan> planRewriter = plan -> plan;
   private @Nullable RandomCommitFaults commitFaults;
   private int remainingFaultCount;
 
@@ -77,6 +79,11 @@ public final class RandomSchedule {
   /** Passes each event, log record, command and injected fault to the observer. */
   public void setObserver(Consumer<Object> observer) {
     this.observer = observer;
+  }
+
+  /** Changes each plan that runs under faults, after it is drawn. */
+  public void setPlanRewriter(UnaryOperator<SimulatedPlan> planRewriter) {
+    this.planRewriter = planRewriter;
   }
 
   public Simulation getSimulation() {
@@ -138,7 +145,7 @@ public final class RandomSchedule {
     int jobCount = random.nextInt(4) == 0 ? random.nextInt(2, 4) : 1;
     boolean hasMislabelledStage = false;
     for (int jobIndex = 0; jobIndex < jobCount; jobIndex++) {
-      SimulatedPlan plan = RandomPlans.createPlan(random);
+      SimulatedPlan plan = planRewriter.apply(RandomPlans.createPlan(random));
       hasMislabelledStage |= !plan.mislabelledStageIds().isEmpty();
       simulation.submitJob(assignPool(plan));
       simulation.getLoop().runFor(random.nextLong(300));
@@ -179,7 +186,8 @@ public final class RandomSchedule {
             || step instanceof LogRecord.CommitStarted
             || step instanceof LogRecord.CommitFinished
             || step instanceof LogRecord.RolledBack
-            || step instanceof LogRecord.JobEnded;
+|| step instanceof LogRecord.FallbackStarted
+|| step instanceof LogRecord.JobEnded;
     if (critical && random.nextInt(commitFaults == null ? 4 : 2) == 0) {
       simulation.getLoop().scheduleAction(random.nextLong(60), this::injectFault);
     }

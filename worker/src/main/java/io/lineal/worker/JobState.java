@@ -77,7 +77,7 @@ final class JobState {
   /** Returns the columns of a stage that any consumer may read, in rising order. */
   List<Integer> listConsumedColumns(StageAttempt producer) {
     Set<Integer> columns = new TreeSet<>();
-    for (StagePlan stage : plan.stages()) {
+    for (StagePlan stage : plan.listAllStages()) {
       collectColumns(stage.root(), producer.stageId(), columns);
       if (stage.inputs().stream()
           .anyMatch(input -> input.broadcast() && input.stageId() == producer.stageId())) {

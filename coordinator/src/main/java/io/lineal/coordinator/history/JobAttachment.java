@@ -7,6 +7,7 @@ import io.lineal.core.Digests;
 import io.lineal.core.Serialization;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.StageOutput;
+import io.lineal.core.plan.StagePlan;
 import io.lineal.core.settings.JobSettings;
 import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.CatalogUpdate;
@@ -54,10 +55,11 @@ public record JobAttachment(
   }
 
   public static JobAttachment describePlan(String requestDigest, JobPlan plan, String stateUri) {
-    int maxLength = MAX_TOTAL_PLAN_LENGTH / Math.max(plan.stages().size(), 1);
+    List<StagePlan> stages = plan.listAllStages();
+    int maxLength = MAX_TOTAL_PLAN_LENGTH / Math.max(stages.size(), 1);
     return new JobAttachment(
         requestDigest,
-        plan.stages().stream()
+        stages.stream()
             .map(stage -> Texts.abbreviateText(Explainer.formatStage(stage), maxLength))
             .toList(),
         stateUri,

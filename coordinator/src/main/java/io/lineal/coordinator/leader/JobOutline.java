@@ -87,6 +87,7 @@ record JobOutline(
           "CheckpointChanged",
           "CheckpointingEnabled",
           "RolledBack",
+          "FallbackStarted",
           "StallMeasured",
           "CpuMeasured");
 

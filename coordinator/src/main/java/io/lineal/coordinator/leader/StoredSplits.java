@@ -3,9 +3,9 @@ package io.lineal.coordinator.leader;
 import io.lineal.core.Serialization;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.PlanScans;
+import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.FileList;
 import io.lineal.core.table.SplitSource;
-import io.lineal.core.table.TableScan;
 import io.lineal.format.splits.ManifestFormat;
 import io.lineal.scheduler.api.JobSubmission;
 import java.util.ArrayList;
@@ -24,8 +24,9 @@ record StoredSplits(JobSubmission job, List<ManifestFormat.EncodedManifest> mani
   /** Keeps the smallest lists in the plan, which holds one copy for each scan. */
   static StoredSplits extractManifests(JobSubmission job) {
     Map<FileList, Integer> scanCounts = new HashMap<>();
-    for (TableScan scan : PlanScans.listScans(job.plan())) {
-      scanCounts.merge(scan.getFileList(), 1, Integer::sum);
+    for (StagePlan stage : job.plan().listAllStages()) {
+      PlanScans.listScans(stage)
+          .forEach(scan -> scanCounts.merge(scan.getFileList(), 1, Integer::sum));
     }
     List<Map.Entry<FileList, Long>> sizes = new ArrayList<>();
     scanCounts.forEach(

@@ -4,6 +4,7 @@ import io.lineal.core.table.CatalogUpdate;
 import io.lineal.core.table.Volume;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,8 @@ public record JobPlan(
     long submitTimeMicros,
     List<String> jarUris,
     @Nullable CatalogUpdate catalogUpdate,
-    List<Volume> volumes) {
+    List<Volume> volumes,
+    @Nullable FallbackPlan fallback) {
   public JobPlan {
     volumes = Objects.requireNonNullElse(volumes, List.of());
   }
@@ -32,14 +34,29 @@ public record JobPlan(
       Settings settings,
       long submitTimeMicros,
       List<String> jarUris) {
-    this(sql, stages, settings, submitTimeMicros, jarUris, null, List.of());
+    this(sql, stages, settings, submitTimeMicros, jarUris, null, List.of(), null);
   }
 
   public JobPlan withVolumes(List<Volume> newVolumes) {
-    return new JobPlan(sql, stages, settings, submitTimeMicros, jarUris, catalogUpdate, newVolumes);
+    return new JobPlan(
+        sql, stages, settings, submitTimeMicros, jarUris, catalogUpdate, newVolumes, fallback);
+  }
+
+  public JobPlan withFallback(@Nullable FallbackPlan newFallback) {
+    return new JobPlan(
+        sql, stages, settings, submitTimeMicros, jarUris, catalogUpdate, volumes, newFallback);
+  }
+
+  /** Returns {@link #stages} and those of the fallback, in the order of ids. */
+  public List<StagePlan> listAllStages() {
+    return fallback == null
+        ? stages
+        : Stream.concat(stages.stream(), fallback.stages().stream()).toList();
   }
 
   public StagePlan getStage(int stageId) {
-    return stages.get(stageId - 1);
+    return fallback == null || stageId <= stages.size()
+        ? stages.get(stageId - 1)
+        : fallback.stages().get(stageId - stages.size() - 1);
   }
 }

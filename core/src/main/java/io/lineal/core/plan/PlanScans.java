@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class PlanScans {
   private PlanScans() {}
 
+  /** Omits the scans of the fallback, which reads the same versions of the same tables. */
   public static List<TableScan> listScans(JobPlan plan) {
     return plan.stages().stream().flatMap(stage -> listScans(stage).stream()).toList();
   }
@@ -39,7 +40,7 @@ public final class PlanScans {
     if (value instanceof List<?> elements) {
       return elements.stream().map(element -> copyValue(element, replacer)).toList();
     }
-    if (value instanceof StagePlan || value instanceof PlanNode) {
+    if (value instanceof FallbackPlan || value instanceof StagePlan || value instanceof PlanNode) {
       return copyRecord(value, replacer);
     }
     return value instanceof TableScan scan ? replacer.apply(scan) : value;

@@ -207,7 +207,12 @@ public sealed interface LogicalNode {
       List<ColumnReference> columns)
       implements LogicalNode {}
 
-  record BroadcastHint(LogicalNode input) implements LogicalNode {}
+  /** {@code isEstimated} says that the optimizer has added the hint because of an estimate. */
+  record BroadcastHint(LogicalNode input, boolean isEstimated) implements LogicalNode {
+    public BroadcastHint(LogicalNode input) {
+      this(input, false);
+    }
+  }
 
   default List<LogicalNode> getInputs() {
     return switch (this) {
@@ -327,7 +332,7 @@ public sealed interface LogicalNode {
           new Exceptions(input, inputs.subList(1, inputs.size()), node.criteria(), node.columns());
       case PythonMap node ->
           new PythonMap(input, node.keys(), node.groupOrderings(), node.call(), node.columns());
-      case BroadcastHint _ -> new BroadcastHint(input);
+      case BroadcastHint hint -> new BroadcastHint(input, hint.isEstimated());
       case RowLookup node ->
           new RowLookup(input, node.rowId(), node.sourceRowId(), node.scan(), node.columns());
     };

@@ -17,8 +17,8 @@ import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.SharedPlan;
-import io.lineal.planner.statistics.Estimator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Rewrites NOT IN, and IN outside a filter, for a subquery that is too large to broadcast. One NULL
@@ -26,10 +26,7 @@ import java.util.List;
  * and a broadcast row says whether the subquery has any rows and any NULL.
  */
 record LargeMembershipTests(
-    ColumnRegistry registry,
-    ExpressionFactory factory,
-    Estimator estimator,
-    long broadcastThreshold) {
+    ColumnRegistry registry, ExpressionFactory factory, Predicate<LogicalNode> isSmall) {
   /** No error or origin refers to the counts, so they need no position in the script. */
   private static final SourcePosition NO_POSITION = new SourcePosition(1, 1, 1, 1);
 
@@ -38,7 +35,7 @@ record LargeMembershipTests(
         || join.membership() == null
         || join.mark() == null
         || !join.conditions().isEmpty()
-        || estimator.estimateSize(join.right()).getByteCount() <= broadcastThreshold) {
+        || isSmall.test(join.right())) {
       return node;
     }
     Expression value = join.membership().arguments().getFirst();

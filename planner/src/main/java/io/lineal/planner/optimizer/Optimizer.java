@@ -8,6 +8,7 @@ import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.logical.Subtotals;
 import io.lineal.planner.statistics.Estimator;
+import io.lineal.planner.statistics.SizeBounds;
 import java.util.List;
 
 /** Lists the rewrites in their order. No rule copies, merges, folds or moves a volatile call. */
@@ -28,6 +29,16 @@ public final class Optimizer {
       result = rule.rewriteOutputs(result);
     }
     return result;
+  }
+
+  /** Rewrites the membership tests of optimized outputs whose subquery may be large after all. */
+  public List<QueryOutput> partitionMembershipTests(List<QueryOutput> outputs) {
+    SizeBounds bounds = new SizeBounds(new Estimator());
+    return PlanRule.applyBottomUp(
+            new LargeMembershipTests(
+                    registry, factory, plan -> bounds.isBounded(plan, broadcastThreshold))
+                ::rewritePlan)
+        .rewriteOutputs(outputs);
   }
 
   private List<OptimizerRule> listRules(Estimator estimator) {
@@ -71,7 +82,10 @@ public final class Optimizer {
         PlanRule.applyBottomUp(
             new SubqueryDeduplication(estimator, broadcastThreshold)::rewritePlan),
         PlanRule.applyBottomUp(
-            new LargeMembershipTests(registry, factory, estimator, broadcastThreshold)
+            new LargeMembershipTests(
+                    registry,
+                    factory,
+                    plan -> estimator.estimateSize(plan).getByteCount() <= broadcastThreshold)
                 ::rewritePlan),
         new JoinReordering(estimator, broadcastThreshold)::reorderJoins,
         PlanRule.applyBottomUp(new ProjectMerging(factory)::rewritePlan),

@@ -147,7 +147,7 @@ record SemiJoinReduction(
         ? new Join(
             JoinKind.SEMI,
             target.plan(),
-            new BroadcastHint(read),
+            new BroadcastHint(read, true),
             Lists.map(keys, EquiCondition::toExpression))
         : bloomFilters.filterRows(target.plan(), read, keys, source.countGroups(sourceKeys));
   }

@@ -313,7 +313,7 @@ final class ExceptionPlanner {
     List<ColumnReference> keys = assignColumns(match.otherKeys(), computedKeys);
     Fragment input = context.planInput(other, keys).addColumns(computedKeys);
     if (keys.isEmpty()) {
-      return context.graph().broadcastRows(input, context.estimateSize(other));
+      return context.broadcasts().broadcastBuild(input, other);
     }
     if (!input.isSingleTask()
         && input.distribution().isHashedBy(keys)

@@ -51,7 +51,7 @@ final class JoinPlanner {
   @Nullable LogicalNode findTinyInput() {
     boolean leftIsBuilt = isLeftBuilt();
     LogicalNode build = leftIsBuilt ? join.left() : join.right();
-    boolean tiny = getByteCount(build) <= Math.min(TINY_BYTE_COUNT, context.broadcastThreshold());
+    boolean tiny = getByteCount(build) <= TINY_BYTE_COUNT && context.broadcasts().isSmall(build);
     return canBroadcast(leftIsBuilt) && (tiny || hasHint(build) || equalities.isEmpty())
         ? build
         : null;
@@ -68,8 +68,7 @@ final class JoinPlanner {
     Side build = leftIsBuilt ? left : right;
     Side probe = leftIsBuilt ? right : left;
     boolean tiny = findTinyInput() != null;
-    boolean small =
-        canBroadcast(leftIsBuilt) && getByteCount(build.plan()) <= context.broadcastThreshold();
+    boolean small = canBroadcast(leftIsBuilt) && context.broadcasts().isSmall(build.plan());
     if (!tiny && !small) {
       context
           .laterKeys()
@@ -82,10 +81,7 @@ final class JoinPlanner {
     Fragment buildInput;
     if (tiny
         || (small && (probeInput.isSingleTask() || !probeInput.isGroupedBy(getHashKeys(probe))))) {
-      buildInput =
-          context
-              .graph()
-              .broadcastRows(planSide(build, List.of()), context.estimateSize(build.plan()));
+      buildInput = broadcastSide(build);
     } else {
       List<Fragment> inputs = partitionSides(probe, probeInput, build);
       probeInput = inputs.getFirst();
@@ -103,6 +99,17 @@ final class JoinPlanner {
     List<PlanNode.JoinKey> joinKeys = bindKeys(keys, probe, probeInput, build, buildInput);
     return createJoin(probeInput, buildInput, joinKeys, leftIsBuilt)
         .withDistribution(deriveDistribution(probe, probeInput, build, buildInput, leftIsBuilt));
+  }
+
+  /** A fallback plan would repeat the broadcast of a hinted input, and of one without a key. */
+  private Fragment broadcastSide(Side build) {
+    Fragment rows = planSide(build, List.of());
+    boolean canShuffle =
+        !equalities.isEmpty() || (join.membership() != null && join.conditions().isEmpty());
+    BroadcastHint hint = findHint(build.plan());
+return canShuffle && (hint == null || hint.isEstimated())
+        ? context.broadcasts().broadcastBuild(rows, build.plan())
+        : context.graph().broadcastRows(rows, context.estimateSize(build.plan()));
   }
 
   /** Joins planned inputs whose matching rows already share a task. The right one is built. */
@@ -143,7 +150,7 @@ final class JoinPlanner {
     if (onlyRightCanBeBroadcast
         && (equalities.isEmpty()
             || hasHint(join.right())
-            || getByteCount(join.right()) <= context.broadcastThreshold())) {
+            || context.broadcasts().isSmall(join.right()))) {
       return false;
     }
     return getByteCount(join.left()) < getByteCount(join.right());
@@ -155,9 +162,15 @@ final class JoinPlanner {
   }
 
   private boolean hasHint(LogicalNode plan) {
-    return (plan instanceof BroadcastHint hint && !isOversizedTable(hint.input()))
-        || ((plan instanceof Project || plan instanceof Filter)
-            && hasHint(plan.getInputs().getFirst()));
+    BroadcastHint hint = findHint(plan);
+    return hint != null && (!hint.isEstimated() || context.broadcasts().trustsEstimate(plan));
+  }
+
+  private @Nullable BroadcastHint findHint(LogicalNode plan) {
+    if (plan instanceof Project || plan instanceof Filter) {
+      return findHint(plan.getInputs().getFirst());
+    }
+    return plan instanceof BroadcastHint hint && !isOversizedTable(hint.input()) ? hint : null;
   }
 
   /** A hint overrides estimates, so only the size of a whole table counts against it. */

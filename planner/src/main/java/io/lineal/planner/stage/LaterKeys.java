@@ -81,7 +81,7 @@ final class LaterKeys {
   private void announceToProbe(
       LogicalNode probe, LogicalNode build, List<Expression> keys, StageContext context) {
     if (probe.getColumns().containsAll(Expressions.getColumns(keys))
-        && context.estimateSize(build).getByteCount() <= context.broadcastThreshold()) {
+        && context.broadcasts().isSmall(build)) {
       announceShuffle(probe, keys, context);
     }
   }

@@ -38,9 +38,14 @@ public final class PlanLimits {
     }
   }
 
+  /** A job that fits the limit without its fallback must still run. */
+  public static JobPlan dropOversizedFallback(JobPlan plan) {
+    return plan.fallback() != null && countNodes(plan) > MAX_SIZE ? plan.withFallback(null) : plan;
+  }
+
   /** Returns the number of nodes in the plan's expressions and types. */
   public static long countNodes(JobPlan plan) {
-    return plan.stages().stream().mapToLong(stage -> measureSize(stage.root())).sum();
+    return plan.listAllStages().stream().mapToLong(stage -> measureSize(stage.root())).sum();
   }
 
   private static long measureSize(PlanNode node) {

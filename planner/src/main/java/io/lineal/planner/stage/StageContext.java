@@ -27,7 +27,7 @@ record StageContext(
     TaskSizing sizing,
     StageGraph graph,
     LaterKeys laterKeys,
-    long broadcastThreshold,
+    BroadcastPolicy broadcasts,
     BiFunction<LogicalNode, List<ColumnReference>, Fragment> inputPlanner) {
   /** With this many distinct keys per slot, hashing spreads the rows evenly. */
   private static final int MIN_KEYS_PER_SLOT = 100;

@@ -15,7 +15,10 @@ import io.lineal.core.settings.ShuffleSettings;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.statistics.Estimate;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -48,13 +51,16 @@ final class StageGraph {
   private final Settings settings;
   private final TaskSizing sizing;
   private final List<Draft> drafts = new ArrayList<>();
+  private final Map<Integer, Double> rowWidthsByStageId = new HashMap<>();
+  private final int firstStageId;
   private int commitGroup;
   private ErrorSite site = ErrorSite.NONE;
   private double shuffledBytes;
   private double sortCost;
   private double sourceBytes;
 
-  StageGraph(Settings settings, TaskSizing sizing) {
+  StageGraph(Settings settings, TaskSizing sizing, int firstStageId) {
+    this.firstStageId = firstStageId;
     this.settings = settings;
     this.sizing = sizing;
   }
@@ -62,6 +68,15 @@ final class StageGraph {
   void startOutput(int commitGroup, ErrorSite site) {
     this.site = site;
     this.commitGroup = commitGroup;
+  }
+
+  int getCommitGroup() {
+    return commitGroup;
+  }
+
+  /** Returns the estimated bytes of a row that a shuffle stage writes. */
+  double getRowWidth(int stageId) {
+    return Objects.requireNonNull(rowWidthsByStageId.get(stageId));
   }
 
   void addSourceBytes(double byteCount) {
@@ -159,7 +174,9 @@ final class StageGraph {
             sampleReads,
             commitGroup,
             site));
-    double byteCount = size.rowCount() * size.getRowWidth(producer.columns());
+    int stageId = firstStageId + drafts.size() - 1;
+    rowWidthsByStageId.put(stageId, size.getRowWidth(producer.columns()));
+    double byteCount = size.rowCount() * getRowWidth(stageId);
     shuffledBytes += byteCount;
     addSortCost(producer, size);
     taskCount.raiseEstimate(sizing.countForInput(byteCount));
@@ -178,7 +195,7 @@ final class StageGraph {
     List<ColumnReference> columns = producer.columns();
     PlanNode read =
         new PlanNode.ShuffleRead(
-            drafts.size(), Lists.findIndexes(columns, _ -> true), Fragment.getTypes(columns));
+            stageId, Lists.findIndexes(columns, _ -> true), Fragment.getTypes(columns));
     return new Fragment(
         read,
         columns,
@@ -239,15 +256,16 @@ final class StageGraph {
     List<StagePlan> stages = new ArrayList<>();
     for (Draft draft : drafts) {
       Fragment fragment = draft.fragment();
-      int id = stages.size() + 1;
+      int id = firstStageId + stages.size();
       List<Origin> origins = analysis.findOrigins(id, fragment);
       List<StageInput> inputs =
           StageInputs.findInputs(fragment.root(), draft.sampleReads(), origins.isEmpty());
       int taskCount = fragment.taskCount().resolveCount(settings);
-      inputs.forEach(input -> checkCoverage(id, taskCount, input, stages.get(input.stageId() - 1)));
+      inputs.forEach(
+          input -> checkCoverage(id, taskCount, input, stages.get(input.stageId() - firstStageId)));
       List<Origin> inherited =
           analysis.findInheritedOrigins(
-              fragment, Lists.map(inputs, input -> stages.get(input.stageId() - 1)));
+              fragment, Lists.map(inputs, input -> stages.get(input.stageId() - firstStageId)));
       stages.add(
           new StagePlan(
               id,

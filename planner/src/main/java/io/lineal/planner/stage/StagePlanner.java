@@ -2,6 +2,7 @@ package io.lineal.planner.stage;
 
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.FallbackPlan.EstimatedBroadcast;
 import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.Settings;
@@ -45,24 +46,37 @@ import java.util.Map;
 
 /** Cuts logical plans into stages, with as few shuffles as the operators' keys allow. */
 public final class StagePlanner {
+  /**
+   * @param cost the estimated cost in bytes
+   * @param broadcasts the join inputs that only an estimate shows to be small
+   */
+  public record PlannedStages(
+      List<StagePlan> stages, double cost, List<EstimatedBroadcast> broadcasts) {}
+
   private final SourceText source;
   private final ColumnRegistry registry;
   private final ExpressionFactory factory;
   private final Settings settings;
   private final TaskSizing sizing;
   private final StageGraph graph;
+  private final BroadcastPolicy broadcasts;
   private final LaterKeys laterKeys;
   private final Estimator estimator = new Estimator();
   private final Map<SharedPlan, Fragment> sharedStages = new HashMap<>();
   private final SharedKeys sharedKeys = new SharedKeys();
   private final ScanPlanner scans;
 
+  /**
+   * @param firstBoundedGroup the commit group from which an estimate alone permits no broadcast
+   */
   public StagePlanner(
       SourceText source,
       ColumnRegistry registry,
       ExpressionFactory factory,
       Settings settings,
-      PlanningContext planningContext) {
+      PlanningContext planningContext,
+      int firstStageId,
+      int firstBoundedGroup) {
     this.source = source;
     this.registry = registry;
     this.factory = factory;
@@ -70,10 +84,16 @@ public final class StagePlanner {
     scans = new ScanPlanner(settings.getValue(PlannerSettings.DISTINCT_SPECULATION));
     sizing = new TaskSizing(Math.max(planningContext.slotCount(), 1));
     laterKeys = new LaterKeys(settings, planningContext.hasRemoteWorkers());
-    graph = new StageGraph(settings, sizing);
+    graph = new StageGraph(settings, sizing, firstStageId);
+    broadcasts =
+        new BroadcastPolicy(
+            settings.getValue(PlannerSettings.BROADCAST_THRESHOLD),
+            estimator,
+            graph,
+            firstBoundedGroup);
   }
 
-  public List<StagePlan> planStages(List<QueryOutput> outputs) {
+  public PlannedStages planStages(List<QueryOutput> outputs) {
     List<LogicalNode> roots = Lists.map(outputs, QueryOutput::plan);
     Lists.concat(roots, Lists.map(Plans.listSharedPlans(roots), SharedPlan::getPlan))
         .forEach(plan -> sharedKeys.collectKeys(plan, createContext()));
@@ -82,12 +102,10 @@ public final class StagePlanner {
       graph.addOutputStage(
           new OutputPlanner(createContext()).planOutput(output), output.destination());
     }
-    return graph.createStages(new DeterminismAnalysis(source, registry, factory.getFunctions()));
-  }
-
-  /** Returns the estimated cost of the planned stages, in bytes. */
-  public double getCost() {
-    return graph.estimateCost();
+    return new PlannedStages(
+        graph.createStages(new DeterminismAnalysis(source, registry, factory.getFunctions())),
+        graph.estimateCost(),
+        broadcasts.getEstimatedBroadcasts());
   }
 
   private StageContext createContext() {
@@ -99,7 +117,7 @@ public final class StagePlanner {
         sizing,
         graph,
         laterKeys,
-        settings.getValue(PlannerSettings.BROADCAST_THRESHOLD),
+        broadcasts,
         this::planFragment);
   }
 

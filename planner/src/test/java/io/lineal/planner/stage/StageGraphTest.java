@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class StageGraphTest {
   @Test
   void refusesAStageWithFewerTasksThanPartitions() {
-    StageGraph graph = new StageGraph(Settings.DEFAULT, new TaskSizing(1));
+    StageGraph graph = new StageGraph(Settings.DEFAULT, new TaskSizing(1), 1);
     Fragment source =
         new Fragment(
             new PlanNode.Values(List.of(), List.of()),

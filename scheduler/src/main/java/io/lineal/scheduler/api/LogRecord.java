@@ -73,6 +73,9 @@ public sealed interface LogRecord {
       boolean refutesSpeculation)
       implements LogRecord {}
 
+  /** Replaces the stages that follow the last commit by those of the plan's fallback. */
+  record FallbackStarted(String jobId) implements LogRecord {}
+
   /** Freezes the outputs of the current commit group, whose transaction may then start. */
   record CommitStarted(String jobId) implements LogRecord {}
 

@@ -89,16 +89,17 @@ final class Ownership {
   /** Follows the attempts that have started, advanced or been rolled back since the last call. */
   void updateOwners(long nowMillis) {
     boolean changed = false;
-    for (StageState stage : job.state.getStages()) {
-      StageRun run = job.findRun(stage.getId());
-      StageRun previous = startedRuns.get(stage.getId());
+    // A fallback removes started stages from those of the job.
+    for (int stageId = 1; stageId <= job.state.getMaxStageId(); stageId++) {
+      StageRun run = job.findRun(stageId);
+      StageRun previous = startedRuns.get(stageId);
       if (previous != null && !previous.equals(run)) {
         // The rollback's own message drops the caches.
         prefetches.remove(previous);
-        startedRuns.remove(stage.getId());
-        planner.forgetPlan(stage.getId());
+        startedRuns.remove(stageId);
+        planner.forgetPlan(stageId);
       }
-      if (run != null && startedRuns.putIfAbsent(stage.getId(), run) == null) {
+      if (run != null && startedRuns.putIfAbsent(stageId, run) == null) {
         assignOwners(run);
         changed = true;
       }

@@ -124,7 +124,7 @@ public final class JobRun {
     this.progressTimeout = new ProgressTimeout(outbox, timers, state);
     this.cpu = new JobCpu(state, outbox, pool, coordinatorCpuNanos);
     this.failureSites = new FailureSites(state);
-    this.counters = new StageCounters(state.getStages().size());
+    this.counters = new StageCounters(state.getMaxStageId());
     JobSubmission submission = state.getSubmission();
     this.startMessage =
         new CoordinatorMessage.StartJob(
@@ -132,7 +132,7 @@ public final class JobRun {
             submission.plan(),
             submission.rootUri(),
             JobLayout.listCheckpointDirectories(submission.rootUri(), getId()));
-    this.runs = new StageRun[state.getStages().size() + 1];
+    this.runs = new StageRun[state.getMaxStageId() + 1];
   }
 
   public String getId() {

@@ -18,6 +18,7 @@ public enum TimelineKind {
   FAILOVER,
   ROLLBACK,
   SPECULATION_REFUTED,
+  FALLBACK,
   COMMIT;
 
   /** Returns how many one leader records per job, so that per-batch entries hide no others. */

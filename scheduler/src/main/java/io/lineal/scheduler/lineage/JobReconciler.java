@@ -14,6 +14,7 @@ import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.scheduler.jobs.TimelineKind;
+import io.lineal.scheduler.policy.OversizedBroadcast;
 import io.lineal.scheduler.policy.SkewPlanner;
 import io.lineal.scheduler.replicas.ReplicaMap;
 import io.lineal.scheduler.state.MalformedTotals;
@@ -22,6 +23,7 @@ import io.lineal.scheduler.workers.WorkerPool;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Derives a job's next steps from its state, after each event that changed its structure. */
 public final class JobReconciler {
@@ -109,6 +111,13 @@ public final class JobReconciler {
     for (StageState stage : job.state.getStages()) {
       boolean active = needs.active.get(stage.getId());
       if (active && stage.findAttempt() == null && areInputsSealed(job, stage)) {
+        OversizedBroadcast broadcast = findOversizedInput(job, stage);
+        if (broadcast != null) {
+          job.runnableStages.clear();
+          job.blockedStages.clear();
+          rollbacks.startFallback(job, broadcast);
+          return;
+        }
         startAttempt(job, stage);
       }
       StageRun run = job.findRun(stage.getId());
@@ -119,6 +128,15 @@ public final class JobReconciler {
     job.runnableStages.sort(URGENCY_ORDER);
     commits.advanceCommit(job);
     replicas.markNeedsChanged(job);
+  }
+
+  private @Nullable OversizedBroadcast findOversizedInput(JobRun job, StageState stage) {
+    int workerCount = Math.max(1, workers.getConnectedWorkerCount());
+    return OversizedBroadcast.findInput(
+        job.state,
+        stage,
+        workerCount,
+        workers.getSlotMemoryBytes() * workers.getSlotCount() / workerCount);
   }
 
   private static boolean areInputsSealed(JobRun job, StageState stage) {

@@ -13,6 +13,7 @@ import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.scheduler.jobs.TimelineKind;
+import io.lineal.scheduler.policy.OversizedBroadcast;
 import io.lineal.scheduler.replicas.CheckpointScopes;
 import io.lineal.scheduler.replicas.ReplicaMap;
 import io.lineal.scheduler.state.Segment;
@@ -136,6 +137,24 @@ public final class Rollbacks {
         stageIds -> new LogRecord.RolledBack(job.getId(), stageIds, List.of(), null, true));
     job.markChanged();
     return true;
+  }
+
+  /** Discards all uncommitted stages. That happens once per job, and counts against no limit. */
+  void startFallback(JobRun job, OversizedBroadcast broadcast) {
+    restartStages(
+        job,
+        job.state.listUncommittedStages(job.state.getStages()).stream()
+            .map(stage -> job.findRun(stage.getId()))
+            .filter(Objects::nonNull)
+            .toList(),
+        TimelineKind.FALLBACK,
+        broadcast.stageId(),
+        "the broadcast of stage %d has %d bytes, far more than %s, so the job continues with a plan that shuffles it"
+            .formatted(
+                broadcast.stageId(),
+                (long) broadcast.byteCount(),
+                PlannerSettings.BROADCAST_THRESHOLD.name()),
+        _ -> new LogRecord.FallbackStarted(job.getId()));
   }
 
   private static String describeOrigins(StageState stage) {

@@ -41,6 +41,10 @@ public record StageEstimate(
     }
     List<StageEstimate> estimates = new ArrayList<>();
     for (StageState stage : job.getStages()) {
+      // The stages that the job does not use take no time.
+      while (estimates.size() < stage.getId() - 1) {
+        estimates.add(new StageEstimate(0, 0, 0, 0, 0));
+      }
       AttemptState attempt = stage.findAttempt();
       if (attempt != null && attempt.getAcceptedTaskCount() > 0) {
         estimates.add(projectAttempt(attempt, slotCount));

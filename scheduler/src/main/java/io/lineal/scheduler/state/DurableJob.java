@@ -3,6 +3,8 @@ package io.lineal.scheduler.state;
 import io.lineal.client.TimelineEvent;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.StageAttempt;
+import io.lineal.core.plan.FallbackPlan;
+import io.lineal.core.plan.StageInput;
 import io.lineal.core.settings.RecoverySettings;
 import io.lineal.core.settings.SettingKey;
 import io.lineal.core.table.TableCommit;
@@ -19,10 +21,11 @@ import org.jspecify.annotations.Nullable;
 public final class DurableJob {
   private final JobSubmission submission;
   private final StageGraph graph;
-  private final List<StageState> stages;
+  private final List<StageState> allStages;
   private final long firstStageAttemptId;
   private final List<LogRecord> records = new ArrayList<>();
   private final List<TimelineEvent> timeline = new ArrayList<>();
+  private List<StageState> stages;
   private boolean planDiscarded;
   private @Nullable String lostCommitError;
   private boolean commitStarted;
@@ -40,8 +43,11 @@ public final class DurableJob {
   DurableJob(LogRecord.JobSubmitted record) {
     this.submission = record.submission();
     this.graph = new StageGraph(submission.plan());
-    this.stages =
-        submission.plan().stages().stream().map(plan -> new StageState(getId(), plan)).toList();
+    this.allStages =
+        submission.plan().listAllStages().stream()
+            .map(plan -> new StageState(getId(), plan))
+            .toList();
+    this.stages = allStages.subList(0, submission.plan().stages().size());
     this.firstStageAttemptId = hashJobId(getId());
     records.add(record);
   }
@@ -93,6 +99,7 @@ public final class DurableJob {
               .setCheckpoint(changed.segment().tasks(), changed.readable());
       case LogRecord.CheckpointingEnabled enabled -> checkpointScope = enabled.scope();
       case LogRecord.RolledBack rollback -> rollBack(rollback);
+      case LogRecord.FallbackStarted _ -> startFallback();
       case LogRecord.CommitStarted _ -> commitStarted = true;
       case LogRecord.CommitBlocked blocked -> commitBlock = blocked;
       case LogRecord.CommitFinished finished -> finishCommit(finished.commits());
@@ -118,7 +125,47 @@ public final class DurableJob {
     return record instanceof LogRecord.AttemptStarted
         || record instanceof LogRecord.BatchAccepted
         || record instanceof LogRecord.CheckpointChanged
-        || record instanceof LogRecord.RolledBack;
+        || record instanceof LogRecord.RolledBack
+        || record instanceof LogRecord.FallbackStarted;
+  }
+
+  private void startFallback() {
+    List<StageState> replaced = listUncommittedStages(stages);
+    replaced.forEach(StageState::discardAttempt);
+    stages =
+        Stream.concat(
+                stages.stream().filter(stage -> !replaced.contains(stage)),
+                listUncommittedStages(allStages.subList(stages.size(), allStages.size())).stream())
+            .toList();
+  }
+
+  /** Returns those of {@code candidates} whose commit group follows the last commit. */
+  public List<StageState> listUncommittedStages(List<StageState> candidates) {
+    int committedGroup =
+        stages.stream()
+            .filter(stage -> stage.findCommit() != null)
+            .mapToInt(stage -> stage.getPlan().commitGroup())
+            .max()
+            .orElse(-1);
+    return candidates.stream()
+        .filter(stage -> stage.getPlan().commitGroup() > committedGroup)
+        .toList();
+  }
+
+  /** Returns the broadcast inputs of {@code consumer} that the fallback can still replace. */
+  public List<FallbackPlan.EstimatedBroadcast> listEstimatedInputs(StageState consumer) {
+    FallbackPlan fallback = submission.plan().fallback();
+    return fallback == null || listUncommittedStages(List.of(consumer)).isEmpty()
+        ? List.of()
+        : fallback.broadcasts().stream()
+            .filter(broadcast -> broadcast.commitGroup() == consumer.getPlan().commitGroup())
+            .filter(
+                broadcast ->
+                    consumer
+                        .getPlan()
+                        .inputs()
+                        .contains(new StageInput(broadcast.stageId(), true, false)))
+            .toList();
   }
 
   private void rollBack(LogRecord.RolledBack record) {
@@ -213,7 +260,9 @@ public final class DurableJob {
 
   /** Returns the value of STAGE_ATTEMPT_ID(), which a new leader derives identically (F19). */
   public long getStageAttemptId(StageAttempt attempt) {
-    return firstStageAttemptId + (long) (attempt.attempt() - 1) * stages.size() + attempt.stageId();
+    return firstStageAttemptId
+        + (long) (attempt.attempt() - 1) * allStages.size()
+        + attempt.stageId();
   }
 
   long getStateBytes() {
@@ -257,12 +306,18 @@ public final class DurableJob {
     return graph;
   }
 
+  /** Returns the highest stage id, which counts the stages of the fallback too. */
+  public int getMaxStageId() {
+    return allStages.size();
+  }
+
+  /** Returns the stages of the plan in use, in the order of ids, which can have gaps. */
   public List<StageState> getStages() {
     return stages;
   }
 
   public StageState getStage(int stageId) {
-    return stages.get(stageId - 1);
+    return allStages.get(stageId - 1);
   }
 
   public List<TimelineEvent> getTimeline() {
@@ -279,7 +334,7 @@ public final class DurableJob {
 
   public long getLoggedCpuNanos() {
     return getUnacceptedCpuNanos()
-        + stages.stream().mapToLong(stage -> stage.getMetrics().processCpuNanos()).sum();
+        + allStages.stream().mapToLong(stage -> stage.getMetrics().processCpuNanos()).sum();
   }
 
   public int getRollbackCount() {

@@ -5,6 +5,7 @@ import io.lineal.core.plan.StageInput;
 import io.lineal.core.plan.StagePlan;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
 /** The lineage edges of a plan and their closures. The returned sets must not be modified. */
 public final class StageGraph {
@@ -16,13 +17,14 @@ public final class StageGraph {
   private final BitSet sharedAcrossCommits = new BitSet();
 
   public StageGraph(JobPlan plan) {
-    int size = plan.stages().size() + 1;
+    List<StagePlan> stages = plan.listAllStages();
+    int size = stages.size() + 1;
     producers = createSets(size);
     consumers = createSets(size);
     ancestors = createSets(size);
     descendants = createSets(size);
     criticalPathBytes = new double[size];
-    for (StagePlan stage : plan.stages()) {
+    for (StagePlan stage : stages) {
       for (StageInput input : stage.inputs()) {
         producers[stage.id()].set(input.stageId());
         consumers[input.stageId()].set(stage.id());
@@ -33,7 +35,7 @@ public final class StageGraph {
         }
       }
     }
-    for (StagePlan stage : plan.stages().reversed()) {
+    for (StagePlan stage : stages.reversed()) {
       criticalPathBytes[stage.id()] += stage.estimatedBytes();
       for (StageInput input : stage.inputs()) {
         descendants[input.stageId()].set(stage.id());

@@ -82,7 +82,7 @@ class RescanWeightsTest {
         List.of(
             createStage(1, "clicks", List.of(), sourceRowCount),
             createStage(2, table, List.of(new StageInput(1, false, false)), sourceRowCount));
-    JobPlan plan = new JobPlan("", stages, Settings.DEFAULT, 0, List.of(), null, List.of());
+    JobPlan plan = new JobPlan("", stages, Settings.DEFAULT, 0, List.of());
     StageAttempt first = new StageAttempt(JOB_ID, 1, 1);
     WorkerMessage.BatchSucceeded report =
         new WorkerMessage.BatchSucceeded(

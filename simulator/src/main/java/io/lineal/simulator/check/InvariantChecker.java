@@ -51,7 +51,7 @@ public final class InvariantChecker {
         || !attempt.currentBatches.contains(segment)) {
       return false;
     }
-    return Objects.requireNonNull(job.plan).stages().stream()
+    return Objects.requireNonNull(job.plan).listAllStages().stream()
         .filter(stage -> !job.everSealedStageIds.contains(stage.id()))
         .flatMap(stage -> stage.inputs().stream())
         .anyMatch(input -> input.stageId() == segment.stage().stageId());
@@ -63,6 +63,8 @@ public final class InvariantChecker {
       switch (record) {
         case LogRecord.BatchAccepted accepted -> checkAcceptance(job, accepted.report().batch());
         case LogRecord.RolledBack rollback -> checkRollback(job, rollback);
+        case LogRecord.FallbackStarted _ ->
+            Violation.checkThat(!job.commitOpen, "Invariant 5: %s follows the start of a commit", record);
         case LogRecord.JobEnded _ ->
             Violation.checkThat(
                 !job.commitOpen, "Invariant 6: %s ended with an open commit", record.jobId());
@@ -92,7 +94,7 @@ public final class InvariantChecker {
   /** The rollback set is closed under started consumers, and never races with a commit. */
   private void checkRollback(LogModel.Job job, LogRecord.RolledBack rollback) {
     Violation.checkThat(!job.commitOpen, "Invariant 5: %s follows the start of a commit", rollback);
-    for (StagePlan stage : Objects.requireNonNull(job.plan).stages()) {
+    for (StagePlan stage : Objects.requireNonNull(job.plan).listAllStages()) {
       boolean started =
           emitted.findAttempt(emitted.getCurrentAttempt(rollback.jobId(), stage.id())) != null;
       boolean affected =

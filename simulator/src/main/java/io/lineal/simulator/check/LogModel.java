@@ -1,5 +1,7 @@
 package io.lineal.simulator.check;
 
+import io.lineal.core.plan.StagePlan;
+import io.lineal.core.plan.StageOutput;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.plan.JobPlan;
@@ -79,6 +81,24 @@ final class LogModel {
         }
         if (rollback.reclassifiedStageId() != null) {
           job.reclassifiedStageIds.add(rollback.reclassifiedStageId());
+        }
+      }
+      case LogRecord.FallbackStarted _ -> {
+        JobPlan plan = Objects.requireNonNull(job.plan);
+        int committedGroup =
+            plan.stages().stream()
+                .filter(stage -> stage.output() instanceof StageOutput.TableWrite)
+                .mapToInt(StagePlan::commitGroup)
+                .distinct()
+                .sorted()
+                .limit(job.startedCommitCount)
+                .max()
+                .orElse(-1);
+        for (StagePlan stage : plan.stages()) {
+          Attempt attempt = attempts.get(getCurrentAttempt(record.jobId(), stage.id()));
+          if (attempt != null && stage.commitGroup() > committedGroup) {
+            attempt.rolledBack = true;
+          }
         }
       }
       case LogRecord.CommitStarted _ -> {

@@ -366,7 +366,7 @@ final class SimulatedBatch {
     }
     long[] partitionBytes = new long[shuffle.partitioning().partitionCount()];
     Arrays.fill(partitionBytes, world.partitionBytes * id.tasks().getTaskCount());
-    if (client.getPlan().skewedStageIds().contains(stageId)) {
+    if (client.getPlan().skewedStageIds().contains(client.getPlan().getOriginalId(stageId))) {
       partitionBytes[0] *= 200;
     }
     return PartitionSizes.summarize(partitionBytes);

@@ -1,5 +1,6 @@
 package io.lineal.simulator.model;
 
+import io.lineal.client.StageStatus;
 import io.lineal.client.JobStatus;
 import io.lineal.client.SubmissionKeys;
 import io.lineal.core.error.ErrorCode;
@@ -158,7 +159,7 @@ public final class SimulatedClient {
     }
     publishedFiles.put(stageId, files);
     Violation.checkThat(
-        publishedSnapshotIds.put(stageId, snapshotId) == null,
+        publishedSnapshotIds.put(plan.getOriginalId(stageId), snapshotId) == null,
         "P2: %s published stage %d twice",
         jobId,
         stageId);
@@ -209,7 +210,9 @@ public final class SimulatedClient {
 
   private void checkSuccess(EndedJob job) {
     world.countEvent(Counter.SUCCEEDED_JOB);
-    for (StagePlan stage : plan.plan().stages()) {
+    Violation.checkThat(job.status().stages().size() == plan.plan().stages().size(), "P4: %s succeeded without some of its stages", jobId);
+    for (StageStatus stageStatus : job.status().stages()) {
+      StagePlan stage = plan.plan().getStage(stageStatus.id());
       if (stage.output() instanceof StageOutput.Result) {
         // A restored log can name a result that has expired, which its reader is then told.
         if (!world.commitFaults.hasStaleLog()
@@ -222,7 +225,7 @@ public final class SimulatedClient {
         }
       } else if (stage.output() instanceof StageOutput.TableWrite) {
         Violation.checkThat(
-            publishedSnapshotIds.containsKey(stage.id()),
+            publishedSnapshotIds.containsKey(plan.getOriginalId(stage.id())),
             "P4: %s succeeded without stage %d",
             jobId,
             stage.id());

@@ -28,7 +28,12 @@ public record SimulatedPlan(
   /** Returns whether two executions of one task of the stage give different rows. */
   public boolean isRandom(int stageId) {
     return plan.getStage(stageId).determinism() != Determinism.DETERMINISTIC
-        || mislabelledStageIds.contains(stageId);
+        || mislabelledStageIds.contains(getOriginalId(stageId));
+  }
+
+  /** A simulated fallback is a copy of the plan. Returns the id of the stage that it has copied. */
+  public int getOriginalId(int stageId) {
+    return (stageId - 1) % plan.stages().size() + 1;
   }
 
   public JobSubmission createSubmission(

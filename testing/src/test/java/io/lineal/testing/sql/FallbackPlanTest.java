@@ -1,0 +1,133 @@
+package io.lineal.testing.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.client.JobRequest;
+import io.lineal.client.JobStatus;
+import io.lineal.client.StageStatus;
+import io.lineal.testing.tables.LinealWarehouse;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A join input that is measured to be far larger than its estimate is shuffled after all. */
+class FallbackPlanTest {
+  /** Keeps every row, and is estimated to keep a two-hundredth. */
+  private static final String UNDERESTIMATED =
+      "(SELECT * FROM clicks WHERE url LIKE '%x%' AND url LIKE '%y%' AND url LIKE '%z%')";
+
+  private static final String JOIN =
+      "SELECT a.id, b.url FROM clicks a JOIN " + UNDERESTIMATED + " b ON a.id = b.id + 1";
+
+  @TempDir Path directory;
+  private LinealWarehouse warehouse;
+
+  @BeforeEach
+  void startEngine() throws IOException {
+    warehouse = new LinealWarehouse(directory);
+    warehouse.runJob(
+        "CREATE TABLE clicks AS SELECT id, concat('xyz', id) AS url FROM range(100000)");
+  }
+
+  @AfterEach
+  void stopEngine() throws IOException {
+    warehouse.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        JOIN,
+        "SELECT a.id, b.url FROM clicks a LEFT JOIN " + UNDERESTIMATED + " b ON a.id = b.id + 9",
+        "SELECT id FROM range(20000) WHERE id NOT IN (SELECT id + 9 FROM " + UNDERESTIMATED + ")",
+        "SELECT id, n FROM clicks JOIN (SELECT explode(sequence(1, 200000)) AS n) ON id = n",
+        """
+        SELECT id FROM range(20000) JOIN (SELECT 200 * a.id + b.id AS n FROM range(500) a JOIN range(200) b
+          ON least(a.id, 0) = least(b.id, 0)) ON id = n"""
+      })
+  void shufflesAnOversizedBroadcast(String query) {
+    JobStatus status = runJob("CREATE TABLE t AS " + query);
+
+    assertThat(countFallbacks(status)).isOne();
+    assertThat(status.rollbackCount()).isZero();
+    assertThat(listBroadcasts(status)).allMatch(stage -> stage.rowCount() <= 500);
+    assertThat(warehouse.readRows("TABLE t")).isNotEmpty().isEqualTo(warehouse.readRows(query));
+  }
+
+  @Test
+  void keepsTheBroadcastOfASelectiveFilter() {
+    JobStatus status = runJob(JOIN.replace("%z%", "%z9999%"));
+
+    assertThat(countFallbacks(status)).isZero();
+    assertThat(listBroadcasts(status)).singleElement().matches(stage -> stage.rowCount() == 11);
+  }
+
+  @Test
+  void keepsTheCommitsOfEarlierGroups() {
+    JobStatus status =
+        runJob("INSERT INTO earlier SELECT rand() AS draw; COMMIT; INSERT INTO t " + JOIN);
+
+    assertThat(countFallbacks(status)).isOne();
+    assertThat(status.outputs()).hasSize(2);
+    assertThat(warehouse.readRows("TABLE earlier")).hasSize(1);
+    assertThat(warehouse.readRows("SELECT count(*) FROM t")).containsExactly("99999");
+  }
+
+  /** The stages of the first group cannot run again, so the second broadcasts by no estimate. */
+  @Test
+  void groupsThatShareARandomStageHaveOneDraw() {
+    JobStatus status =
+        runJob(
+            """
+            CREATE TEMPORARY VIEW drawn AS SELECT id, rand() AS draw FROM (%s);
+            INSERT INTO earlier SELECT * FROM drawn;
+            COMMIT;
+            INSERT INTO t SELECT d.* FROM drawn d JOIN %s b ON d.id = b.id"""
+                .formatted(JOIN, UNDERESTIMATED));
+
+    assertThat(countFallbacks(status)).isOne();
+    assertThat(listBroadcasts(status)).isEmpty();
+    assertThat(warehouse.readRows("TABLE t"))
+        .hasSize(99_999)
+        .isEqualTo(warehouse.readRows("TABLE earlier"));
+  }
+
+  @Test
+  void shufflesAtOnceAfterTheCommitOfASharedStage() {
+    JobStatus status =
+        runJob(
+            """
+            CREATE TEMPORARY VIEW drawn AS SELECT id, rand() AS draw FROM clicks;
+            INSERT INTO earlier SELECT * FROM drawn;
+            COMMIT;
+            INSERT INTO t SELECT d.* FROM drawn d JOIN %s b ON d.id = b.id"""
+                .formatted(UNDERESTIMATED));
+
+    assertThat(countFallbacks(status)).isZero();
+    assertThat(listBroadcasts(status)).isEmpty();
+    assertThat(warehouse.readRows("TABLE t")).isEqualTo(warehouse.readRows("TABLE earlier"));
+  }
+
+  private JobStatus runJob(String sql) {
+    Map<String, String> settings = Map.of("join.broadcast_threshold", "32k", "scan.tasks", "4");
+    return warehouse.runJob(
+        new JobRequest(sql, Map.of(), warehouse.getUri(), settings, Map.of(), List.of(), null));
+  }
+
+  private static long countFallbacks(JobStatus status) {
+    return status.timeline().stream().filter(event -> event.kind().equals("FALLBACK")).count();
+  }
+
+  private static List<StageStatus> listBroadcasts(JobStatus status) {
+    return status.stages().stream()
+        .filter(stage -> stage.description().endsWith("broadcast"))
+        .toList();
+  }
+}
