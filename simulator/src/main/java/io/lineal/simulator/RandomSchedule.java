@@ -1,6 +1,5 @@
 package io.lineal.simulator;
 
-import java.util.function.UnaryOperator;
 import io.lineal.client.Pool;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.scheduler.api.Command;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Derives a cluster, its jobs and its faults from a seed, and runs them to completion. */
@@ -186,8 +186,8 @@ public final class RandomSchedule {
             || step instanceof LogRecord.CommitStarted
             || step instanceof LogRecord.CommitFinished
             || step instanceof LogRecord.RolledBack
-|| step instanceof LogRecord.FallbackStarted
-|| step instanceof LogRecord.JobEnded;
+            || step instanceof LogRecord.FallbackStarted
+            || step instanceof LogRecord.JobEnded;
     if (critical && random.nextInt(commitFaults == null ? 4 : 2) == 0) {
       simulation.getLoop().scheduleAction(random.nextLong(60), this::injectFault);
     }

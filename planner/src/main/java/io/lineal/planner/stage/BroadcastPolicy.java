@@ -28,8 +28,7 @@ final class BroadcastPolicy {
   }
 
   boolean isSmall(LogicalNode plan) {
-    return estimator.estimateSize(plan).getByteCount() <= threshold
-        && trustsEstimate(plan);
+    return estimator.estimateSize(plan).getByteCount() <= threshold && trustsEstimate(plan);
   }
 
   /** Broadcasts {@code rows}, the planned form of {@code plan}, as the build side of a join. */

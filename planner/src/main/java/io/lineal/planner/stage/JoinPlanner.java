@@ -107,7 +107,7 @@ final class JoinPlanner {
     boolean canShuffle =
         !equalities.isEmpty() || (join.membership() != null && join.conditions().isEmpty());
     BroadcastHint hint = findHint(build.plan());
-return canShuffle && (hint == null || hint.isEstimated())
+    return canShuffle && (hint == null || hint.isEstimated())
         ? context.broadcasts().broadcastBuild(rows, build.plan())
         : context.graph().broadcastRows(rows, context.estimateSize(build.plan()));
   }

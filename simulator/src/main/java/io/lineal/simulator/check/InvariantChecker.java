@@ -64,7 +64,8 @@ public final class InvariantChecker {
         case LogRecord.BatchAccepted accepted -> checkAcceptance(job, accepted.report().batch());
         case LogRecord.RolledBack rollback -> checkRollback(job, rollback);
         case LogRecord.FallbackStarted _ ->
-            Violation.checkThat(!job.commitOpen, "Invariant 5: %s follows the start of a commit", record);
+            Violation.checkThat(
+                !job.commitOpen, "Invariant 5: %s follows the start of a commit", record);
         case LogRecord.JobEnded _ ->
             Violation.checkThat(
                 !job.commitOpen, "Invariant 6: %s ended with an open commit", record.jobId());

@@ -1,10 +1,10 @@
 package io.lineal.simulator.check;
 
-import io.lineal.core.plan.StagePlan;
-import io.lineal.core.plan.StageOutput;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.plan.StagePlan;
 import io.lineal.core.task.ExecutionId;
 import io.lineal.scheduler.api.LogRecord;
 import java.util.BitSet;

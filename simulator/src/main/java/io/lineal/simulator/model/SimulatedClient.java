@@ -1,7 +1,7 @@
 package io.lineal.simulator.model;
 
-import io.lineal.client.StageStatus;
 import io.lineal.client.JobStatus;
+import io.lineal.client.StageStatus;
 import io.lineal.client.SubmissionKeys;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
@@ -210,7 +210,10 @@ public final class SimulatedClient {
 
   private void checkSuccess(EndedJob job) {
     world.countEvent(Counter.SUCCEEDED_JOB);
-    Violation.checkThat(job.status().stages().size() == plan.plan().stages().size(), "P4: %s succeeded without some of its stages", jobId);
+    Violation.checkThat(
+        job.status().stages().size() == plan.plan().stages().size(),
+        "P4: %s succeeded without some of its stages",
+        jobId);
     for (StageStatus stageStatus : job.status().stages()) {
       StagePlan stage = plan.plan().getStage(stageStatus.id());
       if (stage.output() instanceof StageOutput.Result) {
