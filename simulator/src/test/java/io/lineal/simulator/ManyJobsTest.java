@@ -44,9 +44,9 @@ class ManyJobsTest {
   }
 
   @Test
-  void anEventDoesNotVisitTheSegmentsOfAllJobsForEachJob() {
+  void anEventCostsTheSameWithManyJobs() {
     long small = measureHeartbeatBytes(20);
-    long large = measureHeartbeatBytes(200);
-    assertThat(large).isLessThan(2 * 10 * small);
+    long large = measureHeartbeatBytes(500);
+    assertThat(large).isLessThan(small * 3 / 2);
   }
 }

@@ -1,5 +1,9 @@
 package io.lineal.scheduler.dispatch;
 
+import java.util.HashMap;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.Collection;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.StageAttempt;
@@ -31,14 +35,13 @@ public final class Dispatcher {
   /** Up to this weight per slot, a stage counts as part of a small, latency-bound job. */
   private static final long SMALL_STAGE_BYTES_PER_SLOT = 4L << 20;
 
-  /** A review of a stage's owners visits every worker, so larger clusters have fewer. */
-  private static final int REVIEWED_WORKERS_PER_MILLI = 20;
-
-  private final SchedulerConfig config;
+  /** With more jobs, only a tick visits all. Other events visit the changed and the next ones. */
+  private static final int MAX_VISITED_JOB_COUNT = 16;
 
   /** The ordinary queue, of a quarter of the slots, covers shorter waits. */
   private static final double MIN_UPLOAD_WAIT_SHARE = 0.3;
 
+  private final SchedulerConfig config;
   private final IdAllocator ids;
   private final Timers timers;
   private final WorkerPool workers;
@@ -50,7 +53,7 @@ public final class Dispatcher {
   private final BatchSelector selector;
   private final WorkStealer stealer;
   private final NewWorkers newWorkers;
-  private final Map<JobRun, Ownership> ownerships = new LinkedHashMap<>();
+  private final Map<JobRun, Ownership> ownerships = new HashMap<>();
   private final SlotShares shares = new SlotShares();
 
   public Dispatcher(
@@ -81,28 +84,22 @@ public final class Dispatcher {
     shares.markOutdated();
   }
 
-  public void dispatchBatches() {
-    ownerships.keySet().removeIf(job -> !jobs.isRunning(job));
-    List<Worker> changedWorkers = workers.takeChangedWorkers();
-    long reviewMillis = 1L + workers.getConnectedWorkerCount() / REVIEWED_WORKERS_PER_MILLI;
-    List<StageRun> reviewedRuns = new ArrayList<>();
-    for (JobRun job : jobs.getJobs()) {
-      ownerships.computeIfAbsent(job, this::admitJob).updateOwners(timers.getNowMillis());
-      for (StageRun run : job.blockedStages) {
-        changedWorkers.forEach(run.claims.pending.owners::addCandidate);
-        var _ = run.claims.pending.owners.tryStartReview(timers.getNowMillis(), reviewMillis);
-      }
-      for (StageRun run : job.runnableStages) {
-        changedWorkers.forEach(run.claims.pending.owners::addCandidate);
-        if (run.claims.pending.owners.tryStartReview(timers.getNowMillis(), reviewMillis)) {
-          reviewedRuns.add(run);
-        }
-      }
-    }
+  public void dispatchBatches(boolean isTick) {
+    shares.advanceTime(timers.getNowMillis());
+    boolean visitsAllJobs = isTick || jobs.getCount() <= MAX_VISITED_JOB_COUNT;
+    JobVisits visits = new JobVisits(timers, workers, trials, this::getOwnership);
     do {
-      assignPendingTasks();
+      Collection<JobRun> changedJobs = takeChangedJobs();
+      visits.visitJobs(visitsAllJobs ? jobs.getJobs() : changedJobs);
+      trials.requireCopies();
+      int slotCount = workers.getPlanningSlotCount();
+      if (visitsAllJobs
+          || !shares.tryStartPartialRound(changedJobs, slotCount, MAX_VISITED_JOB_COUNT)) {
+        shares.startFullRound(jobs.getJobs(), slotCount, timers.getNowMillis());
+      }
+      assignPendingTasks(visits);
     } while (workers.getFreeSlotCount() > 0 && tryRevokeQueuedBatch());
-    for (StageRun run : reviewedRuns) {
+    for (StageRun run : visits.reviewedRuns) {
       if (!run.claims.pending.hasUnownedTasks()) {
         stealer.stealTasks(
             run,
@@ -111,6 +108,25 @@ public final class Dispatcher {
             (tasks, thief) -> assignBatch(run, tasks, thief, false));
       }
     }
+  }
+
+  /** Returns the changed jobs that still run, and forgets the others. */
+  private List<JobRun> takeChangedJobs() {
+    List<JobRun> changedJobs = new ArrayList<>();
+    for (JobRun job : jobs.takeUndispatchedJobs()) {
+      if (jobs.isRunning(job)) {
+        changedJobs.add(job);
+      } else {
+        ownerships.remove(job);
+        trials.removeJob(job);
+        shares.removeJob(job);
+      }
+    }
+    return changedJobs;
+  }
+
+  private Ownership getOwnership(JobRun job) {
+    return ownerships.computeIfAbsent(job, this::admitJob);
   }
 
   private Ownership admitJob(JobRun job) {
@@ -142,6 +158,7 @@ public final class Dispatcher {
     }
     boolean isDuplicate = executions.size() > 1;
     run.claims.revokeExecution(queued);
+    jobs.requestDispatch(run.job);
     // The tasks of a duplicate do not become pending, so nothing else would assign them.
     if (isDuplicate) {
       assignBatch(run, queued.getBatch().tasks(), idleWorker, false);
@@ -149,14 +166,17 @@ public final class Dispatcher {
     return true;
   }
 
-  private void assignPendingTasks() {
-    shares.startRound(jobs.getJobs(), workers.getPlanningSlotCount(), timers.getNowMillis());
-
-    for (JobRun job = shares.takeCandidate(); job != null; job = shares.takeCandidate()) {
+  private void assignPendingTasks(JobVisits visits) {
+    JobRun job;
+    while ((job = shares.takeCandidate(workers.getFreeSlotCount() > 0)) != null) {
+      visits.visitJobs(List.of(job));
       if (tryAssignNextBatch(job)) {
         shares.recordTurn(job);
+      } else {
+        shares.recordSkip(job);
       }
     }
+    shares.finishRound();
   }
 
   /**
@@ -187,7 +207,7 @@ public final class Dispatcher {
   /** An owner that has its slices does not wait for the repair of their segments. */
   private boolean tryAssignPrefetchedTasks(StageRun run) {
     TaskOwners owners = run.claims.pending.owners;
-    Ownership ownership = Objects.requireNonNull(ownerships.get(run.job));
+    Ownership ownership = getOwnership(run.job);
     for (Worker owner = owners.takeCandidate(); owner != null; owner = owners.takeCandidate()) {
       if (owner.hasFreeSlot() && mayRunOwnTasks(run, owner)) {
         TaskRange tasks = selector.selectOwnTasks(run, owner);
@@ -208,6 +228,7 @@ public final class Dispatcher {
     if (producer == null || ownership == null) {
       return;
     }
+    jobs.requestDispatch(producer.job);
     if (complete) {
       ownership.recordPrefetch(producer, worker);
     } else {
@@ -388,6 +409,7 @@ public final class Dispatcher {
     workers.addExecution(execution);
     prepareWorker(run, worker);
     JobRun job = run.job;
+    jobs.requestDispatch(job);
     job.channel.sendAfterDecisions(
         worker,
         new CoordinatorMessage.RunBatch(

@@ -1,5 +1,9 @@
 package io.lineal.scheduler.dispatch;
 
+import java.util.TreeSet;
+import java.util.NavigableSet;
+import java.util.List;
+import java.util.ArrayList;
 import io.lineal.scheduler.jobs.JobRun;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -7,6 +11,14 @@ import java.util.PriorityQueue;
 /** The small or the large jobs of one pool, which divide its share of the slots equally. */
 final class ShareGroup {
   record Key(String poolName, boolean small) {}
+
+  /**
+   * A job as of its last visit, since its position among the candidates must not change unnoticed.
+   *
+   * @param competing whether it had tasks for any free slot
+   */
+  record Member(
+      JobRun job, ShareGroup group, int executionCount, long turnIndex, boolean competing) {}
 
   /** The time constant of {@link #meanExecutionCount}. */
   private static final double MEAN_MILLIS = 1000;
@@ -16,16 +28,18 @@ final class ShareGroup {
   /**
    * The jobs with pending tasks: that with the fewest executions, then that which waited longest.
    */
-  final PriorityQueue<JobRun> candidates =
-      new PriorityQueue<>(
-          Comparator.comparingInt(JobRun::getExecutionCount)
-              .thenComparingLong(JobRun::getTurnIndex));
+  final NavigableSet<Member> candidates =
+      new TreeSet<>(
+          Comparator.comparingInt(Member::executionCount)
+              .thenComparingLong(Member::turnIndex)
+              .thenComparing(member -> member.job().getId()));
+
+  /** The candidates that got no batch in the current round. */
+  final List<Member> skippedMembers = new ArrayList<>();
 
   int jobCount;
-  int executionCount;
-
-  /** Whether it had tasks for any free slot at the start of the round. */
-  boolean competing;
+  int competingJobCount;
+  private int executionCount;
 
   /** Its share, in slots. */
   double slotCount;
@@ -38,14 +52,29 @@ final class ShareGroup {
     this.nowMillis = nowMillis;
   }
 
-  /** Adds the time since the last call to the mean, and resets the counts. */
+  void addMember(Member member, boolean isCandidate) {
+    changeCounts(member, 1);
+    if (isCandidate) {
+      candidates.add(member);
+    }
+  }
+
+  void removeMember(Member member) {
+    changeCounts(member, -1);
+    candidates.remove(member);
+  }
+
+  private void changeCounts(Member member, int sign) {
+    jobCount += sign;
+    executionCount += sign * member.executionCount();
+    competingJobCount += member.competing() ? sign : 0;
+  }
+
+  /** Adds the time since the last call to the mean. */
   void advanceTime(long timeMillis) {
     double decay = Math.exp((nowMillis - timeMillis) / MEAN_MILLIS);
     meanExecutionCount = decay * meanExecutionCount + (1 - decay) * executionCount;
     nowMillis = timeMillis;
-    jobCount = 0;
-    competing = false;
-    executionCount = 0;
   }
 
   /**

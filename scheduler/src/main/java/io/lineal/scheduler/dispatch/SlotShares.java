@@ -1,5 +1,6 @@
 package io.lineal.scheduler.dispatch;
 
+import io.lineal.scheduler.dispatch.ShareGroup.Member;
 import io.lineal.client.Pool;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.StageRun;
@@ -27,7 +28,12 @@ final class SlotShares {
   private static final double MAX_QUEUED_LOAD = 1.25;
 
   private final Map<ShareGroup.Key, ShareGroup> groups = new LinkedHashMap<>();
-  private final Map<JobRun, ShareGroup> groupsByJob = new HashMap<>();
+  private final Map<JobRun, Member> members = new HashMap<>();
+  private double maxWorkNanos;
+
+  /** The candidates of a group that the current round tries in vain while no slot is free. */
+  private int maxSkippedCount;
+
   private long turnCount;
   private boolean outdated = true;
   private int sharedSlotCount;
@@ -41,48 +47,86 @@ final class SlotShares {
     outdated = true;
   }
 
-  /** Classifies the jobs again at the next round, because their measured work has grown. */
+  void removeJob(JobRun job) {
+    Member member = members.remove(job);
+    if (member != null) {
+      member.group().removeMember(member);
+      outdated = true;
+    }
+  }
+
+  /** Classifies the jobs again at the next full round, because their measured work has grown. */
   void markOutdated() {
     outdated = true;
   }
 
   /** Starts a round of assignments, in which each job with pending tasks is a candidate. */
-  void startRound(Collection<JobRun> jobs, int slotCount, long nowMillis) {
-    boolean changed = outdated || jobs.size() != groupsByJob.size() || slotCount != sharedSlotCount;
-    if (changed) {
-      classifyJobs(jobs, nowMillis);
+  void startFullRound(Collection<JobRun> jobs, int slotCount, long nowMillis) {
+    maxSkippedCount = Integer.MAX_VALUE;
+    if (!outdated && slotCount == sharedSlotCount) {
+      jobs.forEach(job -> updateJob(job, getGroup(job)));
+      return;
     }
-    groups.values().forEach(group -> group.advanceTime(nowMillis));
+    maxWorkNanos = jobs.stream().mapToDouble(SlotShares::estimateWorkNanos).max().orElse(0);
     for (JobRun job : jobs) {
-      ShareGroup group = getGroup(job);
-      group.jobCount++;
-      group.executionCount += job.getExecutionCount();
-      StageRun run = job.findPendingRun();
-      if (run != null || !job.blockedStages.isEmpty()) {
-        group.candidates.add(job);
-      }
-      // An isolated task waits for its reserved worker, not for the next free slot.
-      group.competing |=
-          run != null && !run.isSuspectedOfCrashes(Math.max(0, run.claims.pending.getFirstTask()));
+      updateJob(job, groups.computeIfAbsent(classifyJob(job), key -> new ShareGroup(key, nowMillis)));
     }
-    if (changed) {
-      groups.values().removeIf(group -> group.jobCount == 0);
-      divideSlots(jobs, slotCount);
-      groupsByJob.forEach(
-          (job, group) -> job.setRecentExecutionCount(group.meanExecutionCount / group.jobCount));
-      outdated = false;
-    }
+    groups.values().removeIf(group -> group.jobCount == 0);
+    divideSlots(jobs, slotCount);
+    jobs.forEach(this::updateRecentExecutionCount);
+    outdated = false;
   }
 
-  private void classifyJobs(Collection<JobRun> jobs, long nowMillis) {
-    double maxNanos = jobs.stream().mapToDouble(SlotShares::estimateWorkNanos).max().orElse(0);
-    groupsByJob.clear();
-    for (JobRun job : jobs) {
-      ShareGroup.Key key =
-          new ShareGroup.Key(
-              getPool(job).name(), estimateWorkNanos(job) * SMALL_JOB_RATIO < maxNanos);
-      groupsByJob.put(job, groups.computeIfAbsent(key, _ -> new ShareGroup(key, nowMillis)));
+  /**
+   * Starts a round in which all but {@code changedJobs} keep their positions, and whose cost does
+   * not grow with their number. Returns false if the slots must be divided again by a full round.
+   */
+  boolean tryStartPartialRound(Collection<JobRun> changedJobs, int slotCount, int maxSkippedCount) {
+    this.maxSkippedCount = maxSkippedCount;
+    for (JobRun job : changedJobs) {
+      Member member = members.get(job);
+      ShareGroup group = member == null ? groups.get(classifyJob(job)) : member.group();
+      if (group == null) {
+        return false;
+      }
+      updateJob(job, group);
+      if (member == null) {
+        updateRecentExecutionCount(job);
+      }
     }
+    return slotCount == sharedSlotCount;
+  }
+
+  /** Must precede the changes of an event, which the means do not include yet. */
+  void advanceTime(long nowMillis) {
+    groups.values().forEach(group -> group.advanceTime(nowMillis));
+  }
+
+  private void updateJob(JobRun job, ShareGroup group) {
+    StageRun run = job.findPendingRun();
+    // An isolated task waits for its reserved worker, not for the next free slot.
+    boolean competing =
+        run != null && !run.isSuspectedOfCrashes(Math.max(0, run.claims.pending.getFirstTask()));
+    replaceMember(job, group, competing, run != null || !job.blockedStages.isEmpty());
+  }
+
+  private void replaceMember(JobRun job, ShareGroup group, boolean competing, boolean isCandidate) {
+    Member member = new Member(job, group, job.getExecutionCount(), job.getTurnIndex(), competing);
+    Member previous = members.put(job, member);
+    if (previous != null) {
+      previous.group().removeMember(previous);
+    }
+    group.addMember(member, isCandidate);
+  }
+
+  private void updateRecentExecutionCount(JobRun job) {
+    ShareGroup group = getGroup(job);
+    job.setRecentExecutionCount(group.meanExecutionCount / group.jobCount);
+  }
+
+  private ShareGroup.Key classifyJob(JobRun job) {
+    return new ShareGroup.Key(
+        getPool(job).name(), estimateWorkNanos(job) * SMALL_JOB_RATIO < maxWorkNanos);
   }
 
   /** A job that the planner has underestimated grows with the slot time that it uses. */
@@ -109,15 +153,32 @@ final class SlotShares {
     sharedSlotCount = slotCount;
   }
 
-  /** Returns the candidate that is next in turn, or null at the end of the round. */
-  @Nullable JobRun takeCandidate() {
+  /**
+   * Returns the candidate that is next in turn, or null at the end of the round. A free slot is
+   * offered to every candidate.
+   */
+  @Nullable JobRun takeCandidate(boolean hasFreeSlot) {
     ShareGroup next = null;
     for (ShareGroup group : groups.values()) {
-      if (!group.candidates.isEmpty() && (next == null || precedes(group, next))) {
+      if (!group.candidates.isEmpty()
+          && (hasFreeSlot || group.skippedMembers.size() < maxSkippedCount)
+          && (next == null || precedes(group, next))) {
         next = group;
       }
     }
-    return next == null ? null : next.candidates.remove();
+    return next == null ? null : next.candidates.removeFirst().job();
+  }
+
+  /**
+   * A partial round skips more than {@link #maxSkippedCount} jobs only if they cannot use a free
+   * slot. The further ones become candidates again when they change, or at the next full round.
+   */
+  void finishRound() {
+    for (ShareGroup group : groups.values()) {
+      int count = Math.min(maxSkippedCount, group.skippedMembers.size());
+      group.candidates.addAll(group.skippedMembers.subList(0, count));
+      group.skippedMembers.clear();
+    }
   }
 
   private boolean precedes(ShareGroup group, ShareGroup other) {
@@ -126,13 +187,13 @@ final class SlotShares {
       return priority < getPriority(other);
     }
     return (priority == 0 || group.getLoad() == other.getLoad())
-        ? group.candidates.element().getTurnIndex() < other.candidates.element().getTurnIndex()
+        ? group.candidates.first().turnIndex() < other.candidates.first().turnIndex()
         : group.getLoad() < other.getLoad();
   }
 
   /** Lower values go first. Small jobs get only the surplus that no large one takes. */
   private int getPriority(ShareGroup group) {
-    if (isOverdue(group.candidates.element())) {
+    if (isOverdue(group.candidates.first().job())) {
       return 0;
     }
     return group.isBelowShare() ? 1 : group.key.small() ? 3 : 2;
@@ -145,7 +206,7 @@ final class SlotShares {
    */
   boolean isOverdue(JobRun job) {
     return job.getExecutionCount() == 0
-        && turnCount - job.getTurnIndex() > 2L * groupsByJob.size() * sharedSlotCount;
+        && turnCount - job.getTurnIndex() > 2L * members.size() * sharedSlotCount;
   }
 
   /**
@@ -154,14 +215,17 @@ final class SlotShares {
   boolean mayQueue(JobRun job) {
     ShareGroup group = getGroup(job);
     return group.getLoad() < MAX_QUEUED_LOAD
-        || groups.values().stream().noneMatch(other -> other.competing && !other.equals(group));
+        || groups.values().stream().noneMatch(other -> other.competingJobCount > 0 && !other.equals(group));
   }
 
   /** Makes a job that has got a batch a candidate again. */
   void recordTurn(JobRun job) {
     job.setTurnIndex(turnCount++);
-    getGroup(job).executionCount++;
-    getGroup(job).candidates.add(job);
+    replaceMember(job, getGroup(job), getMember(job).competing(), true);
+  }
+
+  void recordSkip(JobRun job) {
+    getGroup(job).skippedMembers.add(getMember(job));
   }
 
   boolean hasCandidates() {
@@ -180,7 +244,11 @@ final class SlotShares {
   }
 
   private ShareGroup getGroup(JobRun job) {
-    return Objects.requireNonNull(groupsByJob.get(job));
+    return getMember(job).group();
+  }
+
+  private Member getMember(JobRun job) {
+    return Objects.requireNonNull(members.get(job));
   }
 
   private static Pool getPool(JobRun job) {

@@ -1,5 +1,11 @@
 package io.lineal.scheduler.dispatch;
 
+import java.util.Set;
+import java.util.SequencedSet;
+import java.util.LinkedHashSet;
+import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Collection;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
@@ -35,7 +41,13 @@ public final class UserCodeTrials {
   private final ExposedSegments exposed;
 
   /** The stages without an accepted task, also after their timeout. */
-  private final Map<StageRun, Trial> trials = new LinkedHashMap<>();
+  private final Map<JobRun, Map<StageRun, Trial>> trialsByJob = new HashMap<>();
+
+  /** Also has trials that have ended or moved, until they become a worker's first. */
+  private final Map<Worker, SequencedSet<StageRun>> runsByWorker = new LinkedHashMap<>();
+
+  /** The jobs that a worker's crash can roll back. */
+  private final Set<JobRun> exposedJobs = new HashSet<>();
 
   public UserCodeTrials(
       Timers timers,
@@ -50,37 +62,52 @@ public final class UserCodeTrials {
     exposed = new ExposedSegments(jobs, replicas);
   }
 
-  /** Must precede each assignment of batches. */
-  public void updateTrials() {
-    // Of any two, one is another job than a given stage's.
-    List<JobRun> exposedJobs =
-        jobs.getJobs().stream()
-            .filter(job -> job.getRuns().stream().anyMatch(StageRun::needsCopies))
-            .limit(2)
-            .toList();
-    Predicate<StageRun> needsTrial =
-        run ->
-            run.attempt.getAcceptedTaskCount() == 0
-                && exposedJobs.size() > (exposedJobs.contains(run.job) ? 1 : 0);
-    trials
-        .keySet()
-        .removeIf(run -> !run.equals(jobs.findCurrentRun(run.getId())) || !needsTrial.test(run));
-    for (JobRun job : jobs.getJobs()) {
+  /** Must precede each assignment of batches to {@code visitedJobs}. */
+  void updateTrials(Collection<JobRun> visitedJobs) {
+    for (JobRun job : visitedJobs) {
+      if (job.getRuns().stream().anyMatch(StageRun::needsCopies)) {
+        exposedJobs.add(job);
+      } else {
+        exposedJobs.remove(job);
+      }
+    }
+    for (JobRun job : visitedJobs) {
+      Map<StageRun, Trial> trials = trialsByJob.computeIfAbsent(job, _ -> new HashMap<>());
+      trials
+          .keySet()
+          .removeIf(run -> !run.equals(jobs.findCurrentRun(run.getId())) || !needsTrial(run));
       for (StageRun run : job.runnableStages) {
-        if (needsTrial.test(run)) {
-          updateTrial(run);
+        if (needsTrial(run)) {
+          updateTrial(run, trials);
         }
       }
     }
-    trials.keySet().stream()
-        .map(this::findTrialWorker)
-        .filter(Objects::nonNull)
-        .distinct()
-        .forEach(peerCopies::requireIrreplaceableCopies);
+  }
+
+  void removeJob(JobRun job) {
+    exposedJobs.remove(job);
+    trialsByJob.remove(job);
+  }
+
+  /** Starts the copies that the trials wait for. */
+  void requireCopies() {
+    runsByWorker.forEach(
+        (worker, runs) -> {
+          while (!runs.isEmpty() && !worker.equals(findTrialWorker(runs.getFirst()))) {
+            runs.removeFirst();
+          }
+        });
+    runsByWorker.values().removeIf(Set::isEmpty);
+    runsByWorker.keySet().forEach(peerCopies::requireIrreplaceableCopies);
+  }
+
+  private boolean needsTrial(StageRun run) {
+    return run.attempt.getAcceptedTaskCount() == 0
+        && exposedJobs.size() > (exposedJobs.contains(run.job) ? 1 : 0);
   }
 
   /** Starts a trial, or moves it from a worker that is suspected or has failed the next task. */
-  private void updateTrial(StageRun run) {
+  private void updateTrial(StageRun run, Map<StageRun, Trial> trials) {
     Trial trial = trials.get(run);
     if (run.claims.pending.getCount() == 0
         || (trial == null ? !run.claims.getClaims().isEmpty() : findTrialWorker(run) == null)) {
@@ -100,7 +127,10 @@ public final class UserCodeTrials {
                 .thenComparing(workers::isSlow)
                 .thenComparingLong(
                     worker -> exposed.streamUncopiedSegments(worker, run.job).count()))
-        .ifPresent(worker -> trials.put(run, new Trial(worker, endTimeMillis)));
+        .ifPresent(worker -> {
+              trials.put(run, new Trial(worker, endTimeMillis));
+              runsByWorker.computeIfAbsent(worker, _ -> new LinkedHashSet<>()).add(run);
+            });
   }
 
   /**
@@ -114,7 +144,7 @@ public final class UserCodeTrials {
   }
 
   private @Nullable Worker findTrialWorker(StageRun run) {
-    Trial trial = trials.get(run);
+    Trial trial = trialsByJob.getOrDefault(run.job, Map.of()).get(run);
     return trial != null && timers.getNowMillis() < trial.endTimeMillis() ? trial.worker() : null;
   }
 
@@ -131,8 +161,10 @@ public final class UserCodeTrials {
 
   /** Returns whether a batch of {@code run} on {@code worker} is accepted only after its copy. */
   public boolean requiresCopy(StageRun run, Worker worker) {
+    Set<StageRun> runs = runsByWorker.get(worker);
     return run.needsCopies()
-        && trials.keySet().stream()
+        && runs != null
+        && runs.stream()
             .anyMatch(other -> !other.job.equals(run.job) && worker.equals(findTrialWorker(other)));
   }
 }

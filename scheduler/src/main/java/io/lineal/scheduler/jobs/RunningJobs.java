@@ -1,5 +1,6 @@
 package io.lineal.scheduler.jobs;
 
+import java.util.List;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.StageAttempt;
@@ -32,6 +33,9 @@ public final class RunningJobs {
   private final Map<String, JobRun> jobs = new LinkedHashMap<>();
   private final SequencedSet<JobRun> changedJobs = new LinkedHashSet<>();
 
+  /** The jobs that have changed, ended or got a report since the dispatcher last visited them. */
+  private final SequencedSet<JobRun> undispatchedJobs = new LinkedHashSet<>();
+
   public RunningJobs(
       SchedulerConfig config,
       ToLongFunction<JobSubmission> planSizer,
@@ -57,10 +61,26 @@ public final class RunningJobs {
             state,
             planBytes,
             () -> coordinatorCpu.applyAsLong(state.getId()),
-            changedJobs::add);
+            this::markChanged);
     jobs.put(job.getId(), job);
     job.markChanged();
     return job;
+  }
+
+  private void markChanged(JobRun job) {
+    changedJobs.add(job);
+    requestDispatch(job);
+  }
+
+  /** Has the dispatcher visit the job after the current event, and not only at the next tick. */
+  public void requestDispatch(JobRun job) {
+    undispatchedJobs.add(job);
+  }
+
+  public List<JobRun> takeUndispatchedJobs() {
+    List<JobRun> taken = List.copyOf(undispatchedJobs);
+    undispatchedJobs.clear();
+    return taken;
   }
 
   /** Creates the leader's state of the current attempt of {@code stage}, which has started. */
@@ -73,6 +93,7 @@ public final class RunningJobs {
   public void removeJob(JobRun job) {
     if (jobs.remove(job.getId()) != null) {
       job.workers.forEach(worker -> worker.addPlanBytes(-job.planBytes));
+      requestDispatch(job);
     }
   }
 
@@ -89,6 +110,7 @@ public final class RunningJobs {
     JobRun job = jobs.get(batch.stage().jobId());
     if (job != null) {
       job.cpu.recordReport(batch.executionId(), metrics);
+      requestDispatch(job);
     }
   }
 
@@ -144,6 +166,7 @@ public final class RunningJobs {
     if (job != null) {
       job.counters.addDiscardedMetrics(attempt.stageId(), metrics);
       job.markLateWritesPossible();
+      requestDispatch(job);
     }
   }
 }

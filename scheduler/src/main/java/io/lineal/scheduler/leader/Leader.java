@@ -66,7 +66,6 @@ public final class Leader {
   private final JobLifecycle lifecycle;
   private final Commits commits;
   private final JobReconciler jobReconciler;
-  private final UserCodeTrials trials;
   private final CrashIsolation isolation;
   private final SlotWaits slotWaits;
   private final long epoch;
@@ -122,7 +121,7 @@ public final class Leader {
     commits = new Commits(config, timers, ids, jobs, replicas, lifecycle);
     jobReconciler =
         new JobReconciler(config, timers, workers, jobs, replicas, lifecycle, rollbacks, commits);
-    trials = new UserCodeTrials(timers, workers, jobs, replicas, peerCopies);
+    UserCodeTrials trials = new UserCodeTrials(timers, workers, jobs, replicas, peerCopies);
     isolation = new CrashIsolation(timers, workers, jobs, replicas, trials);
     slotWaits = new SlotWaits(timers, workers, detector, jobs, isolation);
     dispatcher =
@@ -217,8 +216,7 @@ public final class Leader {
       case Event.HistoryWriteFinished finished -> retention.handleFinishedWrite(finished);
     }
     reconcileState();
-    trials.updateTrials();
-    dispatcher.dispatchBatches();
+    dispatcher.dispatchBatches(event instanceof Event.Tick);
   }
 
   /**
