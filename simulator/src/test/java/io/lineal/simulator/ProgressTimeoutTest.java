@@ -20,8 +20,35 @@ class ProgressTimeoutTest {
   private final ManualCluster cluster = new ManualCluster(1);
   private long workerId = 1;
 
+  @ParameterizedTest
+  @CsvSource({"6,", "5,NO_PROGRESS"})
+  void onlyAHigherStepCountEndsTheStall(long stepCount, ErrorCode expectedError) {
+    submitJob();
+    reportSteps(1, 5);
+    cluster.advanceTime(16_000);
+    replaceLeader();
+
+    reportSteps(1, stepCount);
+    cluster.advanceTime(16_000);
+
+    assertThat(cluster.getStatus().errorCode()).isEqualTo(expectedError);
+  }
+
+  /** The retry may have advanced and vanished after the last record. */
   @Test
-  void eachLeaderCountsFromZero() {
+  void anAssignmentAfterTheLastRecordRevokesItsProof() {
+    submitJob();
+    cluster.advanceTime(16_250);
+    cluster.reportFailure(cluster.assignments.getFirst(), ErrorCode.INTERNAL);
+    cluster.advanceTime(1000);
+
+    assertThat(cluster.getRecords(LogRecord.StallMeasured.class))
+        .extracting(LogRecord.StallMeasured::provableMillis)
+        .endsWith(16_000L, 0L);
+  }
+
+  @Test
+  void aLeaderWithoutReportsOfTheBatchesCountsFromZero() {
     submitJob();
     cluster.advanceTime(16_000);
     replaceLeader();
@@ -92,6 +119,31 @@ class ProgressTimeoutTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"5,", "0,NO_PROGRESS"})
+  void stepsOfAnAdoptedBatchMustExceedAllEarlierOnes(int incrementPerTerm, ErrorCode expectedError) {
+    submitJob();
+
+    for (long term = 0; term < 12; term++) {
+      advanceSteps(term * incrementPerTerm, 5);
+      replaceLeader();
+    }
+
+    assertThat(cluster.getStatus().errorCode()).isEqualTo(expectedError);
+  }
+
+  @Test
+  void aRepairThatSucceedsInEveryTermIsNoProgress() {
+    submitJob();
+
+    for (int term = 0; term < 12 && cluster.getStatus().errorCode() == null; term++) {
+      loseFirstStage();
+      replaceLeaderDuringRepair();
+    }
+
+    assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.NO_PROGRESS);
+  }
+
+  @ParameterizedTest
   @CsvSource({"true,", "false,NO_PROGRESS"})
   void onlyConsecutiveStalledTermsAddUp(boolean completesTask, ErrorCode expectedError) {
     submitJob();
@@ -119,7 +171,7 @@ class ProgressTimeoutTest {
     }
 
     assertThat(elapsedMillis).isBetween(22_500, 30_000);
-    assertThat(cluster.getStatus().errorMessage()).containsPattern("counted over \\d+ leaders");
+    assertThat(cluster.getStatus().errorMessage()).contains("counted over several leaders");
   }
 
   @Test
@@ -136,14 +188,16 @@ class ProgressTimeoutTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4,", "6,NO_PROGRESS"})
-  void aLongRepairMayRestartAtAFewFailovers(int failoverCount, ErrorCode expectedError) {
+  @CsvSource({"1,false,", "2,false,NO_PROGRESS", "1,true,", "2,true,NO_PROGRESS"})
+  void aLongRepairMayRestartAtOneFailover(int failoverCount, boolean losesBatch, ErrorCode expectedError) {
     submitJob();
     loseFirstStage();
     advanceSteps(0, 30);
 
     for (int term = 0; term < failoverCount; term++) {
-      cluster.assignments.clear();
+      if (losesBatch) {
+        cluster.assignments.clear();
+      }
       replaceLeaderDuringRepair();
       advanceSteps(0, 30);
     }
@@ -152,10 +206,41 @@ class ProgressTimeoutTest {
   }
 
   @Test
+  void newRowsResetTheLoggedWatermarksOfRepairs() {
+    submitJob();
+    loseFirstStage();
+    replaceLeaderDuringRepair();
+    advanceSteps(0, 30);
+    cluster.completeStagesBelow(2);
+    reportSteps(2, 1);
+    loseFirstStage();
+    replaceLeaderDuringRepair();
+
+    advanceSteps(0, 30);
+
+    assertThat(cluster.getStatus().errorCode()).isNull();
+  }
+
+  @Test
+  void watermarksSurviveSerialization() throws IOException {
+    submitJob();
+    reportSteps(1, 5);
+    cluster.advanceTime(3000);
+    LogRecord.StallMeasured stall = cluster.getRecords(LogRecord.StallMeasured.class).getLast();
+
+    byte[] bytes = Serialization.BINARY.writeValueAsBytes(stall);
+
+    assertThat(stall.watermarks()).hasSize(1);
+    assertThat(stall.executionIds()).hasSize(1);
+    assertThat(Serialization.BINARY.readValue(bytes, LogRecord.class)).isEqualTo(stall);
+  }
+
+  @Test
   void aRecordWithTheWatermarksOfVersion3IsDecoded() throws IOException {
     LogRecord expected = new LogRecord.StallMeasured("job", 2000, 0);
     ObjectNode stored = Serialization.BINARY.valueToTree(expected);
     assertThat(stored.remove("term_count")).isNotNull();
+    stored.remove(List.of("provable_millis", "execution_ids", "watermarks"));
     stored.putArray("new_tasks").addObject().putObject("max_step_counts").put("0", 5);
     stored.putArray("repairs");
 

@@ -1,5 +1,7 @@
 package io.lineal.scheduler.api;
 
+import java.util.Objects;
+import io.lineal.core.task.ExecutionId;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.lineal.client.TimelineEvent;
 import io.lineal.core.error.ErrorCode;
@@ -93,9 +95,33 @@ public sealed interface LogRecord {
   /** The job ends with this error, unless its open commit completes it. */
   record StopRequested(String jobId, ErrorCode code, String message) implements LogRecord {}
 
-  /** The duration and number of the latest consecutive terms that left no lasting progress. */
+  /**
+   * The job's time without progress, which replaces an earlier value.
+   *
+   * @param termCount the consecutive terms that began with a takeover and had no progress
+   * @param provableMillis the part of {@code stallMillis} that a later leader counts at once, if
+   *     all of {@code executionIds} still run and have not advanced
+   * @param executionIds all batches of the job. No other is assigned before a further record.
+   */
   @JsonIgnoreProperties({"new_tasks", "repairs"}) // Fields of version 3.
-  record StallMeasured(String jobId, long stallMillis, int termCount) implements LogRecord {}
+  record StallMeasured(
+      String jobId,
+      long stallMillis,
+      int termCount,
+      long provableMillis,
+      List<ExecutionId> executionIds,
+      List<ProgressWatermark> watermarks)
+      implements LogRecord {
+    /** Records before version 5 lack the lists. */
+    public StallMeasured {
+      executionIds = Objects.requireNonNullElse(executionIds, List.of());
+      watermarks = Objects.requireNonNullElse(watermarks, List.of());
+    }
+
+    public StallMeasured(String jobId, long stallMillis, int termCount) {
+      this(jobId, stallMillis, termCount, 0, List.of(), List.of());
+    }
+  }
 
   /** The job's CPU time beyond that of its accepted batches, which replaces an earlier value. */
   record CpuMeasured(String jobId, long unacceptedNanos) implements LogRecord {}

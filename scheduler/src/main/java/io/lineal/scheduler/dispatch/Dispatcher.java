@@ -410,6 +410,7 @@ public final class Dispatcher {
     prepareWorker(run, worker);
     JobRun job = run.job;
     jobs.requestDispatch(job);
+    job.progressTimeout.recordAssignment();
     job.channel.sendAfterDecisions(
         worker,
         new CoordinatorMessage.RunBatch(

@@ -100,9 +100,6 @@ public final class JobRun {
   private final @Nullable StageRun[] runs;
   private final Map<TimelineKind, Integer> timelineCounts = new EnumMap<>(TimelineKind.class);
 
-  /** The repairs since the job last processed new rows. */
-  private final Map<StageRun, StageProgress> repairs = new HashMap<>();
-
   public JobRun(
       Outbox outbox,
       Timers timers,
@@ -121,7 +118,7 @@ public final class JobRun {
     this.exclusions = new WorkerExclusions(timers, pool, this);
     this.checkpointMode = state.getSetting(RecoverySettings.CHECKPOINT);
     this.checkpointTarget = state.getSetting(RecoverySettings.CHECKPOINT_TARGET);
-    this.progressTimeout = new ProgressTimeout(outbox, timers, state);
+    this.progressTimeout = new ProgressTimeout(outbox, timers, this, state);
     this.cpu = new JobCpu(state, outbox, pool, coordinatorCpuNanos);
     this.failureSites = new FailureSites(state);
     this.counters = new StageCounters(state.getMaxStageId());
@@ -174,32 +171,10 @@ public final class JobRun {
     changeListener.accept(this);
   }
 
-  /** Called when a new task or a commit has succeeded. */
+  /** Called when new rows were processed, or a commit has succeeded. */
   public void markProgress() {
-    progressTimeout.recordLastingProgress();
-    markNewRows();
-  }
-
-  public void markNewRows() {
-    progressTimeout.restartTimeout();
+    progressTimeout.recordNewRows();
     lastError = null;
-    repairs.clear();
-  }
-
-  /**
-   * Restarts the progress timeout if a stage's repair is further than at any time since the job
-   * last processed new rows. So one repair may take any time, and repeated ones cannot keep the job
-   * alive.
-   */
-  public void recordRepair(StageRun run, Predicate<StageProgress> advance) {
-    if (advance.test(repairs.computeIfAbsent(run, _ -> new StageProgress()))) {
-      progressTimeout.restartTimeout();
-    }
-  }
-
-  /** Returns the stages that were repaired since the job last processed new rows. */
-  public List<Integer> getRepairedStageIds() {
-    return repairs.keySet().stream().map(run -> run.stage.getId()).sorted().toList();
   }
 
   /** Emits a record that even new batches of the job wait for. */

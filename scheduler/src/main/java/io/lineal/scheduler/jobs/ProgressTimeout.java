@@ -1,20 +1,27 @@
 package io.lineal.scheduler.jobs;
 
+import java.util.function.Predicate;
+import java.util.Set;
+import java.util.List;
+import java.util.HashSet;
+import io.lineal.scheduler.api.ProgressWatermark;
+import io.lineal.core.task.TaskRange;
+import io.lineal.core.task.ExecutionId;
 import io.lineal.scheduler.api.LogRecord;
 import io.lineal.scheduler.effects.Outbox;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.state.DurableJob;
 
 /**
- * Measures a lower bound of a job's time without progress. Each leader counts from zero, and only
- * the intervals between two reviews at neither of which the job waited for another job.
+ * Measures a lower bound of a job's time without progress. A leader counts only the intervals
+ * between two reviews at neither of which the job waited for another job.
  *
- * <p>Frequent failovers would restart that count forever, so the log has the number and duration of
- * the consecutive stalled terms. A term is stalled if it leaves no lasting progress: no batch or
- * commit succeeds in it, and no batch of an earlier term advances.
+ * <p>The log has that time and the job's watermarks, but can lack a leader's last progress. So the
+ * next leader adds the logged time once the workers prove that no batch has advanced since, or else
+ * after several stalled terms. See journal/progress-timeout.md.
  */
 public final class ProgressTimeout {
-  /** After this many stalled terms, only lasting progress restarts the timeout. */
+  /** After this many terms without progress, their time counts without a proof. */
   private static final int MAX_STALLED_TERM_COUNT = 5;
 
   /** Every leader waits for at least the timeout divided by this. */
@@ -27,21 +34,36 @@ public final class ProgressTimeout {
 
   private final Outbox outbox;
   private final Timers timers;
+  private final JobRun run;
   private final DurableJob job;
+  private final JobProgress progress;
+
+  /** The batches of {@link #earlierTerms} that no heartbeat has shown to this leader yet. */
+  private final Set<ExecutionId> unreportedIds;
+
   private LogRecord.StallMeasured earlierTerms;
   private boolean termStalled;
   private boolean waitedAtLastReview;
   private long intervalStartMillis;
   private long intervalLimitMillis = Long.MAX_VALUE;
+  private long logTimeMillis;
+
+  /** The time that is proven to be without progress, also that of earlier terms. */
   private long stallMillis;
+
+  /** This term's time since the last progress that a later leader cannot repeat. */
   private long termMillis;
 
-  ProgressTimeout(Outbox outbox, Timers timers, DurableJob job) {
+  ProgressTimeout(Outbox outbox, Timers timers, JobRun run, DurableJob job) {
     this.outbox = outbox;
     this.timers = timers;
+    this.run = run;
     this.job = job;
+    progress = new JobProgress(job);
     earlierTerms = job.getStall();
+    unreportedIds = new HashSet<>(earlierTerms.executionIds());
     intervalStartMillis = timers.getNowMillis();
+    logTimeMillis = timers.getNowMillis();
   }
 
   /** Called for a job of an earlier leader, of which it is unknown whether it waits. */
@@ -50,20 +72,71 @@ public final class ProgressTimeout {
     waitedAtLastReview = true;
   }
 
-  /** Called for work that is new to this leader, although it may repeat an earlier term's. */
-  void restartTimeout() {
+  /** Called for work that has no watermark, and so may repeat an earlier term's. */
+  public void restartTimeout() {
     stallMillis = 0;
+    unreportedIds.clear();
     intervalStartMillis = timers.getNowMillis();
   }
 
-  /** Ends the sequence of stalled terms. */
-  public void recordLastingProgress() {
-    if (termStalled) {
-      termStalled = false;
-      earlierTerms = new LogRecord.StallMeasured(job.getId(), 0, 0);
-      if (!job.getStall().equals(earlierTerms)) {
-        outbox.emitRecord(earlierTerms);
-      }
+  void recordNewRows() {
+    progress.recordNewRows();
+    endStall();
+    if (job.getStall().watermarks().stream().anyMatch(ProgressWatermark::repair)) {
+      logStall();
+    }
+  }
+
+  /** Returns whether a batch of new tasks is further than all its earlier executions. */
+  boolean recordSteps(StageRun stage, TaskRange tasks, long stepCount) {
+    return progress.getNewTasks(stage.getId()).recordSteps(tasks, stepCount, 0);
+  }
+
+  /**
+   * Ends the stall if a stage's repair is further than at any time since the job last processed new
+   * rows. So one repair may take any time, and repeated ones cannot keep the job alive.
+   */
+  public void recordRepair(StageRun stage, Predicate<StageProgress> advance) {
+    if (advance.test(progress.getRepair(stage.getId()))) {
+      endStall();
+    }
+  }
+
+  /** Returns the stages that were repaired since the job last processed new rows. */
+  public List<Integer> listRepairedStageIds() {
+    return progress.listRepairedStageIds();
+  }
+
+  private void endStall() {
+    restartTimeout();
+    termMillis = 0;
+    termStalled = false;
+    earlierTerms = new LogRecord.StallMeasured(job.getId(), 0, 0);
+    if (job.getStall().stallMillis() > 0) {
+      logStall();
+    }
+  }
+
+  /** Must follow the recording of the execution's steps, which may have ended the stall. */
+  void recordReport(ExecutionId executionId) {
+    if (unreportedIds.remove(executionId) && unreportedIds.isEmpty()) {
+      stallMillis += earlierTerms.provableMillis();
+    }
+  }
+
+  /** A batch that the log's proof omits could advance and vanish unknown to the next leader. */
+  public void recordAssignment() {
+    LogRecord.StallMeasured logged = job.getStall();
+    if (!logged.executionIds().isEmpty()) {
+      outbox.emitRecord(
+          new LogRecord.StallMeasured(
+              job.getId(),
+              logged.stallMillis(),
+              logged.termCount(),
+              0,
+              List.of(),
+              logged.watermarks()));
+      run.channel.markDecision();
     }
   }
 
@@ -84,17 +157,49 @@ public final class ProgressTimeout {
     waitedAtLastReview = waitsForOtherJob;
     intervalStartMillis = endMillis;
     intervalLimitMillis = Long.MAX_VALUE;
-    long totalMillis = earlierTerms.stallMillis() + termMillis;
-    if (termStalled
-        && totalMillis - job.getStall().stallMillis()
-            >= Math.min(getMinTimeoutMillis(), MAX_LOG_INTERVAL_MILLIS)) {
-      outbox.emitRecord(
-          new LogRecord.StallMeasured(job.getId(), totalMillis, earlierTerms.termCount() + 1));
+    if (isLogDue()) {
+      logStall();
     }
   }
 
+  /** Until its first failover, a job that advances or has no batch needs no record. */
+  private boolean isLogDue() {
+    long elapsedMillis = timers.getNowMillis() - logTimeMillis;
+    return run.isResumed()
+        ? elapsedMillis >= getLogIntervalMillis()
+        : Math.min(elapsedMillis, stallMillis) >= getMinTimeoutMillis()
+            && run.getExecutionCount() > 0;
+  }
+
+  private void logStall() {
+    logTimeMillis = timers.getNowMillis();
+    // The short pauses between two heartbeats are no stall.
+    boolean isStalled = termStalled || termMillis >= getLogIntervalMillis();
+    List<ExecutionId> executionIds =
+        isStalled && stallMillis > 0 ? listExecutionIds() : List.of();
+    LogRecord.StallMeasured record =
+        new LogRecord.StallMeasured(
+            job.getId(),
+            isStalled ? earlierTerms.stallMillis() + termMillis : 0,
+            earlierTerms.termCount() + (termStalled && termMillis > 0 ? 1 : 0),
+            executionIds.isEmpty() ? 0 : stallMillis,
+            executionIds,
+            progress.createWatermarks());
+    if (!record.equals(job.getStall())) {
+      outbox.emitRecord(record);
+    }
+  }
+
+  private List<ExecutionId> listExecutionIds() {
+    return run.getRuns().stream()
+        .flatMap(stage -> stage.claims.listExecutions().stream())
+        .map(execution -> execution.getBatch().executionId())
+        .toList();
+  }
+
   public boolean hasExpired() {
-    return stallMillis >= getTimeoutMillis() || exceedsTermLimit();
+    return (stallMillis >= getTimeoutMillis() && termMillis >= getMinTimeoutMillis())
+        || exceedsTermLimit();
   }
 
   private boolean exceedsTermLimit() {
@@ -103,9 +208,13 @@ public final class ProgressTimeout {
         && earlierTerms.stallMillis() + termMillis >= getTimeoutMillis();
   }
 
-  /** Returns the number of terms over which the timeout has expired. */
-  public int getCountedTermCount() {
-    return exceedsTermLimit() ? earlierTerms.termCount() + 1 : 1;
+  /** Returns whether the timeout has expired only with the time of earlier leaders. */
+  public boolean includesEarlierTerms() {
+    return termMillis < getTimeoutMillis();
+  }
+
+  private long getLogIntervalMillis() {
+    return Math.min(getMinTimeoutMillis(), MAX_LOG_INTERVAL_MILLIS);
   }
 
   private long getTimeoutMillis() {

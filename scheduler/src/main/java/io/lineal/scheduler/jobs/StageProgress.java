@@ -1,5 +1,9 @@
 package io.lineal.scheduler.jobs;
 
+import java.util.function.IntPredicate;
+import java.util.TreeMap;
+import io.lineal.scheduler.api.ProgressWatermark;
+import io.lineal.core.message.StageAttempt;
 import io.lineal.core.task.TaskRange;
 import java.util.HashMap;
 import java.util.Map;
@@ -10,6 +14,19 @@ public final class StageProgress {
   private final Map<Integer, Long> maxStepCounts = new HashMap<>();
 
   private int minMissingTaskCount = Integer.MAX_VALUE;
+
+  StageProgress() {}
+
+  StageProgress(ProgressWatermark watermark) {
+    maxStepCounts.putAll(watermark.maxStepCounts());
+    minMissingTaskCount = watermark.minMissingTaskCount();
+  }
+
+  ProgressWatermark createWatermark(StageAttempt stage, boolean repair, IntPredicate taskFilter) {
+    Map<Integer, Long> stepCounts = new TreeMap<>(maxStepCounts);
+    stepCounts.keySet().removeIf(taskIndex -> !taskFilter.test(taskIndex));
+    return new ProgressWatermark(stage, repair, stepCounts, minMissingTaskCount);
+  }
 
   /** Returns whether fewer tasks lack their output than ever before. */
   public boolean recordMissingTasks(int missingTaskCount) {

@@ -71,7 +71,6 @@ public final class StageRun {
   private final SchedulerConfig config;
   private final WorkerPool workers;
 
-  private final StageProgress newTaskProgress = new StageProgress();
   private final SpeedSamples speedSamples = new SpeedSamples(worker -> worker.speed);
   private final SpeedSamples shuffleSamples = new SpeedSamples(worker -> worker.shuffleSpeed);
   private final StepCost stepCost = new StepCost();
@@ -143,6 +142,7 @@ public final class StageRun {
     } else if (!attempt.getInputs().isEmpty()) {
       inputWaits.recordWait(execution, execution.getAgeMillis(job.timers.getNowMillis()));
     }
+    job.progressTimeout.recordReport(progress.executionId());
   }
 
   public boolean wasReassigned(TaskRange tasks) {
@@ -155,9 +155,9 @@ public final class StageRun {
 
   private void recordAdvance(TaskRange tasks, long stepCount) {
     if (attempt.findSegment(tasks.start()) != null) {
-      job.recordRepair(this, repair -> repair.recordSteps(tasks, stepCount, getMissingTaskCount()));
-    } else if (newTaskProgress.recordSteps(tasks, stepCount, 0)) {
-      job.markNewRows();
+      job.progressTimeout.recordRepair(this, repair -> repair.recordSteps(tasks, stepCount, getMissingTaskCount()));
+    } else if (job.progressTimeout.recordSteps(this, tasks, stepCount)) {
+      job.markProgress();
     }
   }
 

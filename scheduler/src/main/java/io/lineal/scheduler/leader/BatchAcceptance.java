@@ -162,8 +162,7 @@ final class BatchAcceptance {
       job.markProgress();
     } else {
       replicas.getStage(run).splitSegment(replaced, tasks);
-      job.progressTimeout.recordLastingProgress();
-      job.recordRepair(run, repair -> repair.recordMissingTasks(run.getMissingTaskCount()));
+      job.progressTimeout.recordRepair(run, repair -> repair.recordMissingTasks(run.getMissingTaskCount()));
     }
     if (run.stage.isShuffle()) {
       replicas.addNewSegment(run, run.getHeldSegment(execution.getBatch()), worker);

@@ -68,7 +68,6 @@ public final class Leader {
   private final JobReconciler jobReconciler;
   private final CrashIsolation isolation;
   private final SlotWaits slotWaits;
-  private final long epoch;
   private final Dispatcher dispatcher;
   private final Speculator speculator;
   private final Membership membership;
@@ -93,7 +92,6 @@ public final class Leader {
     outbox = new Outbox(jobTable, config.isEnabled(Protection.WRITE_AHEAD));
     timers = new Timers(nowMillis);
     heartbeatIntervalMillis = config.heartbeatIntervalMillis();
-    this.epoch = epoch;
     IdAllocator ids = new IdAllocator(epoch);
     workers = new WorkerPool(timers::getNowMillis);
     detector = new FailureDetector(config, timers::getNowMillis);
@@ -336,12 +334,6 @@ public final class Leader {
         && run != null
         && !execution.isCancelled()
         && execution.findReport() == null) {
-      // The first report of an adopted batch shows only what it did in earlier terms.
-      if (progress.executionId().epoch() < epoch
-          && execution.getStepCount() > 0
-          && progress.stepCount() > execution.getStepCount()) {
-        run.job.progressTimeout.recordLastingProgress();
-      }
       run.job.cpu.recordProgress(worker, progress);
       run.recordProgress(execution, progress);
       if (progress.stepCount() == 0 && isAwaitingHolders(run)) {

@@ -252,7 +252,7 @@ public final class Commits {
   public void handleCatalogProgress(Event.CatalogUpdateAdvanced event) {
     JobRun job = jobs.findJob(event.jobId());
     if (job != null) {
-      job.markNewRows();
+      job.progressTimeout.restartTimeout();
     }
   }
 

@@ -181,7 +181,6 @@ public final class JobLifecycle {
   public void checkProgress(JobRun job, boolean waitsForSlot) {
     job.progressTimeout.recordReview(waitsForSlot || commitQueue.isWaitingForOtherTable(job));
     if (job.progressTimeout.hasExpired()) {
-      int termCount = job.progressTimeout.getCountedTermCount();
       stopJob(
           job,
           ErrorCode.NO_PROGRESS,
@@ -189,7 +188,7 @@ public final class JobLifecycle {
               .formatted(
                   RecoverySettings.PROGRESS_TIMEOUT.name(),
                   job.state.getProgressTimeoutSeconds(),
-                  termCount > 1 ? ", counted over " + termCount + " leaders," : "",
+                  job.progressTimeout.includesEarlierTerms() ? ", counted over several leaders," : "",
                   job.getRuns().stream()
                       .filter(run -> run.isActive())
                       .map(run -> run.stage.getId())
@@ -216,7 +215,7 @@ public final class JobLifecycle {
     if (workers.getWorkers().stream().noneMatch(job::fitsWorker)) {
       return "no worker has room for the job's plan. Start workers with a larger heap.";
     }
-    List<Integer> repairedStageIds = job.getRepairedStageIds();
+    List<Integer> repairedStageIds = job.progressTimeout.listRepairedStageIds();
     if (!repairedStageIds.isEmpty()) {
       return "the job only recomputed lost or damaged output of stages "
           + repairedStageIds
