@@ -22,8 +22,7 @@ That alone would bring back [the job that outlives frequent failovers](bugs/reco
 
 ## Cost
 
-- A stalled job can live for the first term, five further ones and a tenth of the timeout, where 0.3.0 ended it after one timeout.
-- While failovers continue, repairs that succeed in every term, or retries that every new leader adopts, keep a job alive.
+- A stalled job could live for six terms, and repeated repairs or retries kept it alive. [Logged watermarks with a proof](bugs/recovery/failovers-keep-a-stalled-job-alive.md) have since replaced the last row's rule.
 - Excluding every wait for a table made jobs that queue for an unavailable one time out one after the other. That weakened a promise, so such a wait counts again.
 
 ## A job without a slot for 26 s

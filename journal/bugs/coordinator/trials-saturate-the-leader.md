@@ -6,6 +6,21 @@ Found by a model tester (`limits-7`). Of 500 small `rand()` queries submitted at
 
 **Fix.** `StageReplicas` keeps an index of each worker's segments that still lack a copy, and each trial worker is visited once. The script then took 47 s at once, and 34 s 20 at a time.
 
-**Still open.** The dispatcher visits every job after every event, so an event's cost still grows linearly with the jobs.
+## The dispatcher visited every job after every event
+
+An event still cost time in proportion to the jobs: trials, owners and the order of turns were derived again for all of them, and every job was offered a slot although none was free.
+
+**Fix.** The order of turns is kept between events. With more than 16 jobs, an event updates the jobs that it changed, and offers batches in turn until 16 jobs of a share group have declined while no slot is free.
+If more decline a free slot, they wait for their next change or the next tick, which visits all jobs. Up to 16 jobs are visited after every event as before, because their owners and stealing depend on the time.
+
+| 500 queries | 20 at a time | At once | Ratio | CPU time of the event thread |
+| --- | --- | --- | --- | --- |
+| Before | 14.1 s | 25.9 s | 1.84 | 3.0 s and 19.9 s |
+| After | 14.3 s | 16.8 s | 1.17 | 3.2 s and 5.5 s |
+
+The queries are those of `limits-7`, with checked rows. One coordinator (2 GiB), three workers (2 slots, 1 GiB) and the clients shared four cores of a loaded machine. Each figure is one run, after 500 queries that warmed the processes up.
+Without that warm-up the first run takes 24 s, and the old code seems to meet the target of 1.5 (24 s and 31 s).
+
+**Cost.** Beyond the first 16 jobs in turn, a batch that needs no slot, such as a repair, can start up to 50 ms later. A tick still visits every job, which was 43% of the event thread's samples with 500 jobs. So do a worker's registration or loss, and the first job of a share group.
 
 Test: `ManyJobsTest`.

@@ -12,13 +12,11 @@ import io.lineal.core.table.TableCommit;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;
 import io.lineal.simulator.plan.PlanBuilder;
-import io.lineal.testsupport.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job that has published one table of a commit group also publishes the others. */
 class CommitGroupTest {
@@ -177,19 +175,34 @@ class CommitGroupTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.FAILURE,
-      trigger = "A script with several tables waits behind a commit to one that is unavailable",
-      effect = "Commits to its other tables can wait too, until the script commits or fails")
-  @ExpectedToFail(
-      value = "A job keeps its locks while it waits for the next one",
-      withExceptions = AssertionError.class)
   void waitingJobDoesNotBlockItsOtherTables() {
     runStages(JOB_ID, createWrites("b"));
     runStages("waiting", createWrites("b", "a"));
     runStages("other", createWrites("a"));
 
     assertThat(cluster.getLastTransaction().job().jobId()).isEqualTo("other");
+  }
+
+  /** Each table always has a commit of 3 s in flight, and the two never end together. */
+  @Test
+  void jobsWithOneTableDoNotStarveAScript() {
+    runStages("a0", createWrites("a"));
+    runStages("b0", createWrites("b"));
+    runStages(JOB_ID, createWrites("a", "b"));
+
+    int completedCount = 0;
+    while (completedCount < 12 && !cluster.getLastTransaction().job().jobId().equals(JOB_ID)) {
+      Command.RunTransaction oldest =
+          cluster.getCommands(Command.RunTransaction.class).get(completedCount++);
+      String tableName = oldest.job().jobId().substring(0, 1);
+      runStages(tableName + completedCount, createWrites(tableName));
+      cluster.advanceTime(1500);
+      cluster.handleEvent(
+          new Event.TransactionAborted(
+              oldest.job().jobId(), oldest.requestId(), ErrorCode.COMMIT_CONFLICT, "test"));
+    }
+
+    assertThat(cluster.getLastTransaction().job().jobId()).isEqualTo(JOB_ID);
   }
 
   @ParameterizedTest
@@ -202,6 +215,9 @@ class CommitGroupTest {
     runStages("group", createWrites("b", "a"));
     runStages(
         JOB_ID, createWrites(tableName).setSetting(RecoverySettings.PROGRESS_TIMEOUT.name(), "5"));
+    if (cluster.getLastTransaction().job().jobId().equals(JOB_ID)) {
+      cluster.completeCommit();
+    }
 
     cluster.advanceTime(60_000);
 

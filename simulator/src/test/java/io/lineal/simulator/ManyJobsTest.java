@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.lineal.core.message.WorkerMessage;
+import io.lineal.scheduler.api.LogRecord;
 import io.lineal.simulator.plan.PlanBuilder;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Allocated bytes stand for the leader's work, because the machine's load does not change them. */
@@ -41,6 +43,22 @@ class ManyJobsTest {
     long startBytes = threads.getCurrentThreadAllocatedBytes();
     cluster.sendMessage(1, new WorkerMessage.Heartbeat(0, Long.MAX_VALUE, 0, List.of()));
     return threads.getCurrentThreadAllocatedBytes() - startBytes;
+  }
+
+  /** The time stands still, so no tick visits the jobs that the other events have omitted. */
+  @Test
+  void everyFreeSlotGoesToTheJobThatHasWaitedLongest() {
+    ManualCluster cluster = new ManualCluster(1);
+    PlanBuilder plan = new PlanBuilder(1);
+    plan.addStage(DETERMINISTIC).writeTable("output", 0);
+    List<String> jobIds = IntStream.range(0, 100).mapToObj(index -> "job" + index).toList();
+    jobIds.forEach(jobId -> cluster.submitJob(jobId, plan));
+
+    cluster.completeBatches(_ -> true);
+
+    assertThat(cluster.getRecords(LogRecord.BatchAccepted.class))
+        .extracting(LogRecord::jobId)
+        .isEqualTo(jobIds);
   }
 
   @Test

@@ -120,7 +120,8 @@ class ProgressTimeoutTest {
 
   @ParameterizedTest
   @CsvSource({"5,", "0,NO_PROGRESS"})
-  void stepsOfAnAdoptedBatchMustExceedAllEarlierOnes(int incrementPerTerm, ErrorCode expectedError) {
+  void stepsOfAnAdoptedBatchMustExceedAllEarlierOnes(
+      int incrementPerTerm, ErrorCode expectedError) {
     submitJob();
 
     for (long term = 0; term < 12; term++) {
@@ -189,7 +190,8 @@ class ProgressTimeoutTest {
 
   @ParameterizedTest
   @CsvSource({"1,false,", "2,false,NO_PROGRESS", "1,true,", "2,true,NO_PROGRESS"})
-  void aLongRepairMayRestartAtOneFailover(int failoverCount, boolean losesBatch, ErrorCode expectedError) {
+  void aLongRepairMayRestartAtOneFailover(
+      int failoverCount, boolean losesBatch, ErrorCode expectedError) {
     submitJob();
     loseFirstStage();
     advanceSteps(0, 30);

@@ -1,7 +1,5 @@
 package io.lineal.scheduler.api;
 
-import java.util.Objects;
-import io.lineal.core.task.ExecutionId;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.lineal.client.TimelineEvent;
 import io.lineal.core.error.ErrorCode;
@@ -10,7 +8,9 @@ import io.lineal.core.message.StageAttempt;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.TableCommit;
+import io.lineal.core.task.ExecutionId;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

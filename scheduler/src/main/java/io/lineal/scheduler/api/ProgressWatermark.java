@@ -9,4 +9,7 @@ import java.util.Map;
  * @param maxStepCounts by the first task of a batch
  */
 public record ProgressWatermark(
-    StageAttempt stage, boolean repair, Map<Integer, Long> maxStepCounts, int minMissingTaskCount) {}
+    StageAttempt stage,
+    boolean repair,
+    Map<Integer, Long> maxStepCounts,
+    int minMissingTaskCount) {}

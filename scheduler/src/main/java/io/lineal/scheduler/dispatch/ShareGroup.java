@@ -1,12 +1,11 @@
 package io.lineal.scheduler.dispatch;
 
-import java.util.TreeSet;
-import java.util.NavigableSet;
-import java.util.List;
-import java.util.ArrayList;
 import io.lineal.scheduler.jobs.JobRun;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.PriorityQueue;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /** The small or the large jobs of one pool, which divide its share of the slots equally. */
 final class ShareGroup {

@@ -1,7 +1,7 @@
 package io.lineal.scheduler.dispatch;
 
-import io.lineal.scheduler.dispatch.ShareGroup.Member;
 import io.lineal.client.Pool;
+import io.lineal.scheduler.dispatch.ShareGroup.Member;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.scheduler.policy.PoolShares;
@@ -69,7 +69,8 @@ final class SlotShares {
     }
     maxWorkNanos = jobs.stream().mapToDouble(SlotShares::estimateWorkNanos).max().orElse(0);
     for (JobRun job : jobs) {
-      updateJob(job, groups.computeIfAbsent(classifyJob(job), key -> new ShareGroup(key, nowMillis)));
+      updateJob(
+          job, groups.computeIfAbsent(classifyJob(job), key -> new ShareGroup(key, nowMillis)));
     }
     groups.values().removeIf(group -> group.jobCount == 0);
     divideSlots(jobs, slotCount);
@@ -215,7 +216,8 @@ final class SlotShares {
   boolean mayQueue(JobRun job) {
     ShareGroup group = getGroup(job);
     return group.getLoad() < MAX_QUEUED_LOAD
-        || groups.values().stream().noneMatch(other -> other.competingJobCount > 0 && !other.equals(group));
+        || groups.values().stream()
+            .noneMatch(other -> other.competingJobCount > 0 && !other.equals(group));
   }
 
   /** Makes a job that has got a batch a candidate again. */

@@ -1,11 +1,5 @@
 package io.lineal.scheduler.dispatch;
 
-import java.util.Set;
-import java.util.SequencedSet;
-import java.util.LinkedHashSet;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.Collection;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
@@ -15,11 +9,15 @@ import io.lineal.scheduler.replicas.PeerCopies;
 import io.lineal.scheduler.replicas.ReplicaMap;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -127,7 +125,8 @@ public final class UserCodeTrials {
                 .thenComparing(workers::isSlow)
                 .thenComparingLong(
                     worker -> exposed.streamUncopiedSegments(worker, run.job).count()))
-        .ifPresent(worker -> {
+        .ifPresent(
+            worker -> {
               trials.put(run, new Trial(worker, endTimeMillis));
               runsByWorker.computeIfAbsent(worker, _ -> new LinkedHashSet<>()).add(run);
             });

@@ -1,16 +1,16 @@
 package io.lineal.scheduler.jobs;
 
-import java.util.function.Predicate;
-import java.util.Set;
-import java.util.List;
-import java.util.HashSet;
-import io.lineal.scheduler.api.ProgressWatermark;
-import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.ExecutionId;
+import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.api.LogRecord;
+import io.lineal.scheduler.api.ProgressWatermark;
 import io.lineal.scheduler.effects.Outbox;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.state.DurableJob;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Measures a lower bound of a job's time without progress. A leader counts only the intervals
@@ -175,8 +175,7 @@ public final class ProgressTimeout {
     logTimeMillis = timers.getNowMillis();
     // The short pauses between two heartbeats are no stall.
     boolean isStalled = termStalled || termMillis >= getLogIntervalMillis();
-    List<ExecutionId> executionIds =
-        isStalled && stallMillis > 0 ? listExecutionIds() : List.of();
+    List<ExecutionId> executionIds = isStalled && stallMillis > 0 ? listExecutionIds() : List.of();
     LogRecord.StallMeasured record =
         new LogRecord.StallMeasured(
             job.getId(),

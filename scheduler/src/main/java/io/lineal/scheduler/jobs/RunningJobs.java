@@ -1,6 +1,5 @@
 package io.lineal.scheduler.jobs;
 
-import java.util.List;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.StageAttempt;
@@ -16,6 +15,7 @@ import io.lineal.scheduler.workers.WorkerPool;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;

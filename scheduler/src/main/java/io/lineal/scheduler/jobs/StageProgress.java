@@ -1,12 +1,12 @@
 package io.lineal.scheduler.jobs;
 
-import java.util.function.IntPredicate;
-import java.util.TreeMap;
-import io.lineal.scheduler.api.ProgressWatermark;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.task.TaskRange;
+import io.lineal.scheduler.api.ProgressWatermark;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /** The furthest that some work of a stage has advanced. Repeating it is not progress (F12). */
 public final class StageProgress {

@@ -155,7 +155,8 @@ public final class StageRun {
 
   private void recordAdvance(TaskRange tasks, long stepCount) {
     if (attempt.findSegment(tasks.start()) != null) {
-      job.progressTimeout.recordRepair(this, repair -> repair.recordSteps(tasks, stepCount, getMissingTaskCount()));
+      job.progressTimeout.recordRepair(
+          this, repair -> repair.recordSteps(tasks, stepCount, getMissingTaskCount()));
     } else if (job.progressTimeout.recordSteps(this, tasks, stepCount)) {
       job.markProgress();
     }

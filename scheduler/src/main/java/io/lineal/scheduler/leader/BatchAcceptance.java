@@ -162,7 +162,8 @@ final class BatchAcceptance {
       job.markProgress();
     } else {
       replicas.getStage(run).splitSegment(replaced, tasks);
-      job.progressTimeout.recordRepair(run, repair -> repair.recordMissingTasks(run.getMissingTaskCount()));
+      job.progressTimeout.recordRepair(
+          run, repair -> repair.recordMissingTasks(run.getMissingTaskCount()));
     }
     if (run.stage.isShuffle()) {
       replicas.addNewSegment(run, run.getHeldSegment(execution.getBatch()), worker);

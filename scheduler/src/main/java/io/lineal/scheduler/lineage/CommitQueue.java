@@ -1,12 +1,13 @@
 package io.lineal.scheduler.lineage;
 
+import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.state.StageState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -20,10 +21,25 @@ import org.jspecify.annotations.Nullable;
  * Serializability does not depend on this: the markers and the catalog decide.
  */
 final class CommitQueue {
-  private record TableLock(String tableKey, JobRun holder, Set<JobRun> waiters) {}
+  private static final long MIN_HOLD_MILLIS = 1000;
 
+  /** {@code deadlinesByWaiter} has the time until which each waiter keeps its other locks. */
+  private record TableLock(String tableKey, JobRun holder, Map<JobRun, Long> deadlinesByWaiter) {
+    Set<JobRun> waiters() {
+      return deadlinesByWaiter.keySet();
+    }
+  }
+
+  private final Timers timers;
   private final Map<String, TableLock> locksByTable = new HashMap<>();
   private final Map<String, List<TableLock>> locksByJobId = new HashMap<>();
+
+  /** How long each waiting job keeps its locks during its next wait. */
+  private final Map<String, Long> holdMillisByJobId = new HashMap<>();
+
+  CommitQueue(Timers timers) {
+    this.timers = timers;
+  }
 
   /**
    * Locks the unpublished tables of the job's commit group, in an order that excludes deadlocks.
@@ -33,16 +49,37 @@ final class CommitQueue {
     for (String tableKey : listTableKeys(job).stream().sorted().toList()) {
       TableLock lock = locksByTable.get(tableKey);
       if (lock == null) {
-        lock = new TableLock(tableKey, job, new LinkedHashSet<>());
+        lock = new TableLock(tableKey, job, new LinkedHashMap<>());
         locksByTable.put(tableKey, lock);
         locksByJobId.computeIfAbsent(job.getId(), _ -> new ArrayList<>()).add(lock);
       } else if (!lock.holder().getId().equals(job.getId())) {
-        lock.waiters().add(job);
         job.setLastError("job " + lock.holder().getId() + " was committing to one of its tables");
+        long deadlineMillis = lock.deadlinesByWaiter().computeIfAbsent(job, this::startWait);
+        if (timers.getNowMillis() >= deadlineMillis) {
+          releaseLocks(job.getId());
+        }
         return false;
       }
     }
     return true;
+  }
+
+  /**
+   * Returns the time until which the job keeps its locks. The awaited table may be unavailable, so
+   * it first keeps none. That time doubles with each wait, or jobs with one table could starve it.
+   */
+  private long startWait(JobRun job) {
+    if (!locksByJobId.containsKey(job.getId())) {
+      return timers.getNowMillis();
+    }
+    long holdMillis = holdMillisByJobId.getOrDefault(job.getId(), 0L);
+    long timeoutMillis = job.state.getProgressTimeoutSeconds() * 1000L;
+    holdMillisByJobId.put(
+        job.getId(), Math.max(MIN_HOLD_MILLIS, Math.min(2 * holdMillis, timeoutMillis)));
+    if (holdMillis > 0) {
+      timers.scheduleAction(holdMillis, job::markChanged);
+    }
+    return timers.getNowMillis() + holdMillis;
   }
 
   @Nullable String findBlockingJobId(JobRun job) {
@@ -99,6 +136,11 @@ final class CommitQueue {
 
   /** Passes each of the job's tables to the first waiter that is still ready to commit. */
   void unlockTables(String jobId) {
+    holdMillisByJobId.remove(jobId);
+    releaseLocks(jobId);
+  }
+
+  private void releaseLocks(String jobId) {
     for (TableLock lock : locksByJobId.getOrDefault(jobId, List.of())) {
       locksByTable.remove(lock.tableKey());
       lock.waiters().forEach(JobRun::markChanged);

@@ -58,7 +58,7 @@ public final class JobLifecycle {
   private final CheckpointScopes scopes;
   private final Cleanup cleanup;
   private final JobRetention retention;
-  final CommitQueue commitQueue = new CommitQueue();
+  final CommitQueue commitQueue;
   private final ProgressFactory progressFactory;
 
   /** The last running status of each job whose end is not durable yet. */
@@ -87,6 +87,7 @@ public final class JobLifecycle {
     this.scopes = scopes;
     this.cleanup = cleanup;
     this.retention = retention;
+    commitQueue = new CommitQueue(timers);
     progressFactory = new ProgressFactory(workers, commitQueue::findBlockingJobId);
   }
 
@@ -188,7 +189,9 @@ public final class JobLifecycle {
               .formatted(
                   RecoverySettings.PROGRESS_TIMEOUT.name(),
                   job.state.getProgressTimeoutSeconds(),
-                  job.progressTimeout.includesEarlierTerms() ? ", counted over several leaders," : "",
+                  job.progressTimeout.includesEarlierTerms()
+                      ? ", counted over several leaders,"
+                      : "",
                   job.getRuns().stream()
                       .filter(run -> run.isActive())
                       .map(run -> run.stage.getId())
