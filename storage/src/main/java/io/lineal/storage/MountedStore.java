@@ -216,6 +216,11 @@ public final class MountedStore implements Store {
   }
 
   @Override
+  public String getServerName(String uri) {
+    return delegate.getServerName(uri);
+  }
+
+  @Override
   public int getServerIndex(String uri) {
     return delegate.getServerIndex(uri);
   }

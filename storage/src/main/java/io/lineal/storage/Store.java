@@ -151,6 +151,11 @@ public interface Store extends RangeReader {
     return 0;
   }
 
+  /** Identifies the S3 server that stores {@code uri}, also among those of other buckets. */
+  default String getServerName(String uri) {
+    return "";
+  }
+
   /**
    * Returns the server that should get this process's next large object in the bucket of {@code
    * uri}, if recent uploads suggest one.

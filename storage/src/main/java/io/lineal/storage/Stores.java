@@ -141,6 +141,11 @@ public final class Stores implements Store, AutoCloseable {
   }
 
   @Override
+  public String getServerName(String uri) {
+    return selectStore(uri).getServerName(uri);
+  }
+
+  @Override
   public int getServerIndex(String uri) {
     return selectStore(uri).getServerIndex(uri);
   }

@@ -1,5 +1,6 @@
 package io.lineal.cli.backup;
 
+import java.util.function.Predicate;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -35,6 +36,7 @@ public final class Backup {
   private final Sources sources;
   private final @Nullable String catalogUrl;
   private final BackupWriter writer;
+  private final StoreClocks clocks;
   private Listing lastListing;
 
   private Backup(Store store, Sources sources, @Nullable String catalogUrl, String backupUri) {
@@ -42,6 +44,7 @@ public final class Backup {
     this.sources = sources;
     this.catalogUrl = catalogUrl;
     this.writer = new BackupWriter(store, backupUri, sources);
+    this.clocks = new StoreClocks(store, sources, backupUri);
     this.lastListing = addOtherTrees(new Listing(), Set.of());
   }
 
@@ -106,7 +109,7 @@ public final class Backup {
     }
     throw new LinealException(
         ErrorCode.INPUT_CHANGED,
-        "Jobs have deleted files during each of %d attempts. In the last one: %s. Repeat the backup when fewer jobs run"
+        "Jobs have changed files during each of %d attempts. In the last one: %s. Repeat the backup when fewer jobs run"
             .formatted(MAX_ATTEMPT_COUNT, lastProblem));
   }
 
@@ -137,20 +140,21 @@ public final class Backup {
     CatalogImage.Loaded catalog = loadCatalog();
     addVolatileTrees(before, volatileUris);
     copyTrees(before, sources.listVolatileDirectories(before));
-    long timeMillis = Cut.awaitCutTime(sources, earlier, before);
+    Predicate<Store.ObjectInfo> precedesInstant = clocks.awaitInstant(earlier, before);
     Listing after = addVolatileTrees(new Listing(), volatileUris);
     boolean isCatalogUnchanged =
         catalog == null || catalog.image().equals(Objects.requireNonNull(loadCatalog()).image());
     writer.copyObjects(
         after.objects().values().stream()
-            .filter(object -> object.modifiedTimeMillis() <= timeMillis)
+            .filter(object -> !before.objects().containsKey(object.uri()))
+            .filter(precedesInstant)
             .toList());
     lastListing = addOtherTrees(after, volatileUris);
     if (!isCatalogUnchanged) {
       throw new ConcurrentChangeException(String.valueOf(catalogUrl), "had a commit");
     }
 
-    Cut cut = new Cut(sources, before, after, timeMillis);
+    Cut cut = new Cut(sources, before, after, precedesInstant);
     writer.copyObjects(cut.getObjects().values());
     for (Store.ObjectInfo object : cut.listEssentialObjects()) {
       if (!writer.hasExactCopy(object)) {

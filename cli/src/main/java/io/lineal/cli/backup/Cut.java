@@ -1,5 +1,6 @@
 package io.lineal.cli.backup;
 
+import java.util.function.Predicate;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.storage.Store;
@@ -18,16 +19,10 @@ import java.util.stream.Stream;
 
 /**
  * The objects that all directories had at one instant, which is what a crash at that instant would
- * have left. That instant is the last write that the listing {@code before} has seen, and the
+ * have left. That instant follows each write that the listing {@code before} has seen, and the
  * listing {@code after} adds the earlier writes that it has missed. See journal/backup.md.
  */
 final class Cut {
-  /** The kernel dates a file by a clock that advances at least every 10 ms. */
-  private static final Duration FINE_RESOLUTION = Duration.ofMillis(20);
-
-  /** Amazon S3 truncates modification times to seconds. */
-  private static final Duration COARSE_RESOLUTION = Duration.ofSeconds(1);
-
   private final Sources sources;
   private final Listing before;
   private final Listing after;
@@ -35,47 +30,19 @@ final class Cut {
   private final NavigableMap<String, Store.ObjectInfo> laterObjects = new TreeMap<>();
 
   /** Throws {@link ConcurrentChangeException} if a later deletion may hide a part of the cut. */
-  Cut(Sources sources, Listing before, Listing after, long timeMillis) {
+  Cut(Sources sources, Listing before, Listing after, Predicate<Store.ObjectInfo> precedesInstant) {
     this.sources = sources;
     this.before = before;
     this.after = after;
     before.objects().forEach(this::addListedObject);
     for (Store.ObjectInfo object : after.objects().values()) {
       if (!before.objects().containsKey(object.uri())) {
-        (object.modifiedTimeMillis() <= timeMillis ? objects : laterObjects)
+        (precedesInstant.test(object) ? objects : laterObjects)
             .put(object.uri(), object);
       }
     }
     checkTablesRemain();
     checkExportsRemain();
-  }
-
-  /**
-   * Returns the instant of the cut once no write can get that time any more. Only the writes since
-   * {@code earlier} count, because an older file can have any time.
-   */
-  static long awaitCutTime(Sources sources, Listing earlier, Listing before) {
-    long timeMillis =
-        before.objects().values().stream()
-            .filter(
-                object -> {
-                  Store.ObjectInfo known = earlier.objects().get(object.uri());
-                  return known == null || known.modifiedTimeMillis() != object.modifiedTimeMillis();
-                })
-            .mapToLong(Store.ObjectInfo::modifiedTimeMillis)
-            .max()
-            .orElse(0);
-    long secondMillis = COARSE_RESOLUTION.toMillis();
-    boolean isCoarse =
-        sources.roots().values().stream()
-            .map(uri -> before.selectTree(uri).values())
-            .anyMatch(
-                tree ->
-                    !tree.isEmpty()
-                        && tree.stream()
-                            .allMatch(object -> object.modifiedTimeMillis() % secondMillis == 0));
-    Uninterruptibles.sleepUninterruptibly(isCoarse ? COARSE_RESOLUTION : FINE_RESOLUTION);
-    return isCoarse ? timeMillis - timeMillis % secondMillis + secondMillis - 1 : timeMillis;
   }
 
   static Set<String> listExportDirectories(Collection<String> objectUris) {

@@ -53,6 +53,11 @@ final class FileKinds {
     return JOB_DIRECTORY.matcher(uri).find();
   }
 
+  /** Accepts a job's data files, manifests and consistency records. */
+  static boolean isStagedFile(String uri) {
+    return isInJobDirectory(uri) && !JobLayout.isTransactionObject(uri);
+  }
+
   static boolean isInRunLog(String uri) {
     return findRunPart(uri).equals("log/");
   }

@@ -283,6 +283,11 @@ public final class S3Store implements Store, AutoCloseable {
   }
 
   @Override
+  public String getServerName(String uri) {
+    return endpoints.selectEndpoint(S3Location.parseUri(uri)).toString();
+  }
+
+  @Override
   public int getServerIndex(String uri) {
     return endpoints.computeEndpointIndex(S3Location.parseUri(uri));
   }

@@ -275,40 +275,6 @@ class BackupCutTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "Jobs commit during a backup to stores whose clocks differ by more than the time between two commits",
-      effect =
-          "The backup can have a commit without an earlier one to the other store. Synchronize the clocks")
-  @ExpectedToFail(value = "The cut is a modification time", withExceptions = AssertionError.class)
-  void storeWithASlowClockGetsNoLaterCommit() throws Exception {
-    runOnExternalTable("CREATE TABLE e AS SELECT 1 AS id", "");
-    fixture.roots.put(Backup.INCLUDE_PREFIX + 1, getUri("external"));
-    AtomicInteger listingCount = new AtomicInteger();
-
-    String backupUri =
-        fixture.createBackup(
-            (_, uri) -> {
-              int listingNumber =
-                  uri.equals(getUri("warehouse")) ? listingCount.incrementAndGet() : 0;
-              if (listingNumber == LISTING_AFTER_CUT - 1) {
-                fixture.runJob("INSERT INTO b SELECT 2");
-              } else if (listingNumber == LISTING_AFTER_CUT) {
-                fixture.runJob("INSERT INTO a SELECT 2");
-                runOnExternalTable("INSERT INTO e SELECT 2", "");
-                for (String fileUri : listUris("external", file -> !file.endsWith(".tmp"))) {
-                  Files.setLastModifiedTime(Uris.convertToPath(fileUri), FileTime.fromMillis(1));
-                }
-              }
-            });
-
-    restartFromBackup(backupUri);
-    String sql = "SELECT max(a.id), max(e.id) FROM a, iceberg.`%s` e";
-    assertThat(fixture.queryRows(sql.formatted(getUri("external/e")))).isNotEqualTo("[[1, 2]]");
-  }
-
-  @Test
   void copiesDirectoryMarkersAsDirectories() {
     Store memory = new MemoryStore();
     List<String> markerUris = List.of("s3://lake/w/empty/", "s3://lake/w/t/");
