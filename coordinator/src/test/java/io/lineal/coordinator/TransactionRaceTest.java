@@ -190,22 +190,15 @@ class TransactionRaceTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "A transaction that creates several REST tables is interrupted between two of them, and a query whose token may only read names an unpublished one",
-      effect =
-          "`TABLE_NOT_FOUND`, although the other tables exist. A job with write access that names one of them publishes the rest")
-  @ExpectedToFail(
-      value = "Only a staged creation tells the location of a missing table's markers",
-      withExceptions = AssertionError.class)
   void readOnlyQueryDoesNotReportATableOfADecidedTransactionAsMissing() throws Exception {
     try (TransactionFixture rest =
         new TransactionFixture(directory.resolve("rest"), CatalogKind.REST)) {
       rest.killRun("INSERT INTO m SELECT 2 id; " + CREATION_SQL, null, "/start.json");
       rest.isCatalogReadOnly = true;
 
-      assertThat(rest.runScript("TABLE n", null)).isNotEqualTo("TABLE_NOT_FOUND");
+      assertThat(rest.runScript("TABLE n", null)).isEqualTo("TRANSACTION_BLOCKED");
+      assertThat(rest.runScript("TABLE m", null)).isEqualTo("TRANSACTION_BLOCKED");
+      assertThat(rest.runScript("TABLE other", null)).isEqualTo("TABLE_NOT_FOUND");
     }
   }
 

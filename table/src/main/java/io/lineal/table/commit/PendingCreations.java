@@ -9,6 +9,7 @@ import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.transaction.Marker;
 import io.lineal.transaction.TransactionDirectory;
 import io.lineal.transaction.TransactionRecord;
@@ -87,10 +88,21 @@ public final class PendingCreations {
       return listMarkers(store, missingTable.getAddress());
     }
     try {
-      return listMarkers(store, missingTable.resolveWriteLocation(null));
+      return listLocations((RestCatalog) missingTable).stream()
+          .flatMap(location -> listMarkers(store, location).stream())
+          .toList();
     } catch (LinealException _) {
-      // For example, the token may only read.
+      // For example, the store's credentials permit no listing there.
       return List.of();
+    }
+  }
+
+  private static List<String> listLocations(RestCatalog missingTable) {
+    try {
+      return List.of(missingTable.resolveWriteLocation(null));
+    } catch (LinealException _) {
+      // A token that may only read cannot stage a creation.
+      return missingTable.listDefaultLocations();
     }
   }
 

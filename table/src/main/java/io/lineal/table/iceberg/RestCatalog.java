@@ -43,6 +43,8 @@ public final class RestCatalog implements MetadataCatalog {
   /** The name that an object has during one change of one job. */
   public static final Pattern CHANGE_TRANSIT_NAME = Pattern.compile("_lineal_\\w+_\\d+");
 
+  private static final int MAX_SIBLING_COUNT = 4;
+
   private final String tableUrl;
   private volatile long maxLoadTimeMillis = Long.MAX_VALUE;
 
@@ -105,6 +107,31 @@ public final class RestCatalog implements MetadataCatalog {
               Map.of());
     }
     return Uris.normalizeUri(parseMetadata(response).location());
+  }
+
+  /**
+   * Returns where the catalog may put a new table of this name: in the location of its namespace,
+   * or else beside the namespace's first tables. It sends only GET requests.
+   */
+  public List<String> listDefaultLocations() {
+    String namespaceLocation = fetchNamespace().findText("/properties/location");
+    Stream<String> parentUris =
+        namespaceLocation != null
+            ? Stream.of(namespaceLocation)
+            : RestClient.fetchResource(getNamespaceUrl() + "/tables")
+                .parseBody()
+                .path("identifiers")
+                .valueStream()
+                .map(identifier -> identifier.path("name").asText())
+                .filter(name -> name.matches("\\w+"))
+                .limit(MAX_SIBLING_COUNT)
+                .flatMap(name -> Stream.ofNullable(openSibling(name).loadMetadata()))
+                .map(table -> table.location().replaceFirst("/[^/]+/?$", ""));
+    return parentUris
+        .filter(TableLocations::isSupported)
+        .map(uri -> Uris.resolveUri(Uris.normalizeUri(uri), getName()))
+        .distinct()
+        .toList();
   }
 
   /**
