@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
 import io.lineal.coordinator.TransactionFixture.CatalogKind;
-import io.lineal.testsupport.KnownIssue;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The state lacks the end of a job that has created the view or namespace v, which a later job has
@@ -28,14 +26,6 @@ class RestoredCatalogUpdateTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "Only the state is restored, with a pending job that writes no table, and later jobs have undone its changes of namespaces, table names or REST views",
-      effect = "The job applies them again")
-  @ExpectedToFail(
-      value = "Only a transaction's directory records the end of a catalog update",
-      withExceptions = AssertionError.class)
   void jobWithoutATableCommitDoesNotRepeatItsChangeOfANamespace() throws Exception {
     checkNamespaceStaysDropped("/catalog/0", true);
   }
@@ -46,14 +36,6 @@ class RestoredCatalogUpdateTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "A leader dies between a change of a namespace or a REST view and its record, and another cluster, run or engine undoes the change before the next leader resumes the job",
-      effect = "The job applies that one change again")
-  @ExpectedToFail(
-      value = "A namespace does not record the job that has changed it",
-      withExceptions = AssertionError.class)
   void nextLeaderDoesNotRepeatAChangeOfANamespaceThatHasNoRecord() throws Exception {
     checkNamespaceStaysDropped("/_namespace.v1.json", false);
   }

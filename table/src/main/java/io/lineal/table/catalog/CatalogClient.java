@@ -37,6 +37,11 @@ public interface CatalogClient {
   /** Returns the last level of each child. Like all listings, it is empty for a missing parent. */
   List<String> listNamespaces(Namespace parent);
 
+  /** Returns whether the catalog shows the change to have applied, even if it was undone since. */
+  default boolean hasNamespaceChange(Namespace namespace, ChangeContext context) {
+    return false;
+  }
+
   /** Succeeds if the namespace exists with these properties. */
   void createNamespace(Namespace namespace, Map<String, String> properties, ChangeContext context);
 

@@ -114,6 +114,12 @@ public final class CatalogUpdater {
       List<CatalogChange> laterChanges,
       boolean isFirstAttempt,
       ChangeContext context) {
+    List<String> levels = findNamespaceLevels(change);
+    if (!isFirstAttempt
+        && levels != null
+        && client.hasNamespaceChange(CatalogNames.createNamespace(levels), context)) {
+      return;
+    }
     switch (change) {
       case CatalogChange.CreateNamespace creation ->
           client.createNamespace(
@@ -130,6 +136,15 @@ public final class CatalogUpdater {
       case CatalogChange.SetView view -> setView(view, isFirstAttempt, context);
       case CatalogChange.DropView drop -> dropView(drop, isFirstAttempt, context);
     }
+  }
+
+  private static @Nullable List<String> findNamespaceLevels(CatalogChange change) {
+    return switch (change) {
+      case CatalogChange.CreateNamespace creation -> creation.levels();
+      case CatalogChange.UpdateNamespace update -> update.levels();
+      case CatalogChange.DropNamespace drop -> drop.levels();
+      default -> null;
+    };
   }
 
   private void renameTable(

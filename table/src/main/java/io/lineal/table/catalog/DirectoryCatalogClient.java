@@ -1,7 +1,5 @@
 package io.lineal.table.catalog;
 
-import com.fasterxml.jackson.core.type.TypeReference;
-import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
@@ -17,7 +15,6 @@ import io.lineal.table.iceberg.VersionListing;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -35,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * directory, which it ignores: {@code _view-NAME.vN.json} and {@code _namespace.vN.json}.
  */
 public final class DirectoryCatalogClient implements CatalogClient {
-  private static final TypeReference<TreeMap<String, String>> PROPERTIES = new TypeReference<>() {};
   private static final Pattern HIDDEN_NAME =
       Pattern.compile("[._].*|" + JobLayout.JOB_DIRECTORY_PREFIX + JobLayout.GENERATED_JOB_ID);
   private static final String VIEW_PREFIX = "_view-";
@@ -57,12 +53,16 @@ public final class DirectoryCatalogClient implements CatalogClient {
 
   @Override
   public @Nullable Map<String, String> loadNamespace(Namespace namespace) {
-    String text = openProperties(formatUri(namespace)).readVersion().text();
-    return text != null
-            || namespace.isEmpty()
-            || classifyDirectory(namespace) == EntryKind.NAMESPACE
-        ? parseProperties(namespace, text)
-        : null;
+    Map<String, String> properties = openProperties(formatUri(namespace)).readProperties();
+    return properties == null
+            && (namespace.isEmpty() || classifyDirectory(namespace) == EntryKind.NAMESPACE)
+        ? Map.of()
+        : properties;
+  }
+
+  @Override
+  public boolean hasNamespaceChange(Namespace namespace, ChangeContext context) {
+    return openProperties(formatUri(namespace)).hasChange(context);
   }
 
   @Override
@@ -74,16 +74,13 @@ public final class DirectoryCatalogClient implements CatalogClient {
   public void createNamespace(
       Namespace namespace, Map<String, String> properties, ChangeContext context) {
     openProperties(formatUri(namespace))
-        .updateText(
+        .updateProperties(
             context,
-            text -> {
-              if (text != null
-                  && !parseProperties(namespace, text)
-                      .entrySet()
-                      .containsAll(properties.entrySet())) {
+            existing -> {
+              if (existing != null && !existing.entrySet().containsAll(properties.entrySet())) {
                 throw createConflict("Another job has created the namespace " + namespace);
               }
-              return text != null ? text : formatProperties(properties);
+              return Objects.requireNonNullElse(existing, properties);
             });
   }
 
@@ -91,9 +88,9 @@ public final class DirectoryCatalogClient implements CatalogClient {
   public void updateNamespace(
       Namespace namespace, PropertyChange properties, ChangeContext context) {
     openProperties(formatUri(namespace))
-        .updateText(
+        .updateProperties(
             context,
-            text -> formatProperties(properties.applyTo(parseProperties(namespace, text))));
+            existing -> properties.applyTo(Objects.requireNonNullElse(existing, Map.of())));
   }
 
   @Override
@@ -101,7 +98,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
     if (hasEntries(namespace)) {
       throw createConflict("The namespace %s is not empty".formatted(namespace));
     }
-    openProperties(formatUri(namespace)).updateText(context, _ -> null);
+    openProperties(formatUri(namespace)).updateProperties(context, _ -> null);
     store.deleteEmptyDirectories(formatUri(namespace));
   }
 
@@ -122,7 +119,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
     String parentUri = address.substring(0, address.lastIndexOf('/'));
     if (!parentUri.equals(rootUri)) {
       // A namespace that its first table has created outlasts its last table.
-      openProperties(parentUri).updateText(context, text -> Objects.requireNonNullElse(text, "{}"));
+      openProperties(parentUri).createIfMissing(context);
     }
     DroppedTables.deleteDirectory(store, address);
   }
@@ -241,7 +238,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
           ? EntryKind.NAMESPACE
           : EntryKind.EMPTY;
     }
-    return openProperties(uri).readVersion().text() != null || hasEntries(path)
+    return openProperties(uri).readProperties() != null || hasEntries(path)
         ? EntryKind.NAMESPACE
         : EntryKind.EMPTY;
   }
@@ -271,8 +268,8 @@ public final class DirectoryCatalogClient implements CatalogClient {
         .toList();
   }
 
-  private VersionedObject openProperties(String namespaceUri) {
-    return new VersionedObject(store, Uris.resolveUri(namespaceUri, "_namespace"));
+  private NamespaceFile openProperties(String namespaceUri) {
+    return new NamespaceFile(store, namespaceUri);
   }
 
   private VersionedObject openView(TableIdentifier identifier) {
@@ -289,17 +286,6 @@ public final class DirectoryCatalogClient implements CatalogClient {
         ? null
         : IcebergErrors.translateErrors(
             identifier.toString(), () -> ViewMetadataParser.fromJson(json));
-  }
-
-  private static Map<String, String> parseProperties(Namespace namespace, @Nullable String json) {
-    return json == null
-        ? Map.of()
-        : IcebergErrors.translateErrors(
-            namespace.toString(), () -> Serialization.JSON.readValue(json, PROPERTIES));
-  }
-
-  private static String formatProperties(Map<String, String> properties) {
-    return Serialization.JSON.valueToTree(properties).toString();
   }
 
   private static LinealException createConflict(String message) {
