@@ -2,9 +2,9 @@ package io.lineal.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.coordinator.TransactionFixture.CatalogKind;
-import io.lineal.testsupport.KnownIssue;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,9 +18,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Each of two runs, which share no leader, reads the other's target. */
+/** Each of several runs, which share no leader, reads the next one's target. */
 @Timeout(120)
 class StandaloneWriteSkewTest {
   private static final String COPY_TO_A = "INSERT OVERWRITE a TABLE b";
@@ -69,11 +68,30 @@ class StandaloneWriteSkewTest {
 
   @Test
   void oneOfTwoSimultaneousCommitsSucceeds() throws Exception {
-    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY);
-        ExecutorService executor = Executors.newCachedThreadPool()) {
-      CountDownLatch announcements = new CountDownLatch(2);
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
+      assertThat(runSimultaneously(fixture, COPY_TO_A, COPY_TO_B))
+          .containsExactlyInAnyOrder("SUCCEEDED", "COMMIT_CONFLICT");
+      assertThat(fixture.readRows()).isIn("a1 a2 b1 b2", "a3 b3");
+    }
+  }
+
+  @Test
+  void twoOfThreeSimultaneousCommitsSucceed() throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
+      runScript(fixture, "CREATE TABLE c AS SELECT 5L id");
+
+      assertThat(
+              runSimultaneously(
+                  fixture, COPY_TO_A, "INSERT OVERWRITE b TABLE c", "INSERT OVERWRITE c TABLE a"))
+          .containsExactlyInAnyOrder("SUCCEEDED", "SUCCEEDED", "COMMIT_CONFLICT");
+    }
+  }
+
+  private static List<String> runSimultaneously(TransactionFixture fixture, String... scripts) {
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      CountDownLatch announcements = new CountDownLatch(scripts.length);
       List<Future<String>> runs = new ArrayList<>();
-      for (String sql : List.of(COPY_TO_A, COPY_TO_B)) {
+      for (String sql : scripts) {
         FaultyStore store = fixture.cluster.createStore();
         store.setRequestListener(
             uri -> {
@@ -86,10 +104,7 @@ class StandaloneWriteSkewTest {
         runs.add(
             executor.submit(() -> fixture.runRequest(store, fixture.createRequest(sql, null))));
       }
-
-      assertThat(List.of(runs.getFirst().get(), runs.getLast().get()))
-          .containsExactlyInAnyOrder("SUCCEEDED", "COMMIT_CONFLICT");
-      assertThat(fixture.readRows()).isIn("a1 a2 b1 b2", "a3 b3");
+      return runs.stream().map(Futures::getUnchecked).toList();
     }
   }
 
@@ -115,36 +130,78 @@ class StandaloneWriteSkewTest {
     }
   }
 
-  @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "Overlapping jobs of different leaders each read the next one's target, and they are three or more, or the first to commit has only dropped its table, or run a procedure that another commit has followed",
-      effect = "All commit, with a result that no serial order gives")
-  @ExpectedToFail(
-      value = "Only the direct writers of an input are compared, while the table names them",
-      withExceptions = AssertionError.class)
-  void lastRunOfACycleOfThreeConflicts() throws Exception {
-    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
-      runScript(fixture, "CREATE TABLE c AS SELECT 5L id");
-      Runnable others =
-          () ->
-              runAround(
-                  fixture,
-                  "INSERT OVERWRITE b TABLE c",
-                  () -> runScript(fixture, "INSERT OVERWRITE c TABLE a"));
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      DIRECTORY | INSERT OVERWRITE b TABLE c                                    | INSERT OVERWRITE c TABLE a                                    | COMMIT_CONFLICT
+      REST      | INSERT OVERWRITE b TABLE c                                    | INSERT OVERWRITE c TABLE a                                    | COMMIT_CONFLICT
+      DIRECTORY | INSERT OVERWRITE b TABLE c                                    | INSERT OVERWRITE c TABLE d                                    | SUCCEEDED
+      DIRECTORY | INSERT INTO b SELECT * FROM c WHERE id > 7 UNION ALL SELECT 9 | INSERT OVERWRITE c TABLE a                                    | SUCCEEDED
+      DIRECTORY | INSERT OVERWRITE b TABLE c                                    | INSERT INTO c SELECT * FROM a WHERE id > 7 UNION ALL SELECT 9 | SUCCEEDED
+      """)
+  void lastOfThreeRunsConflictsOnlyIfNoSerialOrderExists(
+      CatalogKind kind, String secondSql, String thirdSql, String expected) throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, kind)) {
+      runScript(fixture, "CREATE TABLE c AS SELECT 5L id; CREATE TABLE d AS SELECT 6L id");
+      Runnable others = () -> runAround(fixture, secondSql, () -> runScript(fixture, thirdSql));
 
-      assertThat(runAround(fixture, COPY_TO_A, others)).isEqualTo("COMMIT_CONFLICT");
+      assertThat(runAround(fixture, COPY_TO_A, others)).isEqualTo(expected);
     }
   }
 
-  /** Runs {@code action} between the planning and the commit of {@code sql}. */
+  @Test
+  void feedbackThroughSuccessiveRunsIsNoConflict() throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
+      runScript(fixture, "CREATE TABLE c AS SELECT 5L id");
+      Runnable others =
+          () -> {
+            runScript(fixture, "INSERT INTO b TABLE c");
+            runScript(fixture, "INSERT INTO c TABLE a");
+          };
+
+      assertThat(runAround(fixture, COPY_TO_A, others)).isEqualTo("SUCCEEDED");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      DIRECTORY | DROP TABLE b                                 | SELECT 1
+      REST      | DROP TABLE b                                 | SELECT 1
+      DIRECTORY | DROP TABLE b                                 | CREATE TABLE b AS SELECT 9L id
+      DIRECTORY | CALL system.fast_forward('b', 'main', 'side') | INSERT INTO b SELECT 9
+      REST      | CALL system.fast_forward('b', 'main', 'side') | INSERT INTO b SELECT 9
+      """)
+  void writerWithoutASnapshotIsFound(CatalogKind kind, String changeSql, String laterSql)
+      throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, kind)) {
+      runScript(fixture, "ALTER TABLE b CREATE BRANCH side; INSERT INTO b.branch_side SELECT 4");
+      Runnable others =
+          () -> {
+            runScript(fixture, "SELECT assert_true(sum(id) = 3) FROM a; " + changeSql);
+            runScript(fixture, laterSql);
+          };
+
+      assertThat(runAround(fixture, COPY_TO_A, others)).isEqualTo("COMMIT_CONFLICT");
+
+      // The archived announcement precedes the reads of later jobs.
+      runScript(fixture, "CREATE TABLE IF NOT EXISTS b AS SELECT 9L id");
+      assertThat(runAround(fixture, COPY_TO_A, () -> runScript(fixture, "INSERT INTO b SELECT 8")))
+          .isEqualTo("SUCCEEDED");
+    }
+  }
+
+  /** Runs {@code action} between the tasks and the commit of {@code sql}. */
   private static String runAround(TransactionFixture fixture, String sql, Runnable action) {
     FaultyStore store = fixture.cluster.createStore();
     AtomicBoolean hasRun = new AtomicBoolean();
     store.setRequestListener(
         uri -> {
-          if (uri.endsWith("/record.json") && !hasRun.getAndSet(true)) {
+          if (uri.contains("/_lineal-committing/") && !hasRun.getAndSet(true)) {
             action.run();
           }
         });

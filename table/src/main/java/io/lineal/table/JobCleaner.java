@@ -14,6 +14,7 @@ import io.lineal.storage.Uris;
 import io.lineal.storage.file.AtomicFiles;
 import io.lineal.table.commit.ConsistencyRecord;
 import io.lineal.table.commit.IcebergCatalog;
+import io.lineal.table.commit.InputWriters;
 import io.lineal.table.commit.MarkerProperties;
 import io.lineal.table.commit.PendingCreations;
 import io.lineal.table.commit.RecordCopies;
@@ -100,7 +101,7 @@ public final class JobCleaner {
         job.targets().stream().collect(Collectors.groupingBy(TableTarget::dataLocation)).values();
     int deletedCount = cleanGroups(groups, group -> deleteUnusedFiles(job, transactions, group));
     transactions.deleteAbortedTransactions(job.hasNoOtherLeader());
-    return deletedCount + cleanGroups(groups, group -> cleanDirectories(job, group));
+    return deletedCount + cleanGroups(groups, group -> cleanDirectories(job, transactions, group));
   }
 
   private int cleanGroups(
@@ -203,10 +204,13 @@ public final class JobCleaner {
     return deletedUris.size();
   }
 
-  private int cleanDirectories(Job job, List<TableTarget> targets) {
+  private int cleanDirectories(Job job, JobTransactions transactions, List<TableTarget> targets) {
     targets.stream()
         .filter(TableTarget::existedAtSubmit)
-        .forEach(target -> deleteAnnouncements(job, target));
+        .forEach(
+            target ->
+                InputWriters.removeAnnouncements(
+                    store, job.id(), target, targets, transactions.listCommits(target)));
     listDirectoryUris(job, targets).forEach(store::deleteEmptyDirectories);
     return targets.stream()
             .filter(target -> target.catalogUrl() == null)
@@ -216,14 +220,6 @@ public final class JobCleaner {
                 location -> deleteWriteProbes(location) + cleanSharedMetadata(job.id(), location))
             .sum()
         + OutsideProbes.deleteProbes(store, targets);
-  }
-
-  private void deleteAnnouncements(Job job, TableTarget target) {
-    List<String> uris = listUris(JobLayout.getAnnouncementDirectory(target, job.id()));
-    if (!uris.isEmpty()) {
-      store.deleteObjects(uris);
-    }
-    store.deleteEmptyDirectories(JobLayout.getAnnouncementRoot(target.location()));
   }
 
   /** Removes the candidates that the table names or may name. Most passes need not load it. */

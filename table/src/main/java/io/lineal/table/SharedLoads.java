@@ -7,10 +7,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Loads each key's value once, on the first thread that asks for it. A failure is not kept. */
-final class SharedLoads<T extends @Nullable Object> {
+public final class SharedLoads<T extends @Nullable Object> {
   private final Map<String, Supplier<T>> loadsByKey = new ConcurrentHashMap<>();
 
-  T loadOnce(String key, Supplier<T> load) {
+  public T loadOnce(String key, Supplier<T> load) {
     return loadsByKey.computeIfAbsent(key, _ -> Suppliers.memoize(load::get)).get();
   }
 }

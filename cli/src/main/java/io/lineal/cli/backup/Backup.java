@@ -1,6 +1,5 @@
 package io.lineal.cli.backup;
 
-import java.util.function.Predicate;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,12 +1,9 @@
 package io.lineal.cli.backup;
 
-import java.util.function.Predicate;
 import com.google.common.collect.Maps;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.Volumes;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -37,8 +35,7 @@ final class Cut {
     before.objects().forEach(this::addListedObject);
     for (Store.ObjectInfo object : after.objects().values()) {
       if (!before.objects().containsKey(object.uri())) {
-        (precedesInstant.test(object) ? objects : laterObjects)
-            .put(object.uri(), object);
+        (precedesInstant.test(object) ? objects : laterObjects).put(object.uri(), object);
       }
     }
     checkTablesRemain();

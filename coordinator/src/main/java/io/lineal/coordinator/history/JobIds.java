@@ -3,10 +3,7 @@ package io.lineal.coordinator.history;
 import io.lineal.core.table.JobLayout;
 import java.security.SecureRandom;
 import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.HexFormat;
-import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** Job ids sort by submit time, and their random part makes them unique across clusters (F29). */
@@ -17,8 +14,7 @@ public final class JobIds {
   private JobIds() {}
 
   public static String generateJobId(Instant submitTime) {
-    return DateTimeFormatter.ofPattern("uuuuMMdd-HHmmssSSS-", Locale.ROOT)
-            .format(submitTime.atOffset(ZoneOffset.UTC))
+    return JobLayout.formatJobIdPrefix(submitTime)
         + HexFormat.of().toHexDigits(RANDOM.nextLong(), 10);
   }
 

@@ -1,6 +1,10 @@
 package io.lineal.core.table;
 
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -58,6 +62,17 @@ public final class JobLayout {
   /** Has a directory for each job that is committing to the table, and has read another. */
   public static String getAnnouncementRoot(String tableLocation) {
     return tableLocation + "/metadata/_lineal-committing";
+  }
+
+  /** Has the announcements of the committed drops and procedures, which no snapshot names. */
+  public static String getAnnouncementArchive(String tableLocation) {
+    return tableLocation + "/metadata/_lineal-committed";
+  }
+
+  /** Returns the start of a generated job id. Ids sort by their submit times. */
+  public static String formatJobIdPrefix(Instant submitTime) {
+    return DateTimeFormatter.ofPattern("uuuuMMdd-HHmmssSSS-", Locale.ROOT)
+        .format(submitTime.atOffset(ZoneOffset.UTC));
   }
 
   public static String getAnnouncementDirectory(TableTarget target, String jobId) {

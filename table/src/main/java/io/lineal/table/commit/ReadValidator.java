@@ -124,14 +124,24 @@ public final class ReadValidator {
       String writerJobId,
       TableTarget input,
       List<TableCommit> commits) {
-    if (commits.stream()
-        .anyMatch(commit -> commit.isTo(input) && hasMissedCommit(store, input, commit, scans))) {
-      throw new LinealException(
-          ErrorCode.COMMIT_CONFLICT,
-          "Cannot commit to the tables %s: job %s has changed table %s since this job read it, and its result depends on their earlier rows"
-              .formatted(
-                  targets.stream().map(TableTarget::name).toList(), writerJobId, input.name()));
+    if (hasMissedCommit(store, scans, input, commits)) {
+      throw createSkewConflict(targets, writerJobId, input);
     }
+  }
+
+  static LinealException createSkewConflict(
+      List<TableTarget> targets, String writerJobId, TableTarget input) {
+    return new LinealException(
+        ErrorCode.COMMIT_CONFLICT,
+        "Cannot commit to the tables %s: job %s has changed table %s since this job read it, and its result depends on their earlier rows"
+            .formatted(
+                targets.stream().map(TableTarget::name).toList(), writerJobId, input.name()));
+  }
+
+  static boolean hasMissedCommit(
+      Store store, List<TableScan> scans, TableTarget input, List<TableCommit> commits) {
+    return commits.stream()
+        .anyMatch(commit -> commit.isTo(input) && hasMissedCommit(store, input, commit, scans));
   }
 
   /**

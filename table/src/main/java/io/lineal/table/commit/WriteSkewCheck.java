@@ -2,13 +2,13 @@ package io.lineal.table.commit;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
-import io.lineal.storage.BackgroundRequest;
 import io.lineal.storage.Store;
 import io.lineal.table.CommitRequest;
+import io.lineal.table.commit.WriterGraph.Node;
 import io.lineal.transaction.Marker;
 import io.lineal.transaction.Outcome;
 import io.lineal.transaction.Transaction;
@@ -17,17 +17,21 @@ import io.lineal.transaction.TransactionDirectory;
 import io.lineal.transaction.TransactionRecord;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses the second of two transactions that have each read the other's target, whichever
- * processes own them. A transaction announces itself in its targets, and then looks for the writers
- * of its inputs, so at least one of the two finds the other. See
+ * Refuses the last of several transactions that have each read the next one's target, whichever
+ * processes own them. A transaction announces itself in its targets, and then follows the writers
+ * of its inputs, so the last to announce itself finds all others. See
  * journal/bugs/commits/write-skew.md.
  */
 final class WriteSkewCheck {
@@ -36,9 +40,11 @@ final class WriteSkewCheck {
   private final TransactionRecord record;
   private final List<TableUpdate> updates;
   private final List<TableTarget> targets;
-  private final List<TableScan> scans;
   private final List<String> announcementUris;
   private final Map<TableUpdate, Predicate<TableScan>> previews = new HashMap<>();
+
+  /** Has only transactions that have ended. */
+  private final Map<String, List<TableCommit>> commitsByUri = new HashMap<>();
 
   /** Each handle has its own announcements, because a paused leader may have passed the check. */
   WriteSkewCheck(TransactionContext context, TransactionRecord record, String handleId) {
@@ -50,7 +56,7 @@ final class WriteSkewCheck {
             .filter(update -> update.target().existedAtSubmit() && update.target().changesAnyRows())
             .toList();
     this.targets = updates.stream().map(TableUpdate::target).toList();
-    this.scans =
+    List<TableScan> scans =
         record.inputs().stream()
             .filter(scan -> scan.dependsOnSnapshot() && !scan.getBranch().isEmpty())
             .toList();
@@ -59,11 +65,7 @@ final class WriteSkewCheck {
             .filter(
                 target ->
                     scans.stream().anyMatch(scan -> !scan.location().equals(target.location())))
-            .map(
-                target ->
-                    JobLayout.getAnnouncementDirectory(target, record.job().jobId())
-                        + "/"
-                        + handleId)
+            .map(target -> InputWriters.formatAnnouncementUri(record, target, handleId))
             .toList();
   }
 
@@ -76,64 +78,69 @@ final class WriteSkewCheck {
     }
     byte[] content = record.getUri().getBytes(StandardCharsets.UTF_8);
     announcementUris.forEach(uri -> store.putObject(uri, List.of(ByteBuffer.wrap(content))));
-    Map<List<String>, BackgroundRequest<Set<String>>> requestsByBranch = new HashMap<>();
-    for (TableScan scan : scans) {
-      // The commit to a table checks the reads of that table.
-      if (record.updates().stream()
-          .noneMatch(update -> update.target().location().equals(scan.location()))) {
-        requestsByBranch.computeIfAbsent(
-            List.of(scan.location(), scan.getBranch()),
-            _ ->
-                BackgroundRequest.start(
-                    scan.location(), () -> InputWriters.listTransactionUris(store, scan, targets)));
+    // Each round ends a transaction of the cycle, whose files the next round can compare.
+    for (List<Node> cycle = findCycle(); !cycle.isEmpty(); cycle = findCycle()) {
+      List<Node> unfinished =
+          cycle.stream().filter(node -> !commitsByUri.containsKey(node.uri)).toList();
+      if (unfinished.isEmpty()) {
+        throw createConflict(cycle);
       }
-    }
-    requestsByBranch.values().stream()
-        .flatMap(request -> request.awaitResult().stream())
-        .distinct()
-        .forEach(this::checkWriter);
-  }
-
-  private void checkWriter(String transactionUri) {
-    TransactionDirectory directory = new TransactionDirectory(store, transactionUri);
-    TransactionRecord writer = findRecord(directory);
-    if (writer == null || writer.job().jobId().equals(record.job().jobId())) {
-      return;
-    }
-    List<TableTarget> inputs =
-        writer.updates().stream()
-            .map(TableUpdate::target)
-            .filter(input -> scans.stream().anyMatch(scan -> scan.isChangedBy(input)))
-            .toList();
-    if (inputs.isEmpty() || writer.inputs().stream().noneMatch(this::changesScan)) {
-      return;
-    }
-    Outcome outcome = directory.findOutcome();
-    if (outcome == null) {
-      finishWriter(writer);
-      outcome = directory.findOutcome();
-    }
-    for (TableTarget input : inputs) {
-      ReadValidator.checkInput(
-          store,
-          targets,
-          scans,
-          writer.job().jobId(),
-          input,
-          outcome == null ? List.of() : outcome.commits());
+      finishWriters(unfinished);
     }
   }
 
-  /** The record is beside the writer's first table, for which this job may have no credentials. */
-  private static @Nullable TransactionRecord findRecord(TransactionDirectory directory) {
-    try {
-      return directory.findRecord();
-    } catch (LinealException e) {
-      if (e.getCode().getCategory() == ErrorCode.Category.TRANSIENT) {
-        throw e;
+  /** Returns the other transactions of a cycle, starting with the writer of an input, or none. */
+  private List<Node> findCycle() {
+    WriterGraph graph = new WriterGraph(store, record);
+    Set<Node> visited = new HashSet<>();
+    Deque<Node> path = new ArrayDeque<>();
+    for (Node last : graph.listCycleEnds()) {
+      if (last.scans.stream().anyMatch(this::changesScan)
+          && tryExtendPath(graph.root, last, path, visited)) {
+        break;
       }
-      return null;
     }
+    return List.copyOf(path);
+  }
+
+  /** Prepends a chain from {@code root} to {@code writer} in which each has missed the next. */
+  private boolean tryExtendPath(Node root, Node writer, Deque<Node> path, Set<Node> visited) {
+    if (!visited.add(writer)) {
+      return false;
+    }
+    path.addFirst(writer);
+    for (Node reader : writer.readers) {
+      if (!visited.contains(reader)
+          && WriterGraph.tryRead(reader == root, () -> mayHaveMissed(reader, writer)).orElse(false)
+          && (reader == root || tryExtendPath(root, reader, path, visited))) {
+        return true;
+      }
+    }
+    path.removeFirst();
+    return false;
+  }
+
+  private boolean mayHaveMissed(Node reader, Node writer) {
+    List<TableCommit> commits = commitsByUri.computeIfAbsent(writer.uri, this::findCommits);
+    return commits == null
+        || writer.listChangedInputs(reader).stream()
+            .anyMatch(input -> ReadValidator.hasMissedCommit(store, reader.scans, input, commits));
+  }
+
+  /** Returns null while the transaction is unfinished. */
+  private @Nullable List<TableCommit> findCommits(String transactionUri) {
+    Outcome outcome = new TransactionDirectory(store, transactionUri).findOutcome();
+    return outcome == null ? null : outcome.commits();
+  }
+
+  private LinealException createConflict(List<Node> cycle) {
+    Node writer = cycle.getFirst();
+    TableTarget input =
+        writer.targets.stream()
+            .filter(target -> record.inputs().stream().anyMatch(scan -> scan.isChangedBy(target)))
+            .findFirst()
+            .orElseThrow();
+    return ReadValidator.createSkewConflict(targets, writer.jobId, input);
   }
 
   private boolean changesScan(TableScan scan) {
@@ -150,17 +157,22 @@ final class WriteSkewCheck {
             record.job().jobId(), update, record.inputs(), record.earlierCommits(), false));
   }
 
-  /** Throws while the owner of {@code writer} is active. */
-  private void finishWriter(TransactionRecord writer) {
-    Marker marker = writer.createMarker(Marker.State.PUBLISHED, null, null);
-    if (new Transaction(context, writer.getUri()).recover(marker, true).isPending()) {
-      if (writer.getId().compareTo(record.getId()) < 0) {
-        // Each may have found the other, so the later job withdraws until its next attempt.
+  /** Throws while the owner of the first of {@code writers} is active. */
+  private void finishWriters(List<Node> writers) {
+    Node first = writers.getFirst();
+    TransactionRecord writer = new TransactionDirectory(store, first.uri).findRecord();
+    if (writer != null
+        && new Transaction(context, first.uri)
+            .recover(writer.createMarker(Marker.State.PUBLISHED, null, null), true)
+            .isPending()) {
+      if (writers.stream().anyMatch(other -> other.id.compareTo(record.getId()) < 0)) {
+        // Each may have found the others, so the later jobs withdraw until their next attempts.
         store.deleteObjects(announcementUris);
       }
       throw new LinealException(
           ErrorCode.STORE_UNAVAILABLE,
-          "Job %s is committing to a table that this job has read".formatted(writer.job().jobId()));
+          "Job %s is committing to a table that this job has read".formatted(first.jobId));
     }
+    commitsByUri.put(first.uri, Objects.requireNonNullElse(findCommits(first.uri), List.of()));
   }
 }

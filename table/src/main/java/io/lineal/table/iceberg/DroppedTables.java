@@ -25,9 +25,9 @@ public final class DroppedTables {
   private static final String MARKER_PREFIX = "_dropped-v";
   private static final Pattern MARKER_NAME = Pattern.compile(MARKER_PREFIX + "(\\d{1,18})");
 
-  /** Other tables can refer to a transaction's record. */
+  /** Other tables can refer to a transaction's record, and readers look for its announcement. */
   private static final Pattern RETAINED_PATH =
-      Pattern.compile(".*/(_transaction-|" + MARKER_PREFIX + ").*");
+      Pattern.compile(".*/(_transaction-|_lineal-committ(ing|ed)/|" + MARKER_PREFIX + ").*");
 
   private DroppedTables() {}
 

@@ -1,0 +1,219 @@
+package io.lineal.table.commit;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.FileList;
+import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.TableScan;
+import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableUpdate;
+import io.lineal.storage.Store;
+import io.lineal.table.SharedLoads;
+import io.lineal.table.commit.InputWriters.Writer;
+import io.lineal.transaction.TransactionDirectory;
+import io.lineal.transaction.TransactionRecord;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transactions that may have to follow one transaction, the root, in a serial order: the later
+ * writers of its inputs, those of their inputs, and so on. It knows tables and branches, not files.
+ */
+final class WriterGraph {
+  /** One transaction. Its scans lack their files. */
+  static final class Node {
+    final String uri;
+    final String id;
+    final String jobId;
+    final List<TableTarget> targets;
+    final List<TableScan> scans;
+
+    /** The commit to a table checks the reads of that table, so these omit them. */
+    final List<TableScan> otherScans;
+
+    /** The transactions that may have read a table before this one wrote it. */
+    final Set<Node> readers = new LinkedHashSet<>();
+
+    private Node(TransactionRecord record) {
+      FileList noFiles = FileList.encodeFiles(List.of());
+      uri = record.getUri();
+      id = record.getId();
+      jobId = record.job().jobId();
+      targets = record.updates().stream().map(TableUpdate::target).toList();
+      scans =
+          record.inputs().stream()
+              .filter(scan -> scan.dependsOnSnapshot() && !scan.getBranch().isEmpty())
+              .map(scan -> scan.withSplits(noFiles).withDeletes(null))
+              .toList();
+      otherScans = scans.stream().filter(scan -> !writesTable(scan)).toList();
+    }
+
+    List<TableTarget> listChangedInputs(Node reader) {
+      return targets.stream()
+          .filter(target -> reader.otherScans.stream().anyMatch(scan -> scan.isChangedBy(target)))
+          .toList();
+    }
+
+    private boolean writesTable(TableScan scan) {
+      return targets.stream().anyMatch(target -> target.location().equals(scan.location()));
+    }
+  }
+
+  private static final int CONCURRENT_REQUEST_COUNT = 16;
+
+  final Node root;
+  private final Store store;
+  private final SharedLoads<Optional<InputWriters>> tables = new SharedLoads<>();
+  private final SharedLoads<Optional<Node>> nodes = new SharedLoads<>();
+
+  WriterGraph(Store store, TransactionRecord record) {
+    this.store = store;
+    this.root = new Node(record);
+  }
+
+  /**
+   * Returns the transactions of the graph that have read a target of the root, and fills the {@code
+   * readers} of each node.
+   */
+  List<Node> listCycleEnds() {
+    if (!mayHaveCycle()) {
+      return List.of();
+    }
+    Set<Node> visited = new LinkedHashSet<>();
+    for (List<Node> level = List.of(root); !level.isEmpty(); ) {
+      List<List<Node>> writerLists = mapConcurrently(level, this::listSuccessors);
+      List<Node> nextLevel = new ArrayList<>();
+      for (int index = 0; index < level.size(); index++) {
+        for (Node writer : writerLists.get(index)) {
+          writer.readers.add(level.get(index));
+          if (visited.add(writer)) {
+            nextLevel.add(writer);
+          }
+        }
+      }
+      level = nextLevel;
+    }
+    return visited.stream().filter(this::hasReadTarget).toList();
+  }
+
+  /** Like the leader's guard, this follows only jobs that overlap, which bounds the search. */
+  private List<Node> listSuccessors(Node reader) {
+    boolean isDirect = reader == root;
+    String laterJobId = isDirect ? null : findFirstLaterJobId(reader);
+    return mapConcurrently(
+            listWriters(reader.otherScans, isDirect, false), writer -> findNode(writer, isDirect))
+        .stream()
+        .flatMap(Optional::stream)
+        .filter(writer -> !writer.jobId.equals(reader.jobId))
+        .filter(writer -> laterJobId == null || writer.jobId.compareTo(laterJobId) < 0)
+        .filter(writer -> !writer.listChangedInputs(reader).isEmpty())
+        .toList();
+  }
+
+  /**
+   * Returns a lower bound of the ids of the jobs after {@code node}, or null until it has ended.
+   */
+  private @Nullable String findFirstLaterJobId(Node node) {
+    String outcomeUri = new TransactionDirectory(store, node.uri).getOutcomeUri();
+    return tryRead(false, () -> store.findObject(outcomeUri))
+        .map(outcome -> Instant.ofEpochMilli(outcome.modifiedTimeMillis()))
+        // S3 truncates the time to seconds.
+        .map(time -> time.getNano() == 0 ? time.plusSeconds(1) : time.plusMillis(1))
+        .map(JobLayout::formatJobIdPrefix)
+        .orElse(null);
+  }
+
+  /**
+   * Most pipelines have no cycle of tables. One transaction for each set of read tables shows that,
+   * however often its job has run.
+   */
+  private boolean mayHaveCycle() {
+    Set<String> readSets = new HashSet<>();
+    Set<String> locations = new HashSet<>();
+    List<TableScan> scans = root.otherScans;
+    for (boolean isDirect = true; !scans.isEmpty(); isDirect = false) {
+      List<Node> samples = new ArrayList<>();
+      for (Writer writer : listWriters(scans, isDirect, !isDirect)) {
+        Node node =
+            readSets.contains(writer.readSet()) ? null : findNode(writer, isDirect).orElse(null);
+        if (node != null) {
+          readSets.add(writer.readSet());
+          samples.add(node);
+        }
+      }
+      if (samples.stream().anyMatch(this::hasReadTarget)) {
+        return true;
+      }
+      scans =
+          samples.stream()
+              .flatMap(node -> node.scans.stream())
+              .filter(scan -> locations.add(scan.location()))
+              .toList();
+    }
+    return false;
+  }
+
+  private boolean hasReadTarget(Node node) {
+    return node.scans.stream().anyMatch(root::writesTable);
+  }
+
+  private List<Writer> listWriters(List<TableScan> scans, boolean isDirect, boolean includesAll) {
+    Function<TableScan, List<Writer>> listing =
+        scan ->
+            tables
+                .loadOnce(
+                    scan.location(), () -> tryRead(isDirect, () -> new InputWriters(store, scan)))
+                .flatMap(
+                    table ->
+                        tryRead(
+                            isDirect,
+                            () ->
+                                includesAll
+                                    ? table.listAllWriters()
+                                    : table.listLaterWriters(scan)))
+                .orElse(List.of());
+    return mapConcurrently(scans, listing).stream().flatMap(List::stream).toList();
+  }
+
+  private static <T, R> List<R> mapConcurrently(List<T> values, Function<T, R> function) {
+    return values.stream()
+        .gather(Gatherers.mapConcurrent(CONCURRENT_REQUEST_COUNT, function))
+        .toList();
+  }
+
+  private Optional<Node> findNode(Writer writer, boolean isDirect) {
+    return tryRead(isDirect, writer.uri())
+        .flatMap(
+            uri ->
+                nodes.loadOnce(
+                    uri,
+                    () ->
+                        tryRead(isDirect, new TransactionDirectory(store, uri)::findRecord)
+                            .map(Node::new)))
+        .filter(node -> !node.jobId.equals(root.jobId));
+  }
+
+  /**
+   * A commit waits for an outage of its own inputs. It may have neither credentials for the inputs
+   * of other jobs nor a route to them, and those of its own may permit no listing.
+   */
+  static <T> Optional<T> tryRead(boolean isDirect, Supplier<? extends @Nullable T> read) {
+    try {
+      return Optional.ofNullable(read.get());
+    } catch (LinealException e) {
+      if (isDirect && e.getCode().getCategory() == ErrorCode.Category.TRANSIENT) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+}
