@@ -1,5 +1,12 @@
 package io.lineal.coordinator;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import io.lineal.client.JobStatus;
+import io.lineal.core.error.ErrorCode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.JobService;
@@ -45,6 +52,37 @@ class RestoredCatalogUpdateTest {
     checkViewStaysDropped(VIEW_SQL, "/_view-v.v1.json", false);
   }
 
+  /** The leader dies before it records the applied change. */
+  @ParameterizedTest
+  @CsvSource({
+    "CREATE NAMESPACE v,         /namespaces,  1, DROP NAMESPACE v,          SHOW NAMESPACES",
+    "CREATE VIEW v AS SELECT 1,  /views/rename, 1, DROP VIEW v,              SHOW VIEWS",
+    "ALTER TABLE a RENAME TO v,  /tables/rename, 2, ALTER TABLE v RENAME TO a, SHOW TABLES"
+  })
+  void nextLeaderDoesNotRepeatAChangeOfARestCatalog(
+      String sql, String lastPath, int requestCount, String undoSql, String listingSql)
+      throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.REST)) {
+      FaultyStore store = fixture.cluster.createStore();
+      AtomicInteger remainingCount = new AtomicInteger(requestCount);
+      fixture.catalogListener =
+          request -> {
+            if (request.method().equals("POST") && request.path().endsWith(lastPath)) {
+              remainingCount.decrementAndGet();
+            }
+          };
+      store.setRequestListener(
+          uri -> {
+            if (remainingCount.get() == 0 && uri.endsWith("/catalog/0")) {
+              store.crashNow();
+            }
+          });
+
+      assertThat(checkStaysUndone(fixture, store, sql, undoSql, listingSql, false).errorCode())
+          .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    }
+  }
+
   private void checkViewStaysDropped(String sql, String lastUriPart, boolean isRestored)
       throws Exception {
     checkStaysDropped(sql, "VIEW", lastUriPart, isRestored);
@@ -59,23 +97,44 @@ class RestoredCatalogUpdateTest {
     try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
       FaultyStore store = fixture.cluster.createStore();
       store.crashAfterWriteTo(lastUriPart);
-      Coordinator first = fixture.cluster.startLeader(store);
-      fixture.cluster.startWorker(fixture.cluster.createStore(), first);
-      String jobId = first.getJobService().submitJob(fixture.createRequest(sql, null)).jobId();
-      TestCluster.waitUntil("the leader has crashed", store::hasCrashed);
-      first.close();
-      if (isRestored) {
-        fixture.deleteDirectory("state/checkpoints");
-      }
-      assertThat(fixture.runScript("DROP %s v".formatted(kind), null)).isEqualTo("SUCCEEDED");
+      String listingSql = "SHOW %sS".formatted(kind);
 
-      Coordinator second = fixture.cluster.startLeader(fixture.cluster.createStore());
-      fixture.cluster.startWorker(fixture.cluster.createStore(), second);
-      JobService service = second.getJobService();
-
-      assertThat(service.waitForJob(jobId, TestCluster.TIMEOUT).state())
-          .isEqualTo(JobState.SUCCEEDED);
-      assertThat(TestCluster.queryRows(service, "SHOW %sS LIKE 'v'".formatted(kind))).isEmpty();
+      assertThat(
+              checkStaysUndone(
+                  fixture, store, sql, "DROP %s v".formatted(kind), listingSql, isRestored))
+          .returns(JobState.SUCCEEDED, JobStatus::state);
     }
+  }
+
+  /** Returns the status of the job of {@code sql}, whose first leader crashes with its store. */
+  private static JobStatus checkStaysUndone(
+      TransactionFixture fixture,
+      FaultyStore store,
+      String sql,
+      String undoSql,
+      String listingSql,
+      boolean isRestored) throws InterruptedException {
+    Coordinator first = fixture.cluster.startLeader(store);
+    fixture.cluster.startWorker(fixture.cluster.createStore(), first);
+    String jobId = first.getJobService().submitJob(fixture.createRequest(sql, null)).jobId();
+    TestCluster.waitUntil("the leader has crashed", store::hasCrashed);
+    first.close();
+    if (isRestored) {
+      fixture.deleteDirectory("state/checkpoints");
+    }
+    assertThat(fixture.runScript(undoSql, null)).isEqualTo("SUCCEEDED");
+
+    Coordinator second = fixture.cluster.startLeader(fixture.cluster.createStore());
+    fixture.cluster.startWorker(fixture.cluster.createStore(), second);
+    JobService service = second.getJobService();
+
+    JobStatus status = service.waitForJob(jobId, TestCluster.TIMEOUT);
+    String listingId =
+        service.submitJob(fixture.createRequest(listingSql + " LIKE 'v'", null)).jobId();
+    service.waitForJob(listingId, TestCluster.TIMEOUT);
+    List<List<Object>> rows = new ArrayList<>();
+    service.readResult(listingId, 0, rows::add);
+    assertThat(rows).isEmpty();
+    return status;
   }
 }

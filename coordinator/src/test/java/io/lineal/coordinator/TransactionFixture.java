@@ -1,5 +1,6 @@
 package io.lineal.coordinator;
 
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -50,6 +51,7 @@ final class TransactionFixture implements AutoCloseable {
   private final String warehouse;
   private volatile FaultyStore currentStore;
   volatile boolean isCatalogReadOnly;
+  volatile Consumer<RestCatalogServer.Request> catalogListener = _ -> {};
 
   TransactionFixture(Path directory, CatalogKind kind) throws Exception {
     cluster = new TestCluster(directory);
@@ -168,6 +170,7 @@ final class TransactionFixture implements AutoCloseable {
 
   /** A request to the catalog counts as a write of the run, and a crashed run sends none. */
   private int admitRequest(RestCatalogServer.Request request, CatalogKind kind) {
+    catalogListener.accept(request);
     if (currentStore.hasCrashed()) {
       return 500;
     }

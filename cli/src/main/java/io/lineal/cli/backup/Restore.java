@@ -113,6 +113,7 @@ public final class Restore {
             .map(uri -> Uris.resolveUri(uri, INCOMPLETE_NAME))
             .toList();
     markerUris.forEach(uri -> store.putObject(uri, List.of()));
+    markUndoneJobs(roots);
     writeTargets(targets);
     if (catalog != null) {
       catalog.restoreCatalog(openCatalog(roots));
@@ -120,8 +121,24 @@ public final class Restore {
     if (laterJobs != null) {
       laterJobs.updateState(Objects.requireNonNull(roots.get(Backup.STATE)));
     }
+    if (roots.containsKey(Backup.STATE) && !roots.containsKey(Backup.WAREHOUSE)) {
+      new CatalogJobs(store, roots.get(Backup.STATE)).markPendingJobs();
+    }
     store.deleteObjects(markerUris);
     return summary;
+  }
+
+  /** Does nothing unless the warehouse returns to its original location without the state. */
+  private void markUndoneJobs(Map<String, String> roots) {
+    String stateUri = index.roots().get(Backup.STATE);
+    String warehouse = roots.get(Backup.WAREHOUSE);
+    if (stateUri != null
+        && !stateUri.equals(roots.get(Backup.STATE))
+        && warehouse != null
+        && warehouse.equals(getRoots().get(Backup.WAREHOUSE))) {
+      new CatalogJobs(store, stateUri)
+          .markLaterJobs(warehouse, Uris.resolveUri(backupUri, Backup.STATE));
+    }
   }
 
   /** Returns null unless the state returns to its original location without some of its tables. */

@@ -13,6 +13,7 @@ public record StateLayout(String rootUri) {
         getSubmissionKeyDirectory(),
         getSplitOwnerDirectory(),
         getCatalogRequestDirectory(),
+        getRestoredJobDirectory(),
         getSessionDirectory(),
         getSessionCacheDirectory(),
         getJarDirectory());
@@ -44,6 +45,10 @@ public record StateLayout(String rootUri) {
 
   public String getCatalogRequestDirectory() {
     return Uris.resolveUri(rootUri, "catalog-requests-v1");
+  }
+
+  public String getRestoredJobDirectory() {
+    return Uris.resolveUri(rootUri, "restored-jobs-v1");
   }
 
   public String getSessionDirectory() {

@@ -256,6 +256,7 @@ public final class JobHistory {
         deleteOlderObjects(layout.getHistoryDirectory(), nowMillis - retention.toMillis())) {
       jobIds.remove(parseJobId(uri));
     }
+    deleteOlderObjects(layout.getRestoredJobDirectory(), nowMillis - retention.toMillis());
     deleteOlderObjects(layout.getJarDirectory(), nowMillis - MIN_JAR_RETENTION.toMillis());
   }
 

@@ -1,5 +1,6 @@
 package io.lineal.coordinator.leader;
 
+import io.lineal.coordinator.history.RestoredJobs;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.JavaValues;
@@ -70,6 +71,9 @@ record CatalogTasks(
           && (isFirstAttempt
               || lastTransaction == null
               || !hasMarker(lastTransaction.getValue()))) {
+        if (!isFirstAttempt && !update.changes().isEmpty() && lastTransaction == null) {
+          checkNotRestored(jobId, update);
+        }
         CatalogClient client = Warehouse.open(jobStore, update.warehouse()).getClient();
         new CatalogUpdater(
                 client,
@@ -104,6 +108,15 @@ record CatalogTasks(
           code == ErrorCode.NOT_LEADER ? ErrorCode.STORE_UNAVAILABLE : code,
           String.valueOf(e.getMessage()),
           List.of());
+    }
+  }
+
+  private void checkNotRestored(String jobId, CatalogUpdate update) {
+    if (new RestoredJobs(store, layout).containsJob(jobId)) {
+      throw new LinealException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "The state was restored without the catalog, which may have had the job's changes, and later ones: %s. Check the catalog, and submit those that it lacks"
+              .formatted(String.join(", ", update.describeChanges())));
     }
   }
 

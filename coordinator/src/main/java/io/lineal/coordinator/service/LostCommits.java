@@ -1,5 +1,7 @@
 package io.lineal.coordinator.service;
 
+import io.lineal.coordinator.history.RestoredJobs;
+import io.lineal.coordinator.common.StateLayout;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.coordinator.common.Threads;
@@ -27,8 +29,10 @@ import org.apache.iceberg.TableMetadata;
  */
 final class LostCommits {
   private final Store store;
+  private final RestoredJobs restoredJobs;
 
-  LostCommits(Store store) {
+  LostCommits(Store store, StateLayout layout) {
+    this.restoredJobs = new RestoredJobs(store, layout);
     this.store = store;
   }
 
@@ -46,6 +50,7 @@ final class LostCommits {
                   .flatMap(uri -> findTable(status, new TransactionDirectory(store, uri)).stream())
                   .findFirst()
                   .map(name -> "table " + name);
+      subject = subject.or(() -> findRestoredWarehouse(job));
     } catch (LinealException e) {
       // An outage must not hide an outcome.
       Threads.logFailure(e);
@@ -57,6 +62,12 @@ final class LostCommits {
           "Submission key '%s' belongs to job %s, which has succeeded, but %s was restored or deleted since, and lacks its commit. Check `lineal table history`, and repeat the job with a new key"
               .formatted(status.submissionKey(), status.jobId(), subject.get()));
     }
+  }
+
+  private Optional<String> findRestoredWarehouse(JobRecord job) {
+    return Optional.ofNullable(JobAttachment.decodeText(job.attachment()).viewChanges())
+        .filter(_ -> restoredJobs.containsJob(job.status().jobId()))
+        .map(_ -> "its warehouse");
   }
 
   private Optional<String> findView(JobRecord job) {

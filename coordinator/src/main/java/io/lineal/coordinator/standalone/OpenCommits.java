@@ -21,13 +21,17 @@ public final class OpenCommits {
   public record OpenCommit(String transactionId, TableTarget target) {}
 
   public static Collection<DurableJob> readRunningJobs(Store store, String stateUri) {
+    return replayLog(store, stateUri).getRunningJobs();
+  }
+
+  public static JobTable replayLog(Store store, String stateUri) {
     FencedLog.Update update =
         new FencedLog(store, new StateLayout(stateUri).getLogDirectory(), "reader").readUpdate();
     JobTable jobs = new JobTable();
     Stream.concat(Stream.ofNullable(update.snapshot()), update.entries().stream())
         .flatMap(payload -> LogCodec.decodeRecords(payload).stream())
         .forEachOrdered(jobs::applyRecord);
-    return jobs.getRunningJobs();
+    return jobs;
   }
 
   public static List<OpenCommit> listCommits(Store store, String runUri) {

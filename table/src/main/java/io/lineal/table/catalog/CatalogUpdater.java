@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * that are recorded as applied: a later job may have undone them.
  */
 public final class CatalogUpdater {
-  private static final System.Logger LOGGER = System.getLogger(CatalogUpdater.class.getName());
   private static final String CLASHING_TABLE_CAUSE =
       "another job is creating a table with that name. If that job was killed, a query of the name ends its transaction";
 
@@ -61,15 +60,14 @@ public final class CatalogUpdater {
       Runnable progressListener) {
     for (int i = 0; i < changes.size(); i++) {
       try {
-        String progressUri = progressDirectory + "/" + i;
-        if (store.findObject(progressUri) == null) {
+        ChangeContext context =
+            new ChangeContext(
+                store, requestDirectory, jobId, i, leadershipCheck, progressDirectory + "/" + i);
+        if (!context.hasStep(ChangeContext.Step.APPLIED)) {
           leadershipCheck.run();
           applyChange(
-              changes.get(i),
-              changes.subList(i + 1, changes.size()),
-              isFirstAttempt,
-              new ChangeContext(store, requestDirectory, jobId, i, leadershipCheck));
-          recordProgress(progressUri);
+              changes.get(i), changes.subList(i + 1, changes.size()), isFirstAttempt, context);
+          context.recordStep(ChangeContext.Step.APPLIED);
         }
         progressListener.run();
       } catch (LinealException e) {
@@ -85,15 +83,6 @@ public final class CatalogUpdater {
                         ? ""
                         : CatalogChange.APPLIED_NOTICE + String.join(", ", applied) + "."));
       }
-    }
-  }
-
-  /** The change has applied, so a store that is full or unavailable must not fail or repeat it. */
-  private void recordProgress(String uri) {
-    try {
-      store.putObject(uri, List.of());
-    } catch (LinealException e) {
-      LOGGER.log(System.Logger.Level.WARNING, "Cannot record an applied change: " + e.getMessage());
     }
   }
 

@@ -50,7 +50,17 @@ record RequestRecords(ChangeContext context) {
     if (hasUnansweredRequest()) {
       throw new LinealException(ErrorCode.OUTCOME_UNKNOWN, UNANSWERED_MESSAGE);
     }
-    Optional<Response> response = sendRecorded(precondition, request);
+    Optional<Response> response =
+        sendRecorded(
+            precondition,
+            () -> {
+              Response reply = request.get();
+              if (reply.isSuccess() && reply.getMeaning() != Meaning.NO_EVIDENCE) {
+                // Before the request's record is deleted, so that a successor finds one of the two.
+                context.recordStep(ChangeContext.Step.APPLIED);
+              }
+              return reply;
+            });
     if (response.isPresent() && response.get().getMeaning() == Meaning.NO_EVIDENCE) {
       throw new LinealException(
           ErrorCode.OUTCOME_UNKNOWN, UNANSWERED_MESSAGE + ". " + response.get().describeReply());

@@ -1,5 +1,6 @@
 package io.lineal.table.catalog;
 
+import java.util.Optional;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lineal.core.Serialization;
@@ -196,8 +197,10 @@ public final class RestCatalogClient implements CatalogClient {
       ChangeContext context) {
 
     checkNameIsUnreserved(source, isExpected, context);
-    return new TransitName(this, context, source)
-        .moveTable(isExpected, name -> renameObject("tables", name, destination));
+    TransitName transit = new TransitName(this, context, source);
+    transit.checkNotUndone(
+        () -> Optional.ofNullable(openTable(source).loadMetadata()).filter(isExpected).isPresent());
+    return transit.moveTable(isExpected, name -> renameObject("tables", name, destination));
   }
 
   private void checkNameIsUnreserved(

@@ -1,5 +1,6 @@
 package io.lineal.table.catalog;
 
+import java.util.function.BooleanSupplier;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.table.iceberg.DroppedTables;
@@ -81,6 +82,7 @@ final class TransitName {
 
   /** Creates a view under this name and renames it. {@link #revokeCreation} must follow. */
   void createView(Function<TableIdentifier, Response> creation) {
+    checkNotUndone(() -> client.loadView(identifier) == null);
     requests
         .sendRecorded(
             () -> client.loadView(identifier) == null && client.loadView(source) == null,
@@ -88,12 +90,25 @@ final class TransitName {
         // After a 409, an earlier copy has created the view.
         .filter(response -> !response.isCatalogError(409))
         .ifPresent(RestCatalogClient::checkApplied);
+    context.recordStep(ChangeContext.Step.IN_TRANSIT);
     Response response = client.sendRename("views", identifier, source);
     if (response.isCatalogError(404)) {
       throw new LinealException(
           ErrorCode.COMMIT_CONFLICT, "another writer has created or dropped the view");
     }
     RestCatalogClient.checkApplied(response);
+  }
+
+  /**
+   * An object that was in transit has left by the change's last request, or by its revocation. If
+   * the catalog looks as before the change, a repetition could undo another writer's change.
+   */
+  void checkNotUndone(BooleanSupplier isAsBefore) {
+    if (context.hasStep(ChangeContext.Step.IN_TRANSIT) && isAsBefore.getAsBoolean()) {
+      throw new LinealException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "an interrupted attempt may have applied it, and another writer has then undone it");
+    }
   }
 
   /** Leaves no view under this name that a delayed rename could move, and lets none arrive. */
@@ -157,6 +172,7 @@ final class TransitName {
         }
         moved = loader.apply(identifier);
       } else if (isMoved) {
+        context.recordStep(ChangeContext.Step.IN_TRANSIT);
         refusal = findRefusal(() -> action.accept(identifier));
       }
       // If it is not the expected object, another writer has replaced that since the check.
@@ -184,7 +200,8 @@ final class TransitName {
             context.requestDirectory(),
             context.jobId() + "-" + context.changeIndex(),
             0,
-            context.leadershipCheck()),
+            context.leadershipCheck(),
+            context.progressUri()),
         identifier);
   }
 

@@ -209,12 +209,6 @@ class BackupCutTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "Only the warehouse is restored, to a time before a job with a submission key that only changed namespaces, renamed tables or created REST views",
-      effect = "The key still reports success. Repeat the job with a new key")
-  @ExpectedToFail(value = "The job has no transaction", withExceptions = AssertionError.class)
   void keyDoesNotReportANamespaceThatARestoreHasRemoved() throws Exception {
     checkKeyIsRefusedAfterRestore("CREATE NAMESPACE n");
   }
