@@ -1,21 +1,21 @@
 package io.lineal.coordinator;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.lineal.client.JobStatus;
-import io.lineal.core.error.ErrorCode;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
+import io.lineal.client.JobStatus;
 import io.lineal.coordinator.TransactionFixture.CatalogKind;
+import io.lineal.core.error.ErrorCode;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * The state lacks the end of a job that has created the view or namespace v, which a later job has
@@ -113,7 +113,8 @@ class RestoredCatalogUpdateTest {
       String sql,
       String undoSql,
       String listingSql,
-      boolean isRestored) throws InterruptedException {
+      boolean isRestored)
+      throws InterruptedException {
     Coordinator first = fixture.cluster.startLeader(store);
     fixture.cluster.startWorker(fixture.cluster.createStore(), first);
     String jobId = first.getJobService().submitJob(fixture.createRequest(sql, null)).jobId();

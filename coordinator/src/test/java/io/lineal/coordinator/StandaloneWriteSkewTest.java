@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.lineal.client.JobService;
+import io.lineal.client.JobState;
 import io.lineal.coordinator.TransactionFixture.CatalogKind;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -192,6 +194,41 @@ class StandaloneWriteSkewTest {
       runScript(fixture, "CREATE TABLE IF NOT EXISTS b AS SELECT 9L id");
       assertThat(runAround(fixture, COPY_TO_A, () -> runScript(fixture, "INSERT INTO b SELECT 8")))
           .isEqualTo("SUCCEEDED");
+    }
+  }
+
+  @Test
+  void hungInputDoesNotBlockLaterCommitsToTheTarget() throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
+      CountDownLatch hang = new CountDownLatch(1);
+      CountDownLatch release = new CountDownLatch(1);
+      FaultyStore store = fixture.cluster.createStore();
+      store.setRequestListener(
+          uri -> {
+            if (uri.endsWith("/b/metadata/_lineal-committing")) {
+              hang.countDown();
+              Uninterruptibles.awaitUninterruptibly(release);
+            }
+          });
+      Coordinator leader = fixture.cluster.startLeader(store);
+      fixture.cluster.startWorker(fixture.cluster.createStore(), leader);
+      JobService service = leader.getJobService();
+      String firstId =
+          service.submitJob(fixture.createRequest("INSERT INTO a TABLE b", null)).jobId();
+      hang.await();
+
+      try {
+        String secondId =
+            service.submitJob(fixture.createRequest("INSERT INTO a SELECT 9", null)).jobId();
+        assertThat(service.waitForJob(secondId, TestCluster.TIMEOUT).state())
+            .isEqualTo(JobState.SUCCEEDED);
+      } finally {
+        release.countDown();
+      }
+
+      assertThat(service.waitForJob(firstId, TestCluster.TIMEOUT).state())
+          .isEqualTo(JobState.SUCCEEDED);
+      assertThat(fixture.readRows()).isEqualTo("a1 a2 a3 a9 b3");
     }
   }
 

@@ -2,10 +2,13 @@ package io.lineal.storage;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,24 @@ public final class BackgroundRequest<T extends @Nullable Object> {
       String uri, Supplier<T> request) {
     return new BackgroundRequest<>(
         request, uri.startsWith(Uris.FILE_PREFIX) ? Runnable::run : Thread::startVirtualThread);
+  }
+
+  /** For a request that may hang, and whose caller does not wait for it. */
+  public static <T extends @Nullable Object> BackgroundRequest<T> startOnPlatformThread(
+      String threadName, Supplier<T> request) {
+    return new BackgroundRequest<>(request, Thread.ofPlatform().daemon().name(threadName)::start);
+  }
+
+  /** Returns false if the request still runs after {@code timeout}, or after an interrupt. */
+  public boolean awaitEnd(Duration timeout) {
+    try {
+      task.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException | TimeoutException _) {
+      // awaitResult throws the request's exception.
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    return task.isDone();
   }
 
   public boolean isDone() {

@@ -17,7 +17,6 @@ import io.lineal.table.iceberg.TableLocations;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Fills the {@link RestoredJobs} of a state, if only it or only its warehouse is restored. */
@@ -57,7 +56,8 @@ final class CatalogJobs {
               job -> {
                 JobRecord stored = history.findUndamagedJob(job.getKey());
                 String attachment = stored == null ? job.getValue() : stored.attachment();
-                boolean isLost = resolveWarehouse(warehouse).equals(findChangedWarehouse(attachment));
+                boolean isLost =
+                    resolveWarehouse(warehouse).equals(findChangedWarehouse(attachment));
                 if (isLost) {
                   restoredJobs.addJob(job.getKey());
                 }

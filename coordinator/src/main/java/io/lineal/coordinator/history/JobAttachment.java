@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * @param volumes those of the plan, which cleanup outlives
  * @param submitId identifies the client's call, whose resends attach even after a failure
  * @param literalNames see {@link StageOutput.Result}; null up to release 0.4.0
- * @param viewChanges null unless the job changes namespaces, names or views, and up to release 0.4.0
+ * @param viewChanges null unless the job changes namespaces, names or views, and up to release
+ *     0.4.0
  */
 @JsonIgnoreProperties("mounts") // Stored by release 0.3.0.
 public record JobAttachment(

@@ -1,7 +1,7 @@
 package io.lineal.coordinator.leader;
 
-import io.lineal.coordinator.history.RestoredJobs;
 import io.lineal.coordinator.common.StateLayout;
+import io.lineal.coordinator.history.RestoredJobs;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.Page;

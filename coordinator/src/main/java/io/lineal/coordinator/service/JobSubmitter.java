@@ -95,7 +95,8 @@ final class JobSubmitter {
         && SubmissionKeys.findUserKey(key) != null
         && (submitId == null
             || !submitId.equals(JobAttachment.decodeText(job.attachment()).submitId()))) {
-      new LostCommits(MountedStore.guardVolumes(context.store(), List.of()), context.layout()).checkJob(job);
+      new LostCommits(MountedStore.guardVolumes(context.store(), List.of()), context.layout())
+          .checkJob(job);
     }
     return job.status();
   }

@@ -1,12 +1,12 @@
 package io.lineal.coordinator.service;
 
-import io.lineal.coordinator.history.RestoredJobs;
-import io.lineal.coordinator.common.StateLayout;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
+import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.common.Threads;
 import io.lineal.coordinator.history.JobAttachment;
 import io.lineal.coordinator.history.JobRecord;
+import io.lineal.coordinator.history.RestoredJobs;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableCommit;

@@ -1,6 +1,5 @@
 package io.lineal.table.catalog;
 
-import java.util.function.BooleanSupplier;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.table.iceberg.DroppedTables;
@@ -9,6 +8,7 @@ import io.lineal.table.iceberg.RestClient.Response;
 import io.lineal.transaction.CommitBlockedException;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;

@@ -1,7 +1,9 @@
 package io.lineal.table.commit;
 
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableTarget;
+import io.lineal.storage.BackgroundRequest;
 import io.lineal.storage.Store;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.RestCatalog;
@@ -11,12 +13,21 @@ import io.lineal.transaction.StagedUpdate;
 import io.lineal.transaction.TableCatalog;
 import io.lineal.transaction.TransactionContext;
 import io.lineal.transaction.TransactionRecord;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Gives transactions access to Iceberg tables, in directories and in REST catalogs. */
 public final class IcebergCatalog implements TableCatalog {
+  private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(3);
+
   private final Store store;
+
+  /** A slow check outlasts its attempt, so that the leader's other jobs can commit meanwhile. */
+  private final Map<String, BackgroundRequest<Boolean>> checksByHandleId =
+      new ConcurrentHashMap<>();
 
   public IcebergCatalog(Store store) {
     this.store = store;
@@ -35,7 +46,28 @@ public final class IcebergCatalog implements TableCatalog {
   @Override
   public void checkWriteSkew(
       TransactionContext context, TransactionRecord record, String handleId) {
-    new WriteSkewCheck(context, record, handleId).checkTransaction();
+    WriteSkewCheck check = new WriteSkewCheck(context, record, handleId);
+    if (!check.isNeeded()) {
+      return;
+    }
+    Duration timeout = checksByHandleId.containsKey(handleId) ? Duration.ZERO : CHECK_TIMEOUT;
+    BackgroundRequest<Boolean> request =
+        checksByHandleId.computeIfAbsent(
+            handleId,
+            _ ->
+                BackgroundRequest.startOnPlatformThread(
+                    "write-skew-check",
+                    () -> {
+                      check.checkTransaction();
+                      return true;
+                    }));
+    if (!request.awaitEnd(timeout)) {
+      throw new LinealException(
+          ErrorCode.STORE_UNAVAILABLE,
+          "The check for write skew still waits for a table that this job has read");
+    }
+    checksByHandleId.remove(handleId);
+    var _ = request.awaitResult();
   }
 
   @Override

@@ -69,13 +69,14 @@ final class WriteSkewCheck {
             .toList();
   }
 
+  boolean isNeeded() {
+    return !announcementUris.isEmpty();
+  }
+
   /**
    * @throws LinealException COMMIT_CONFLICT, or STORE_UNAVAILABLE while the other job commits
    */
   void checkTransaction() {
-    if (announcementUris.isEmpty()) {
-      return;
-    }
     byte[] content = record.getUri().getBytes(StandardCharsets.UTF_8);
     announcementUris.forEach(uri -> store.putObject(uri, List.of(ByteBuffer.wrap(content))));
     // Each round ends a transaction of the cycle, whose files the next round can compare.

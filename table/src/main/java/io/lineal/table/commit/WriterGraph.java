@@ -8,6 +8,7 @@ import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
 import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
 import io.lineal.table.SharedLoads;
 import io.lineal.table.commit.InputWriters.Writer;
 import io.lineal.transaction.TransactionDirectory;
@@ -184,10 +185,13 @@ final class WriterGraph {
     return mapConcurrently(scans, listing).stream().flatMap(List::stream).toList();
   }
 
-  private static <T, R> List<R> mapConcurrently(List<T> values, Function<T, R> function) {
-    return values.stream()
-        .gather(Gatherers.mapConcurrent(CONCURRENT_REQUEST_COUNT, function))
-        .toList();
+  /** A request to a file is fast, and a hung one would keep the carrier of a virtual thread. */
+  private <T, R> List<R> mapConcurrently(List<T> values, Function<T, R> function) {
+    return root.otherScans.stream().anyMatch(scan -> scan.location().startsWith(Uris.FILE_PREFIX))
+        ? values.stream().map(function).toList()
+        : values.stream()
+            .gather(Gatherers.mapConcurrent(CONCURRENT_REQUEST_COUNT, function))
+            .toList();
   }
 
   private Optional<Node> findNode(Writer writer, boolean isDirect) {
