@@ -6,28 +6,43 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The mount points that this process had at its start or has seen in a check, and those of
- * /etc/fstab. Without them, an empty mount point looks like a warehouse that has no table yet.
- * Thread-safe.
+ * /etc/fstab and of systemd's mount units. Without them, an empty mount point looks like a
+ * warehouse that has no table yet. Thread-safe.
  */
 public final class KnownMounts {
+  private static final Pattern WHERE_SETTING = Pattern.compile("Where\\s*=\\s*(/[\\w ./+@:,-]+)");
+
   /** Shared by the planner, the listing of inputs and the file store. */
   public static final KnownMounts PROCESS_MOUNTS = new KnownMounts();
 
   private final MountTable mountTable;
   private final Set<String> mountPoints = ConcurrentHashMap.newKeySet();
 
-  /** Those of fstab, which tell that a mount is missing even if no process has ever seen it. */
+  /**
+   * Those of fstab and the units, which tell that a mount is missing even if no process has ever
+   * seen it.
+   */
   private final List<Path> configuredMountPoints;
 
   public KnownMounts() {
-    this(MountTable.PROCESS_TABLE.file(), readMountPoints(Path.of("/etc/fstab")));
+    this(
+        MountTable.PROCESS_TABLE.file(),
+        Stream.concat(
+                readMountPoints(Path.of("/etc/fstab")).stream(),
+                readMountUnits(Path.of("/etc/systemd/system")).stream())
+            .toList());
   }
 
   public KnownMounts(Path mountTableFile) {
@@ -86,7 +101,7 @@ public final class KnownMounts {
           && isEmpty(mountPoint)) {
         throw new LinealException(
             ErrorCode.STORE_UNAVAILABLE,
-            "%s is on a file system of /etc/fstab that is not mounted at %s. Mount it, or create the directory to write there without it"
+            "%s is on a file system of /etc/fstab or a mount unit that is not mounted at %s. Mount it, or create the directory to write there without it"
                 .formatted(directoryUri, mountPoint));
       }
     }
@@ -104,6 +119,24 @@ public final class KnownMounts {
     } catch (IOException _) {
       return List.of();
     }
+  }
+
+  /** Returns the {@code Where} of each mount unit, unless it has quotes, escapes or specifiers. */
+  static List<Path> readMountUnits(Path directory) {
+    List<Path> mountPoints = new ArrayList<>();
+    for (String name : Objects.requireNonNullElse(directory.toFile().list(), new String[0])) {
+      try {
+        if (name.endsWith(".mount")) {
+          Files.readAllLines(directory.resolve(name), StandardCharsets.ISO_8859_1).stream()
+              .map(line -> WHERE_SETTING.matcher(line.strip()))
+              .filter(Matcher::matches)
+              .forEach(setting -> mountPoints.add(Path.of(setting.group(1))));
+        }
+      } catch (IOException _) {
+        // Like an unreadable fstab, it tells nothing.
+      }
+    }
+    return mountPoints;
   }
 
   private static boolean isEmpty(Path directory) {

@@ -47,6 +47,10 @@ class MountRecordsTest {
             "#old /old nfs\n\n/dev/a / ext4 defaults\n/dev/b none swap sw\nserver:/lake\t%s/ nfs nofail 0 0\n"
                 .formatted(escaped));
     assertThat(KnownMounts.readMountPoints(fstab)).containsExactly(mountPoint);
+    Files.writeString(
+        directory.resolve("lake.mount"),
+        "[Mount]\nWhat=server:/lake\n#Where=/old\nWhere = %s\n".formatted(mountPoint));
+    assertThat(KnownMounts.readMountUnits(directory)).containsExactly(mountPoint);
     Runnable check = () -> new KnownMounts(mountTable, List.of(mountPoint)).checkMounted(tableUri);
 
     assertThatThrownBy(check::run).hasMessageContaining("not mounted at " + mountPoint);
@@ -63,7 +67,7 @@ class MountRecordsTest {
   @KnownIssue(
       category = KnownIssue.Category.LOST_DATA,
       trigger =
-          "A job creates a table while the file system of its warehouse is not mounted, `/etc/fstab` does not list it, and its user has never written that warehouse from this machine",
+          "A job creates a table while the file system of its warehouse is not mounted, neither `/etc/fstab` nor a mount unit lists it, and its user has never written that warehouse from this machine",
       effect = "The job succeeds, and the next mount hides its table")
   @ExpectedToFail(
       value = "Without a record, an empty mount point equals a new warehouse",
