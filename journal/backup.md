@@ -6,7 +6,7 @@ Each step saw another time, and recovery had to reconcile them. Model testers fo
 **Decision.** A backup is what a crash at one instant would have left, which the system already survives. It runs on the `Store` interface, so source and target can each be S3.
 
 1. List and copy everything. On a large warehouse this takes nearly all of the time.
-2. List again. The instant is the latest modification time among the objects that are new in this listing.
+2. List again. The instant is the latest modification time among the objects that are new in this listing, or a [measured one](bugs/backups/backup-compared-two-clocks.md) if the stores have several clocks.
 3. Wait for the resolution of those times, and list a third time. The cut has the second listing, and the objects of the third up to the instant. An object is written after those that it depends on, so the third listing sees them.
 4. Copy the rest, and read each table's manifests from the copies. If something that existed at the instant has been deleted, go to step 2.
 
@@ -26,6 +26,6 @@ The log, the exports and a REST catalog change all the time. They are read last 
 
 **Cost.** Three listings of all files, and two more per further attempt, with 16 threads. Every manifest is read once more. The listings are in the heap, where 0.4.0 held 20,000 files at a time.
 An idle local warehouse of 8,000 files took 5.7 to 7.9 s, against 5.7 to 7.5 s in 0.4.0 (three runs each). Beside transactions, drops, exports and expiry without a pause, 4 of 4 backups succeeded.
-A table with a lost file fails the backup. Stores whose clocks differ by more than the time between two dependent commits can still get the later without the earlier; a table's files are checked without any clock. `BackupCutTest` has that as an expected failure: equal listings, which need no clock, are never seen under load.
+A table with a lost file fails the backup. A table's files are checked without any clock.
 
 Not done: incremental backups. Use the bucket's versioning or replication for a large warehouse.

@@ -12,8 +12,7 @@ Scripts: `history-23`, `history-41`, `history-42`, `history-48`, `history-49`, `
 | A rerun with the key swapped two tables back | Only tables counted as published | A job whose error lists applied changes keeps its key |
 | Two delayed requests of a `DROP TABLE` renamed a later table | The delayed deletion removed the placeholder that refused the delayed rename | After an unanswered rename, the table moves on to a further transit name. Only the last name, which needs no placeholder, is ever freed |
 
-A view as the placeholder was rejected, because not every catalog has views. A directory keeps every version of a view, so a repeated change now looks there for its job's id, which costs one read per version since its base. For a namespace or a REST view, a leader that dies between a change and its record still repeats that one change, and a restored log all of them (`RestoredCatalogUpdateTest`). After a drop, a REST catalog is in the same state whether or not the change had applied, and
-a record before the request would turn every failover during a change into `OUTCOME_UNKNOWN`, against the promise that a new leader repeats it.
+A view as the placeholder was rejected, because not every catalog has views. A directory keeps every version of a view, so a repeated change now looks there for its job's id, which costs one read per version since its base. Namespaces and REST views [were fixed later](../backups/restore-separates-catalog-and-state.md).
 
 The cost is one HEAD and one PUT per change, and one more rename after an unanswered one. The tests are `DelayedCatalogRequestTest`, `ConcurrentNameTest` and `StaleRequestSweepTest`.
 

@@ -21,5 +21,5 @@ Script: `commits-K27-write-skew`, from a model's fault audit; row R14.
 | One announcement per transaction | A new leader that withdraws it would unprotect a paused leader that has passed the check |
 
 - **Its cost.** A job that writes an existing table and reads another Iceberg table sends one PUT per target, and one listing and one load per input; its commit now waits while such an input is unavailable. Every job's cleanup sends one listing per existing target. The snapshot's summary has the hashes of the tables that were read, so a busy input costs no request per commit. These are counts from the code, and were not timed.
-- **What remains.** Between leaders only direct writers are compared. A longer cycle would need the record of every commit to every input, at every commit. A writer is also missed once its input no longer names it: after a drop, an expiry, or a commit that has removed a procedure's marker, and if the job's credentials cannot list the input. `StandaloneWriteSkewTest` has the expected failure.
+- **What remained.** Between leaders only direct writers were compared, and a drop or a procedure was missed. [That was fixed later](write-skew-in-longer-cycles.md).
 - **Tests.** `WriteSkewTest`, `StandaloneWriteSkewTest`.

@@ -20,16 +20,24 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Tells a state directory that is restored without its tables what has happened there since. */
 final class LaterJobs {
   private final Store store;
   private final Set<String> copiedUris;
+  private final Predicate<String> isKept;
 
   /** The records of the transactions that the backup lacks. */
   private final List<String> recordUris;
 
-  LaterJobs(Store store, Collection<String> directoryUris, Set<String> copiedUris) {
+  /** {@code directoryUris} are those of the backup that are not {@code restored}. */
+  LaterJobs(
+      Store store, Collection<String> directoryUris, Sources restored, Set<String> copiedUris) {
+    this.isKept =
+        uri ->
+            restored.findRoot(uri) == null
+                && directoryUris.stream().anyMatch(root -> Sources.isInDirectory(uri, root));
     this.store = store;
     this.copiedUris = copiedUris;
     this.recordUris =
@@ -65,13 +73,16 @@ final class LaterJobs {
       }
     }
     pendingJobs.values().stream()
-        .filter(job -> endedJobIds.contains(job.getId()) || hasLostMarker(job.getSubmission()))
+        .filter(job -> endedJobIds.contains(job.getId()) || lacksMarker(job.getSubmission()))
         .forEach(job -> preventCommits(job.getSubmission()));
   }
 
-  private boolean hasLostMarker(JobSubmission job) {
+  /** A job that the backup could not mark may have been cancelled too. */
+  private boolean lacksMarker(JobSubmission job) {
     String uri = PendingJobMarkers.findUri(job);
-    return uri != null && copiedUris.contains(uri) && store.findObject(uri) == null;
+    return uri != null
+        && isKept.test(uri)
+        && (!copiedUris.contains(uri) || store.findObject(uri) == null);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.lineal.cli.backup;
 
+import com.google.common.collect.Maps;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.core.Digests;
 import io.lineal.core.error.ErrorCode;
@@ -154,6 +155,7 @@ public final class Restore {
     return new LaterJobs(
         store,
         keptRoots.values(),
+        new Sources(Maps.filterKeys(index.roots(), roots::containsKey)),
         listTargets(index.roots()).stream().map(Target::uri).collect(Collectors.toSet()));
   }
 

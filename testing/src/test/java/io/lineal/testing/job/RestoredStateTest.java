@@ -123,14 +123,6 @@ class RestoredStateTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.LOST_DATA,
-      trigger =
-          "A job is pending during a backup whose user cannot write the job's table or does not own its directory, the job is then cancelled, its cluster commits nothing afterwards, and only `--state` is restored",
-      effect = "The job runs after all. Cancel it again before you start the workers")
-  @ExpectedToFail(
-      value = "Neither the backup nor the cancelled job leaves a file",
-      withExceptions = AssertionError.class)
   void cancelledOverwriteStaysCancelledAfterAReadOnlyBackup() throws Exception {
     backupListener =
         (methodName, uri) -> {
@@ -167,7 +159,7 @@ class RestoredStateTest {
   @KnownIssue(
       category = KnownIssue.Category.WRONG_RESULT,
       trigger =
-          "A coordinator starts while the file system of `--state` is not mounted, and `/etc/fstab` does not list it",
+          "A coordinator starts while the file system of `--state` is not mounted, and neither `/etc/fstab` nor a mount unit lists it",
       effect =
           "It starts a new cluster, in which a used submission key runs again unless a table still has a snapshot of its job")
   @ExpectedToFail(
