@@ -117,6 +117,37 @@ class FailureAgreementTest {
     assertJobResumes(cluster);
   }
 
+  /** The disks have 100 GiB, and each batch of the last stage fails with files of spilledGib. */
+  private static ManualCluster failWithSpill(long initiallyFreeGib, long spilledGib) {
+    ManualCluster cluster = startShuffle(3, 40, 100L << 30, "auto");
+    cluster.setFreeDiskBytes(initiallyFreeGib << 30);
+    cluster.advanceTime(1000);
+    cluster.completeBatches(batch -> batch.getStageId() == 1);
+    cluster.setFreeDiskBytes(0);
+    for (int second = 0; second < 90; second++) {
+      List.copyOf(cluster.assignments)
+          .forEach(batch -> cluster.reportFailure(batch, ErrorCode.DISK_FULL, 0, spilledGib << 30));
+      cluster.advanceTime(1000);
+    }
+    return cluster;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 95", "70, 68"})
+  void aTaskWhoseSpillFillsEveryDiskFailsItsJob(long initiallyFreeGib, long spilledGib) {
+    JobStatus status = failWithSpill(initiallyFreeGib, spilledGib).getStatus();
+
+    assertThat(status.errorCode()).isEqualTo(ErrorCode.DISK_FULL);
+    assertThat(status.errorMessage())
+        .contains("One task of stage 2 needs at least " + (spilledGib << 30) + " bytes");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 68", "10, 10"})
+  void aSpillingTaskWaitsForTheDeletionOfOtherFiles(long initiallyFreeGib, long spilledGib) {
+    assertJobResumes(failWithSpill(initiallyFreeGib, spilledGib));
+  }
+
   @Test
   void batchesShrinkUntilTheyFitOnTheDisks() {
     ManualCluster cluster = startShuffle(2, 1000, 2500, "auto");

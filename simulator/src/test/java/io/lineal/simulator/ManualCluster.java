@@ -1,5 +1,6 @@
 package io.lineal.simulator;
 
+import io.lineal.core.error.ErrorSite;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.JobStatus;
 import io.lineal.client.Pool;
@@ -71,6 +72,7 @@ final class ManualCluster {
           new Event.TransactionAborted(run.job().jobId(), run.requestId(), ErrorCode.CANCELLED, "");
   private boolean isWarehouseMounted = true;
   private long durableRecordCount;
+  private long freeDiskBytes = Long.MAX_VALUE;
   private long totalDiskBytes = 1L << 40;
   private long batchNanos = 1_000_000;
   private long batchCpuNanos;
@@ -198,7 +200,7 @@ final class ManualCluster {
           workerId ->
               sendMessage(
                   workerId,
-                  new WorkerMessage.Heartbeat(0, Long.MAX_VALUE, totalDiskBytes, List.of())));
+                  new WorkerMessage.Heartbeat(0, freeDiskBytes, totalDiskBytes, List.of())));
       handleEvent(new Event.Tick());
     }
   }
@@ -231,6 +233,11 @@ final class ManualCluster {
   /** Sets the disk size that later heartbeats report. */
   void setTotalDiskBytes(long byteCount) {
     totalDiskBytes = byteCount;
+  }
+
+  /** Sets the free space that later heartbeats report. */
+  void setFreeDiskBytes(long byteCount) {
+    freeDiskBytes = byteCount;
   }
 
   /** Sets the duration that later successes report. */
@@ -276,7 +283,7 @@ final class ManualCluster {
         new BatchProgress(assignment.getBatch().executionId(), cpuNanos, stepCount, List.of(waits));
     sendMessage(
         assignment.workerId(),
-        new WorkerMessage.Heartbeat(0, Long.MAX_VALUE, totalDiskBytes, List.of(progress)));
+        new WorkerMessage.Heartbeat(0, freeDiskBytes, totalDiskBytes, List.of(progress)));
   }
 
   void reportFailure(Assignment assignment, ErrorCode code) {
@@ -284,6 +291,10 @@ final class ManualCluster {
   }
 
   void reportFailure(Assignment assignment, ErrorCode code, long outputBytes) {
+    reportFailure(assignment, code, outputBytes, 0);
+  }
+
+  void reportFailure(Assignment assignment, ErrorCode code, long outputBytes, long diskBytes) {
     assignments.remove(assignment);
     sendMessage(
         assignment.workerId(),
@@ -291,7 +302,7 @@ final class ManualCluster {
             assignment.getBatch(),
             code,
             "test cause",
-            new BatchMetrics(0, 0, 0, 0, 0, 0, outputBytes, 0, 0)));
+            new BatchMetrics(0, 0, 0, 0, 0, 0, outputBytes, 0, 0), ErrorSite.NONE, diskBytes));
   }
 
   void reportUnreachableSource(Assignment reader, long sourceId) {

@@ -67,6 +67,8 @@ final class BatchExecution {
   private @Nullable Context context;
   private @Nullable Path spillDirectory;
   private long spilledBytes;
+  private long deletedSpillBytes;
+  private long peakFileBytes;
   private long startNanos;
   private long startCpuNanos;
 
@@ -250,7 +252,14 @@ final class BatchExecution {
             : failure.toString();
     long outputBytes = output.getSegmentBytes();
     ErrorSite site = failure instanceof LinealException typed ? typed.getSite() : ErrorSite.NONE;
-    return new WorkerMessage.BatchFailed(getId(), code, message, collectMetrics(outputBytes), site);
+    updatePeakFileBytes();
+    // Fetched input stays on disk until the batch ends.
+    long diskBytes = peakFileBytes + inputs.sumShuffleCounter(ExchangeSource.Counters::spilledBytes);
+    return new WorkerMessage.BatchFailed(getId(), code, message, collectMetrics(outputBytes), site, diskBytes);
+  }
+
+  private void updatePeakFileBytes() {
+    peakFileBytes = Math.max(peakFileBytes, spilledBytes - deletedSpillBytes + output.getSegmentBytes());
   }
 
   private BatchMetrics collectMetrics(long outputBytes) {
@@ -348,6 +357,12 @@ final class BatchExecution {
     @Override
     public void recordSpilledBytes(long byteCount) {
       spilledBytes += byteCount;
+    }
+
+    @Override
+    public void recordDeletedSpill(long byteCount) {
+      updatePeakFileBytes();
+      deletedSpillBytes += byteCount;
     }
 
     @Override

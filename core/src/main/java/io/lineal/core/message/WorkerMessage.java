@@ -79,12 +79,14 @@ public sealed interface WorkerMessage {
    * cancelled batch, and SEGMENT_UNAVAILABLE if an input segment is listed as lost, or all its
    * copies seem damaged. The leader retries the latter once the input is repaired, so a reader does
    * not wait for that. The output bytes of {@code metrics} are those of its incomplete segment.
+   *
+   * @param diskBytes the largest total size of its fetched input, spill files and segment on disk
    */
   record BatchFailed(
-      BatchId batch, ErrorCode code, String message, BatchMetrics metrics, ErrorSite site)
+      BatchId batch, ErrorCode code, String message, BatchMetrics metrics, ErrorSite site, long diskBytes)
       implements WorkerMessage {
     public BatchFailed(BatchId batch, ErrorCode code, String message, BatchMetrics metrics) {
-      this(batch, code, message, metrics, ErrorSite.NONE);
+      this(batch, code, message, metrics, ErrorSite.NONE, 0);
     }
   }
 

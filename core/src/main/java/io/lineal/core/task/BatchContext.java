@@ -62,6 +62,9 @@ public interface BatchContext {
   /** Adds to the spilled bytes in the batch's metrics. */
   default void recordSpilledBytes(long byteCount) {}
 
+  /** Records that the batch deletes a spill file of {@code byteCount} bytes. */
+  default void recordDeletedSpill(long byteCount) {}
+
   /** Throws CANCELLED if the batch was cancelled. Call it once per page: it counts as progress. */
   void checkCancelled();
 }

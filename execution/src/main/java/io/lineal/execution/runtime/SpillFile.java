@@ -31,6 +31,7 @@ public final class SpillFile implements PageFile {
   private long[] pageOffsets = new long[8];
   private int pageCount;
   private long rowCount;
+  private long deletedBytes;
 
   SpillFile(Path path, ByteWriter buffer, BatchContext context, Consumer<SpillFile> onDelete) {
     this.path = path;
@@ -125,6 +126,8 @@ public final class SpillFile implements PageFile {
   @Override
   public void delete() {
     onDelete.accept(this);
+    context.recordDeletedSpill(pageOffsets[pageCount] - deletedBytes);
+    deletedBytes = pageOffsets[pageCount];
     try {
       if (channel != null || pageCount > 0) {
         closeChannel();

@@ -5,7 +5,6 @@ import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.WorkerMessage;
-import io.lineal.core.settings.RecoverySettings;
 import io.lineal.core.table.Volume;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.effects.Timers;
@@ -22,7 +21,6 @@ import io.lineal.scheduler.state.Segment;
 import io.lineal.scheduler.workers.Execution;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
-import java.util.DoubleSummaryStatistics;
 import java.util.Set;
 
 /**
@@ -57,6 +55,7 @@ final class BatchFailures {
   private final Rollbacks rollbacks;
   private final Membership membership;
   private final Backoffs backoffs;
+  private final DiskCapacity diskCapacity;
 
   BatchFailures(
       Timers timers,
@@ -79,10 +78,13 @@ final class BatchFailures {
     this.rollbacks = rollbacks;
     this.membership = membership;
     this.backoffs = backoffs;
+    diskCapacity = new DiskCapacity(workers, replicas);
   }
 
-  void handleFailure(Execution execution, ErrorCode code, String message, BatchMetrics metrics) {
-    jobs.discardExecution(execution, metrics);
+  void handleFailure(Execution execution, WorkerMessage.BatchFailed failure) {
+    ErrorCode code = failure.code();
+    String message = failure.message();
+    jobs.discardExecution(execution, failure.metrics());
     BatchId batch = execution.getBatch();
     StageRun run = jobs.findCurrentRun(batch.stage());
 
@@ -138,19 +140,7 @@ final class BatchFailures {
     }
     run.recordFailureTime(code, timers.getNowMillis());
     switch (code) {
-      case DISK_FULL -> {
-        replicas.markDiskFull(worker);
-        // One failure may be that of one disk.
-        if (run.incompleteSegments.containsSegment(batch.tasks())) {
-          run.sizer.recordOversizedBatch(run.weights.getWeight(batch.tasks()));
-        }
-        run.incompleteSegments.addSegment(batch.tasks(), metrics.outputBytes());
-        if (run.stage.isShuffle()
-            && hasDiskTimeoutExpired(run, code)
-            && !run.job.exclusions.expectsMoreWorkers()) {
-          failIfOutputExceedsDisks(run, batch.tasks(), metrics.outputBytes(), description);
-        }
-      }
+      case DISK_FULL -> handleFullDisk(run, worker, failure, description);
       case SEGMENT_UNAVAILABLE, STORE_UNAVAILABLE -> {}
       default -> {
         if (transientFailure) {
@@ -165,40 +155,22 @@ final class BatchFailures {
     return run.stage.findTarget() != null && message.startsWith(Volume.WORKER_ERROR_PREFIX);
   }
 
-  /** Fails a job that no deletion of other files can resume. */
-  private void failIfOutputExceedsDisks(
-      StageRun run, TaskRange tasks, long segmentBytes, String description) {
-    DoubleSummaryStatistics diskBytes =
-        workers.getWorkers().stream().mapToDouble(Worker::getMaxDiskBytes).summaryStatistics();
-    long stageBytes = sumStageBytes(run);
-    if (run.job.checkpointMode == RecoverySettings.CheckpointMode.NEVER
-        && (double) stageBytes > diskBytes.getSum()) {
-      lifecycle.stopJob(
-          run.job,
-          ErrorCode.DISK_FULL,
-          ("Stage %d needs at least %d bytes of shuffle files, and the workers' disks have a total size of %d bytes."
-                  + " Use larger disks or more workers, or do not set checkpoint=never. The last time, %s")
-              .formatted(run.stage.getId(), stageBytes, (long) diskBytes.getSum(), description));
-    } else if (tasks.getTaskCount() == 1 && (double) segmentBytes > diskBytes.getMax()) {
-      // A segment is complete on one disk before it is copied, and has at least one task.
-      lifecycle.stopJob(
-          run.job,
-          ErrorCode.DISK_FULL,
-          ("One task of stage %d needs at least %d bytes of shuffle files, and the largest worker disk has %d bytes."
-                  + " Use larger disks, or raise scan.tasks or shuffle.partitions. The last time, %s")
-              .formatted(run.stage.getId(), segmentBytes, (long) diskBytes.getMax(), description));
+  private void handleFullDisk(
+      StageRun run, Worker worker, WorkerMessage.BatchFailed failure, String description) {
+    TaskRange tasks = failure.batch().tasks();
+    replicas.markDiskFull(worker);
+    // One failure may be that of one disk.
+    if (run.incompleteSegments.containsSegment(tasks)
+        || diskCapacity.fillsLargestDisk(run, worker, failure)) {
+      run.sizer.recordOversizedBatch(run.weights.getWeight(tasks));
     }
-  }
-
-  /** Without checkpoints, a stage's output and its inputs must be on the workers' disks at once. */
-  private static long sumStageBytes(StageRun run) {
-    // The failed batches of a repair repeat accepted segments.
-    return run.attempt.getMetrics().outputBytes()
-        + (run.getMissingTaskCount() == 0 ? run.incompleteSegments.sumBytes() : 0)
-        + run.attempt.getInputs().stream()
-            .map(input -> run.job.state.getStage(input.stageId()).getAttempt())
-            .mapToLong(input -> input.getMetrics().outputBytes())
-            .sum();
+    run.incompleteSegments.addSegment(tasks, failure.metrics().outputBytes());
+    if (hasDiskTimeoutExpired(run, ErrorCode.DISK_FULL) && !run.job.exclusions.expectsMoreWorkers()) {
+      String excess = diskCapacity.findExcess(run, worker, failure);
+      if (excess != null) {
+        lifecycle.stopJob(run.job, ErrorCode.DISK_FULL, excess + " The last time, " + description);
+      }
+    }
   }
 
   private boolean hasDiskTimeoutExpired(StageRun run, ErrorCode code) {
@@ -234,7 +206,7 @@ final class BatchFailures {
         .job
         .channel
         .sendMessage(execution.getWorker(), new CoordinatorMessage.CancelBatch(batch));
-    handleFailure(execution, failure.code(), failure.message(), metrics);
+    handleFailure(execution, new WorkerMessage.BatchFailed(batch, failure.code(), failure.message(), metrics));
   }
 
   void handleFetchFailure(Worker reader, WorkerMessage.FetchFailed failure) {

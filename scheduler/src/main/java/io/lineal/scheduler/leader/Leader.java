@@ -301,7 +301,7 @@ public final class Leader {
           if (run != null && !execution.isCancelled()) {
             run.job.failureSites.recordFailure(failure.code(), run.stage.getId(), failure.site());
           }
-          failures.handleFailure(execution, failure.code(), failure.message(), failure.metrics());
+          failures.handleFailure(execution, failure);
         }
       }
       case WorkerMessage.FetchFailed failure -> failures.handleFetchFailure(worker, failure);

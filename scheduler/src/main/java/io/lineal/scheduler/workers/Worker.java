@@ -57,6 +57,7 @@ public final class Worker {
   private long acceptanceTimeMillis = Long.MIN_VALUE;
   private long planBytes;
   private ClusterStatus.@Nullable WorkerResources resources;
+  private double maxUsableDiskBytes;
   final Set<Condition> conditions = EnumSet.noneOf(Condition.class);
 
   /** The executions that wait for a slot, judging by the order of assignments and reports. */
@@ -189,6 +190,17 @@ public final class Worker {
             heartbeat.freeDiskBytes(),
             heartbeat.totalDiskBytes(),
             heartbeat.segmentBytes());
+    maxUsableDiskBytes =
+        Math.max(maxUsableDiskBytes, (double) heartbeat.freeDiskBytes() + heartbeat.segmentBytes());
+  }
+
+  /**
+   * Returns the most space that its disk has had for the worker's own files, which leaves out
+   * permanent files such as the system's. It is at least half of the disk, since a worker may start
+   * while other files briefly fill that.
+   */
+  public double getUsableDiskBytes() {
+    return Math.clamp(maxUsableDiskBytes, getMaxDiskBytes() / 2, getMaxDiskBytes());
   }
 
   /** Returns the size of its disk, which is infinite unless it has reported one. */
