@@ -91,12 +91,6 @@ final class OperatorFactory {
     this.bypassPolicy = bypassPolicy;
   }
 
-  static boolean isPartial(PlanNode node) {
-    return (node instanceof PlanNode.Aggregate aggregate
-            && aggregate.mode() == PlanNode.Mode.PARTIAL)
-        || (node instanceof PlanNode.TopN topN && topN.mode() == PlanNode.Mode.PARTIAL);
-  }
-
   Operator createOperator(PlanNode plan) {
     if (subpartitionScope == null && materializesInput(plan)) {
       Map<PlanNode.ShuffleRead, List<Integer>> keyColumns = SubpartitionKeys.findKeyColumns(plan);
@@ -148,7 +142,7 @@ final class OperatorFactory {
   }
 
   private Operator createUnsplitOperator(PlanNode plan) {
-    if (isPartial(plan)) {
+    if (PlanNode.isPartial(plan)) {
       return createPartial(plan, createInput(plan));
     }
     return switch (plan) {

@@ -61,8 +61,7 @@ public final class StageExecutor implements AutoCloseable {
         stage.output() instanceof StageOutput.Shuffle shuffle ? shuffle.partitioning() : null;
     // Round-robin partitions do not follow from a partial root's input, so its output counts.
     fingerprintsInput =
-        OperatorFactory.isPartial(stage.root())
-            && !(partitioning instanceof Partitioning.RoundRobin);
+        PlanNode.isPartial(stage.root()) && !(partitioning instanceof Partitioning.RoundRobin);
     broadcastTables = new BroadcastTables(broadcastBudget);
     fusedPlan =
         isPartitionedByValue()

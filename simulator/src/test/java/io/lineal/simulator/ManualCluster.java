@@ -1,11 +1,11 @@
 package io.lineal.simulator;
 
-import io.lineal.core.error.ErrorSite;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.JobStatus;
 import io.lineal.client.Pool;
 import io.lineal.client.StageStatus;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.ErrorSite;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.BatchProgress;
@@ -302,7 +302,9 @@ final class ManualCluster {
             assignment.getBatch(),
             code,
             "test cause",
-            new BatchMetrics(0, 0, 0, 0, 0, 0, outputBytes, 0, 0), ErrorSite.NONE, diskBytes));
+            new BatchMetrics(0, 0, 0, 0, 0, 0, outputBytes, 0, 0),
+            ErrorSite.NONE,
+            diskBytes));
   }
 
   void reportUnreachableSource(Assignment reader, long sourceId) {

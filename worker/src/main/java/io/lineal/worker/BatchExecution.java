@@ -254,12 +254,15 @@ final class BatchExecution {
     ErrorSite site = failure instanceof LinealException typed ? typed.getSite() : ErrorSite.NONE;
     updatePeakFileBytes();
     // Fetched input stays on disk until the batch ends.
-    long diskBytes = peakFileBytes + inputs.sumShuffleCounter(ExchangeSource.Counters::spilledBytes);
-    return new WorkerMessage.BatchFailed(getId(), code, message, collectMetrics(outputBytes), site, diskBytes);
+    long diskBytes =
+        peakFileBytes + inputs.sumShuffleCounter(ExchangeSource.Counters::spilledBytes);
+    return new WorkerMessage.BatchFailed(
+        getId(), code, message, collectMetrics(outputBytes), site, diskBytes);
   }
 
   private void updatePeakFileBytes() {
-    peakFileBytes = Math.max(peakFileBytes, spilledBytes - deletedSpillBytes + output.getSegmentBytes());
+    peakFileBytes =
+        Math.max(peakFileBytes, spilledBytes - deletedSpillBytes + output.getSegmentBytes());
   }
 
   private BatchMetrics collectMetrics(long outputBytes) {

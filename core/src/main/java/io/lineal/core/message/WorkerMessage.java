@@ -83,7 +83,12 @@ public sealed interface WorkerMessage {
    * @param diskBytes the largest total size of its fetched input, spill files and segment on disk
    */
   record BatchFailed(
-      BatchId batch, ErrorCode code, String message, BatchMetrics metrics, ErrorSite site, long diskBytes)
+      BatchId batch,
+      ErrorCode code,
+      String message,
+      BatchMetrics metrics,
+      ErrorSite site,
+      long diskBytes)
       implements WorkerMessage {
     public BatchFailed(BatchId batch, ErrorCode code, String message, BatchMetrics metrics) {
       this(batch, code, message, metrics, ErrorSite.NONE, 0);

@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 public sealed interface PlanNode {
   List<DataType> outputTypes();
 
+  static boolean isPartial(PlanNode node) {
+    return (node instanceof Aggregate aggregate && aggregate.mode() == Mode.PARTIAL)
+        || (node instanceof TopN topN && topN.mode() == Mode.PARTIAL);
+  }
+
   /** Task {@code i} of {@code n} reads the i-th of n disjoint parts of the scan, for any n. */
   record Scan(TableScan scan, List<DataType> outputTypes) implements PlanNode {}
 

@@ -7,6 +7,8 @@ import java.util.List;
  * One stage. Ids start at 1, and a stage reads only stages with smaller ids.
  *
  * @param taskCount equals the partition count of every input that is not broadcast
+ * @param spareTaskCount how many of these tasks exist only in case the input is far larger than
+ *     estimated
  * @param inputs one entry per producer stage and kind of read
  * @param commitGroup the number of COMMIT statements before the first use of the stage; it starts
  *     only after all earlier groups are published
@@ -19,6 +21,7 @@ public record StagePlan(
     String description,
     PlanNode root,
     int taskCount,
+    int spareTaskCount,
     List<StageInput> inputs,
     StageOutput output,
     int commitGroup,
@@ -49,6 +52,7 @@ public record StagePlan(
         description,
         root,
         taskCount,
+        0,
         inputs,
         output,
         commitGroup,

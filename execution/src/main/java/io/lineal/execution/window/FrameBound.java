@@ -75,17 +75,17 @@ final class FrameBound {
   }
 
   private boolean isBeforePosition(int row, FlatColumn values, int valueIndex) {
+    SortKey key = orderKeys.getFirst();
     if (row < cursorPageStart || row >= cursorPageStart + cursorPage.rowCount()) {
       int pageIndex = rows.findPage(row);
-      cursorPage = rows.getPage(pageIndex);
+      cursorPage = rows.getColumns(pageIndex, List.of(key.column()));
       cursorPageStart = rows.getPageStart(pageIndex);
     }
-    SortKey key = orderKeys.getFirst();
     int order =
         RowComparator.compareValues(
             key,
             rows.getType(key.column()),
-            (FlatColumn) cursorPage.getColumn(key.column()),
+            (FlatColumn) cursorPage.getColumn(0),
             row - cursorPageStart,
             values,
             valueIndex);

@@ -1,6 +1,7 @@
 package io.lineal.execution.window;
 
 import io.lineal.core.column.Column;
+import java.util.List;
 
 /** A bit set of a column's non-null rows, with a cumulative count per word. */
 final class NonNullRows implements RowNumbering {
@@ -12,7 +13,7 @@ final class NonNullRows implements RowNumbering {
     countsBefore = new int[words.length];
     memory.forceReserve((long) (Long.BYTES + Integer.BYTES) * words.length);
     for (int pageIndex = 0; pageIndex < rows.getPageCount(); pageIndex++) {
-      Column values = rows.getPage(pageIndex).getColumn(column);
+      Column values = rows.getColumns(pageIndex, List.of(column)).getColumn(0);
       for (int i = 0, row = rows.getPageStart(pageIndex); i < values.rowCount(); i++, row++) {
         words[row / Long.SIZE] |= values.isNull(i) ? 0 : 1L << row;
       }

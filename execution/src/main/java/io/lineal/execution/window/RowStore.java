@@ -1,5 +1,6 @@
 package io.lineal.execution.window;
 
+import io.lineal.core.column.Column;
 import io.lineal.core.column.Page;
 import io.lineal.core.column.PageBuilder;
 import io.lineal.core.error.ErrorCode;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +27,19 @@ final class RowStore {
   /** A frame may span a page boundary, so this many stay cached whatever their size. */
   private static final int MIN_CACHED_PAGE_COUNT = 2;
 
+  /** Wide rows are spilled in groups of columns, so that each call reads about only its own. */
+  private static final int MAX_UNDIVIDED_COLUMN_COUNT = 32;
+
+  private static final int GROUP_COLUMN_COUNT = 4;
+
   private final WindowMemory memory;
+  private final List<List<Integer>> columnGroups;
   private final List<DataType> types;
   private final List<Page> residentPages = new ArrayList<>();
+
+  /** By index in the file, which has one page for each column group of each spilled page. */
   private final LinkedHashMap<Integer, Page> cachedPages = new LinkedHashMap<>();
+
   private @Nullable SpillFile file;
   private int[] pageStarts = new int[8];
   private int pageCount;
@@ -42,6 +53,11 @@ final class RowStore {
   RowStore(WindowMemory memory, List<DataType> types) {
     this.memory = memory;
     this.types = types;
+    List<Integer> columns = Columns.createIndexes(0, types.size());
+    columnGroups =
+        columns.size() <= MAX_UNDIVIDED_COLUMN_COUNT
+            ? List.of(columns)
+            : columns.stream().gather(Gatherers.windowFixed(GROUP_COLUMN_COUNT)).toList();
   }
 
   void appendPage(Page page) {
@@ -61,7 +77,11 @@ final class RowStore {
     if (file == null) {
       file = startSpill();
     }
-    file.appendPage(page);
+    spillPage(page, file);
+  }
+
+  private void spillPage(Page page, SpillFile spillFile) {
+    columnGroups.forEach(columns -> spillFile.appendPage(page.selectColumns(columns)));
   }
 
   /** Moves the last resident pages to a new file, so that the cache can use their reservation. */
@@ -71,7 +91,7 @@ final class RowStore {
         residentPages.subList(
             Math.max(0, residentPages.size() - CACHED_PAGE_COUNT), residentPages.size());
     for (Page page : movedPages) {
-      spillFile.appendPage(page);
+      spillPage(page, spillFile);
       cacheCapacityBytes += page.getRetainedBytes();
     }
     movedPages.clear();
@@ -106,17 +126,47 @@ final class RowStore {
   }
 
   Page getPage(int pageIndex) {
+    return getColumns(pageIndex, Columns.createIndexes(0, types.size()));
+  }
+
+  Page getColumns(int pageIndex, List<Integer> columns) {
+    if (pageIndex < residentPages.size() || columnGroups.size() == 1) {
+      return getColumnGroup(pageIndex, 0).selectColumns(columns);
+    }
+    return new Page(
+        pageStarts[pageIndex + 1] - pageStarts[pageIndex],
+        columns.stream()
+            .map(
+                column ->
+                    getColumnGroup(pageIndex, column / GROUP_COLUMN_COUNT)
+                        .getColumn(column % GROUP_COLUMN_COUNT))
+            .toArray(Column[]::new));
+  }
+
+  /** Releases the cached pages and the file descriptor until the next read. */
+  void releaseCache() {
+    cachedPages.clear();
+    cachedBytes = 0;
+    if (file != null) {
+      file.finishWriting();
+    }
+  }
+
+  /** A resident page is not divided. */
+  private Page getColumnGroup(int pageIndex, int groupIndex) {
     if (pageIndex < residentPages.size()) {
       return residentPages.get(pageIndex);
     }
-    Page page = cachedPages.get(pageIndex);
+    int fileIndex = (pageIndex - residentPages.size()) * columnGroups.size() + groupIndex;
+    Page page = cachedPages.get(fileIndex);
     if (page == null) {
-      page = Objects.requireNonNull(file).readPage(pageIndex - residentPages.size()).flatten();
+      page = Objects.requireNonNull(file).readPage(fileIndex).flatten();
       cachedBytes += page.getRetainedBytes();
     }
-    cachedPages.putLast(pageIndex, page);
+    cachedPages.putLast(fileIndex, page);
     while (cachedPages.size()
-        > (cachedBytes > cacheCapacityBytes ? MIN_CACHED_PAGE_COUNT : CACHED_PAGE_COUNT)) {
+        > columnGroups.size()
+            * (cachedBytes > cacheCapacityBytes ? MIN_CACHED_PAGE_COUNT : CACHED_PAGE_COUNT)) {
       cachedBytes -= cachedPages.pollFirstEntry().getValue().getRetainedBytes();
     }
     return page;
@@ -137,8 +187,7 @@ final class RowStore {
       while (runEnd < count && rows[runEnd] >= pageStart && rows[runEnd] < pageEnd) {
         rows[runEnd++] -= pageStart;
       }
-      builder.appendRows(
-          getPage(pageIndex).selectColumns(columns), rows, runStart, runEnd - runStart);
+      builder.appendRows(getColumns(pageIndex, columns), rows, runStart, runEnd - runStart);
       runStart = runEnd;
     }
     return builder.build();

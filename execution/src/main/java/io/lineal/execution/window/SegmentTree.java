@@ -31,6 +31,11 @@ final class SegmentTree {
     addRanges(new Target(accumulator, groupCount), 0, ranges.starts(), ranges.ends());
   }
 
+  /** Level 0 keeps its cache, which all calls share. */
+  void releaseCaches() {
+    levels.stream().skip(1).forEach(RowStore::releaseCache);
+  }
+
   private void addRanges(Target target, int level, int[] starts, int[] ends) {
     long nodeCount = 0;
     for (int i = 0; i < starts.length; i++) {

@@ -20,6 +20,9 @@ import java.util.function.Function;
  * needs a whole partition in memory, other than as two bits per row.
  */
 public final class WindowEvaluator {
+  /** The caches of spilled segment trees are not reserved, and would add up to the heap. */
+  private static final int MAX_CACHING_CALL_COUNT = 32;
+
   private final BatchResources resources;
   private final List<Integer> partitionColumns;
   private final List<SortKey> orderKeys;
@@ -130,7 +133,13 @@ public final class WindowEvaluator {
     return rows -> {
       SegmentTree tree = new SegmentTree(aggregate, rows, memory);
       FrameCursor frames = new FrameCursor(orderKeys, rows, call.frame());
-      return page -> aggregate.aggregateFrames(tree, frames.computeFrames(page));
+      return page -> {
+        Column results = aggregate.aggregateFrames(tree, frames.computeFrames(page));
+        if (functionFactories.size() > MAX_CACHING_CALL_COUNT) {
+          tree.releaseCaches();
+        }
+        return results;
+      };
     };
   }
 }

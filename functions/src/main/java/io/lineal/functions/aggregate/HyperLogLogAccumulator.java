@@ -31,7 +31,18 @@ final class HyperLogLogAccumulator extends GroupedAccumulator {
   private static final int MIN_INDEX_BITS = 4;
   private static final int MAX_INDEX_BITS = 18;
 
+  /** Larger registers start as a list of pairs, because one page can create 4,096 groups. */
+  private static final int MAX_EAGER_INDEX_BITS = 10;
+
+  /** A list becomes registers once it has one pair for this many of them. */
+  private static final int REGISTERS_PER_PAIR = 16;
+
   private byte[][] registers = new byte[0][];
+
+  /** The pair count and then the pairs of each group that has values, but no registers. */
+  private int[][] pairLists = new int[0][];
+
+  private int indexBits;
   private long registerBytes;
 
   HyperLogLogAccumulator(Binding binding) {
@@ -41,22 +52,25 @@ final class HyperLogLogAccumulator extends GroupedAccumulator {
   @Override
   void resizeGroups(int newCapacity) {
     registers = Arrays.copyOf(registers, newCapacity);
+    pairLists = Arrays.copyOf(pairLists, newCapacity);
   }
 
   @Override
   void clearGroups(int groupCount) {
     Arrays.fill(registers, 0, groupCount, null);
+    Arrays.fill(pairLists, 0, groupCount, null);
+    indexBits = 0;
     registerBytes = 0;
   }
 
   @Override
   void accumulateInput(int[] groupIds, Page arguments) {
-    int indexBits = getIndexBits(arguments);
+    recordIndexBits(getIndexBits(arguments));
     long[] hashes = hashValues(arguments);
     boolean[] nulls = Columns.getNulls(arguments.getColumn(0));
     for (int i = 0; i < hashes.length; i++) {
       if (nulls == null || !nulls[i]) {
-        mergePair(getRegisters(groupIds[i], indexBits), toPair(hashes[i], indexBits));
+        addPair(groupIds[i], toPair(hashes[i], indexBits));
       }
     }
   }
@@ -71,14 +85,15 @@ final class HyperLogLogAccumulator extends GroupedAccumulator {
       if (start > end) {
         continue;
       }
-      byte[] target = getRegisters(groupIds[i], bytes[start - 1]);
-      if (end - start == target.length) {
+      recordIndexBits(bytes[start - 1]);
+      if (end - start == 1 << indexBits) {
+        byte[] target = getRegisters(groupIds[i]);
         for (int j = 0; j < target.length; j++) {
           target[j] = (byte) Math.max(target[j], bytes[start + j]);
         }
       } else {
         for (int j = start; j < end; j += Integer.BYTES) {
-          mergePair(target, (int) INT_VIEW.get(bytes, j));
+          addPair(groupIds[i], (int) INT_VIEW.get(bytes, j));
         }
       }
     }
@@ -109,6 +124,8 @@ final class HyperLogLogAccumulator extends GroupedAccumulator {
     for (int i = 0; i < count; i++) {
       if (registers[firstGroup + i] != null) {
         writeState(registers[firstGroup + i], output);
+      } else if (pairLists[firstGroup + i] != null) {
+        writePairs(pairLists[firstGroup + i], output);
       }
       offsets[i + 1] = output.getLength();
     }
@@ -119,17 +136,19 @@ final class HyperLogLogAccumulator extends GroupedAccumulator {
   public Column getResults(int firstGroup, int count) {
     long[] estimates = new long[count];
     for (int i = 0; i < count; i++) {
-      estimates[i] =
-          registers[firstGroup + i] == null
-              ? 0
-              : HyperLogLogEstimator.estimateCardinality(registers[firstGroup + i]);
+      int group = firstGroup + i;
+      if (registers[group] != null || pairLists[group] != null) {
+        estimates[i] =
+            HyperLogLogEstimator.estimateCardinality(
+                registers[group] != null ? registers[group] : createRegisters(group));
+      }
     }
     return new LongColumn(count, estimates, null);
   }
 
   @Override
   public long getRetainedBytes() {
-    return 8L * registers.length + registerBytes;
+    return 16L * registers.length + registerBytes;
   }
 
   private long[] hashValues(Page arguments) {
@@ -139,16 +158,62 @@ final class HyperLogLogAccumulator extends GroupedAccumulator {
     return hashes;
   }
 
-  private byte[] getRegisters(int group, int indexBits) {
-    if (registers[group] == null) {
-      registers[group] = new byte[1 << indexBits];
-      registerBytes += 16 + (1L << indexBits);
-    } else if (registers[group].length != 1 << indexBits) {
+  private void recordIndexBits(int newIndexBits) {
+    if (indexBits != 0 && indexBits != newIndexBits) {
       throw new LinealException(
           ErrorCode.INVALID_FUNCTION_ARGUMENT,
           "The relative deviation of approx_count_distinct must be a constant");
     }
+    indexBits = newIndexBits;
+  }
+
+  private void addPair(int group, int pair) {
+    if (registers[group] != null) {
+      mergePair(registers[group], pair);
+      return;
+    }
+    int[] pairs = pairLists[group];
+    int count = pairs == null ? 0 : pairs[0];
+    if (indexBits <= MAX_EAGER_INDEX_BITS || count >= (1 << indexBits) / REGISTERS_PER_PAIR) {
+      mergePair(getRegisters(group), pair);
+      return;
+    }
+    if (pairs == null || count + 1 == pairs.length) {
+      registerBytes += pairs == null ? 32 : (long) Integer.BYTES * pairs.length;
+      pairs = pairs == null ? new int[4] : Arrays.copyOf(pairs, 2 * pairs.length);
+      pairLists[group] = pairs;
+    }
+    pairs[++pairs[0]] = pair;
+  }
+
+  private byte[] getRegisters(int group) {
+    if (registers[group] == null) {
+      registers[group] = createRegisters(group);
+      registerBytes += 16 + (1L << indexBits);
+      pairLists[group] = null;
+    }
     return registers[group];
+  }
+
+  private byte[] createRegisters(int group) {
+    byte[] ranks = new byte[1 << indexBits];
+    int[] pairs = pairLists[group];
+    for (int i = 1; pairs != null && i <= pairs[0]; i++) {
+      mergePair(ranks, pairs[i]);
+    }
+    return ranks;
+  }
+
+  private void writePairs(int[] pairs, TextBuffer output) {
+    output.appendByte(indexBits);
+    for (int i = 1; i <= pairs[0]; i++) {
+      writePair(pairs[i], output);
+    }
+  }
+
+  private static void writePair(int pair, TextBuffer output) {
+    int index = output.allocateBytes(Integer.BYTES);
+    INT_VIEW.set(output.getBytes(), index, pair);
   }
 
   private static int getIndexBits(Page arguments) {
@@ -181,8 +246,7 @@ final class HyperLogLogAccumulator extends GroupedAccumulator {
     int start = output.getLength();
     for (int i = 0; i < ranks.length && output.getLength() - start < ranks.length; i++) {
       if (ranks[i] != 0) {
-        int index = output.allocateBytes(Integer.BYTES);
-        INT_VIEW.set(output.getBytes(), index, (i << Byte.SIZE) | ranks[i]);
+        writePair((i << Byte.SIZE) | ranks[i], output);
       }
     }
     if (output.getLength() - start >= ranks.length) {

@@ -77,7 +77,7 @@ final class PercentileAccumulator extends GroupedAccumulator {
 
   @Override
   void accumulateStates(int[] groupIds, Page states) {
-    fractions.recordValue(states, FRACTION_STATE);
+    fractions.recordState(states, FRACTION_STATE);
     ArrayColumn keyArrays = (ArrayColumn) states.getColumn(0).flatten();
     ArrayColumn countArrays = (ArrayColumn) states.getColumn(1).flatten();
     long[] keys = Columns.getLongs(keyArrays.elements());

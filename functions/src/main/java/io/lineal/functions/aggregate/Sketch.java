@@ -2,11 +2,13 @@ package io.lineal.functions.aggregate;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -16,6 +18,7 @@ import org.apache.datasketches.hll.TgtHllType;
 import org.apache.datasketches.kll.KllDoublesSketch;
 import org.apache.datasketches.kll.KllFloatsSketch;
 import org.apache.datasketches.kll.KllLongsSketch;
+import org.apache.datasketches.kll.KllSketch;
 import org.apache.datasketches.theta.ThetaIntersection;
 import org.apache.datasketches.theta.ThetaSetOperation;
 import org.apache.datasketches.theta.ThetaSketch;
@@ -26,13 +29,27 @@ import org.jspecify.annotations.Nullable;
  * The operations of one mergeable summary, whose bytes have the layout that Spark stores.
  *
  * @param updater takes a value of {@link JavaValues}
+ * @param stateEncoder returns what {@code merger} takes from a partial aggregation, in a size that
+ *     is proportional to the input
  * @param size estimates the retained bytes
  */
 record Sketch(
-    Consumer<Object> updater, Consumer<byte[]> merger, Supplier<byte[]> encoder, IntSupplier size) {
+    Consumer<Object> updater,
+    Consumer<byte[]> merger,
+    Supplier<byte[]> encoder,
+    Supplier<byte[]> stateEncoder,
+    IntSupplier size) {
   private static final int DEFAULT_LOG_SIZE = 12;
   private static final int DEFAULT_KLL_SIZE = 200;
-  private static final int BITMAP_BYTES = 4096;
+  private static final int MAX_EAGER_KLL_SIZE = 512;
+
+  Sketch(
+      Consumer<Object> updater,
+      Consumer<byte[]> merger,
+      Supplier<byte[]> encoder,
+      IntSupplier size) {
+    this(updater, merger, encoder, encoder, size);
+  }
 
   private static int getSize(@Nullable Object option, int defaultSize) {
     return option == null ? defaultSize : Math.toIntExact((Long) option);
@@ -126,6 +143,18 @@ record Sketch(
         maxBytes::get);
   }
 
+  /**
+   * A KLL sketch allocates room for {@code size} values at once. A large one is therefore created
+   * only when its input has 1/16 of those bytes, or briefly to encode that input.
+   */
+  static Sketch createDeferredKll(
+      @Nullable Object size, Function<@Nullable Object, Sketch> factory) {
+    int valueCount = getSize(size, DEFAULT_KLL_SIZE);
+    return valueCount <= MAX_EAGER_KLL_SIZE || valueCount > KllSketch.MAX_K
+        ? factory.apply(size)
+        : new DeferredSketch(() -> factory.apply(size), valueCount * Long.BYTES / 16).toSketch();
+  }
+
   static Sketch createKllLongs(@Nullable Object size) {
     KllLongsSketch sketch = KllLongsSketch.newHeapInstance(getSize(size, DEFAULT_KLL_SIZE));
     return new Sketch(
@@ -153,22 +182,33 @@ record Sketch(
         () -> 4 * Double.BYTES * sketch.getK());
   }
 
-  /** A value is the position of a bit. A shorter bitmap ends in zeros. */
-  static Sketch createBitmap(boolean intersects) {
-    byte[] bitmap = new byte[BITMAP_BYTES];
-    Arrays.fill(bitmap, (byte) (intersects ? -1 : 0));
+  /** A value is the position of a bit. */
+  static Sketch createBitmapBuilder() {
+    BitmapBuilder builder = new BitmapBuilder();
     return new Sketch(
-        value -> {
-          int position = (int) Objects.checkIndex((Long) value, BITMAP_BYTES * Byte.SIZE);
-          bitmap[position / Byte.SIZE] |= (byte) (1 << position % Byte.SIZE);
-        },
+        value -> builder.setBit((Long) value),
+        builder::mergeState,
+        builder::encodeBitmap,
+        builder::encodeState,
+        () -> BitmapBuilder.BITMAP_BYTES);
+  }
+
+  /** Combines bitmaps. A shorter one ends in zeros, which a state therefore omits. */
+  static Sketch createBitmapCombiner(boolean intersects) {
+    byte[] bitmap = new byte[BitmapBuilder.BITMAP_BYTES];
+    Arrays.fill(bitmap, (byte) (intersects ? -1 : 0));
+    Consumer<byte[]> merger =
         bytes -> {
-          for (int i = 0; i < BITMAP_BYTES; i++) {
+          for (int i = 0; i < bitmap.length; i++) {
             byte other = i < bytes.length ? bytes[i] : 0;
             bitmap[i] = (byte) (intersects ? bitmap[i] & other : bitmap[i] | other);
           }
-        },
+        };
+    return new Sketch(
+        value -> merger.accept((byte[]) value),
+        merger,
         bitmap::clone,
-        () -> BITMAP_BYTES);
+        () -> BitSet.valueOf(bitmap).toByteArray(),
+        () -> bitmap.length);
   }
 }

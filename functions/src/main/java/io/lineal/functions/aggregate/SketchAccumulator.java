@@ -12,6 +12,7 @@ import io.lineal.functions.expression.Selections;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.datasketches.common.SketchesException;
 import org.jspecify.annotations.Nullable;
 
@@ -62,14 +63,21 @@ final class SketchAccumulator extends GroupedAccumulator {
     option.recordValue(page, 1);
     // A string is hashed by its bytes; decoding would make all invalid sequences equal.
     DataType valueType = type.equals(DataType.STRING) ? DataType.BINARY : type;
+    translateErrors(
+        () -> {
+          for (int row = 0; row < page.rowCount(); row++) {
+            Object value = JavaValues.getValue(valueType, page.getColumn(0), row);
+            // A NULL value still creates an empty sketch, as in Spark.
+            if (value != null || !hasSketches) {
+              addValue(groupIds[row], value, hasSketches);
+            }
+          }
+        });
+  }
+
+  private static void translateErrors(Runnable action) {
     try {
-      for (int row = 0; row < page.rowCount(); row++) {
-        Object value = JavaValues.getValue(valueType, page.getColumn(0), row);
-        // A NULL value still creates an empty sketch, as in Spark.
-        if (value != null || !hasSketches) {
-          addValue(groupIds[row], value, hasSketches);
-        }
-      }
+      action.run();
     } catch (SketchesException | IllegalArgumentException | IndexOutOfBoundsException e) {
       throw new LinealException(
           ErrorCode.INVALID_FUNCTION_ARGUMENT,
@@ -112,17 +120,26 @@ final class SketchAccumulator extends GroupedAccumulator {
 
   @Override
   public Page getStates(int firstGroup, int count) {
-    return option.createStates(List.of(getResults(firstGroup, count)));
+    return option.createStates(List.of(encodeSketches(firstGroup, count, Sketch::stateEncoder)));
   }
 
   @Override
   public Column getResults(int firstGroup, int count) {
+    return encodeSketches(firstGroup, count, Sketch::encoder);
+  }
+
+  private Column encodeSketches(
+      int firstGroup, int count, Function<Sketch, Supplier<byte[]>> encoder) {
     ColumnBuilder output = ColumnBuilder.create(DataType.BINARY);
-    for (int group = firstGroup; group < firstGroup + count; group++) {
-      Sketch sketch = sketches[group];
-      JavaValues.appendValue(
-          DataType.BINARY, output, sketch == null ? null : sketch.encoder().get());
-    }
+    // A deferred sketch first reads its input here.
+    translateErrors(
+        () -> {
+          for (int group = firstGroup; group < firstGroup + count; group++) {
+            Sketch sketch = sketches[group];
+            JavaValues.appendValue(
+                DataType.BINARY, output, sketch == null ? null : encoder.apply(sketch).get());
+          }
+        });
     return output.build();
   }
 

@@ -64,9 +64,11 @@ public final class SketchFunctions {
 
   private void defineBitmaps() {
     defineAggregate(
-        "bitmap_construct_agg(BIGINT)", DETERMINISTIC, _ -> Sketch.createBitmap(false), false);
-    defineAggregate("bitmap_or_agg(BINARY)", DETERMINISTIC, _ -> Sketch.createBitmap(false), true);
-    defineAggregate("bitmap_and_agg(BINARY)", DETERMINISTIC, _ -> Sketch.createBitmap(true), true);
+        "bitmap_construct_agg(BIGINT)", DETERMINISTIC, _ -> Sketch.createBitmapBuilder(), false);
+    defineAggregate(
+        "bitmap_or_agg(BINARY)", DETERMINISTIC, _ -> Sketch.createBitmapCombiner(false), true);
+    defineAggregate(
+        "bitmap_and_agg(BINARY)", DETERMINISTIC, _ -> Sketch.createBitmapCombiner(true), true);
     defineScalar(
         "bitmap_count(BINARY) -> BIGINT",
         TOTAL,
@@ -131,9 +133,10 @@ public final class SketchFunctions {
       BiFunction<S, Object, Double> rank) {
     String suffix = "_" + type.toLowerCase(Locale.ROOT);
     Function<Arguments, S> first = row -> decoder.apply(MemorySegment.ofArray(getBytes(row, 0)));
-    defineAggregate("kll_sketch_agg%s(%s, INT?)".formatted(suffix, type), RANDOM, factory, false)
+    Function<@Nullable Object, Sketch> deferred = size -> Sketch.createDeferredKll(size, factory);
+    defineAggregate("kll_sketch_agg%s(%s, INT?)".formatted(suffix, type), RANDOM, deferred, false)
         .requireLosslessCasts(0);
-    defineAggregate("kll_merge_agg%s(BINARY, INT?)".formatted(suffix), RANDOM, factory, true);
+    defineAggregate("kll_merge_agg%s(BINARY, INT?)".formatted(suffix), RANDOM, deferred, true);
     defineScalar(
         "kll_sketch_merge%s(BINARY, BINARY) -> BINARY".formatted(suffix),
         VOLATILE,

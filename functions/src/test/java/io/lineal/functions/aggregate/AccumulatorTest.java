@@ -9,7 +9,10 @@ import static io.lineal.functions.TestExpressions.parseExpression;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.core.column.ArrayColumn;
 import io.lineal.core.column.Column;
+import io.lineal.core.column.ConstantColumn;
+import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.Expression;
@@ -19,6 +22,7 @@ import io.lineal.functions.expression.Selections;
 import io.lineal.functions.value.Columns;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -56,7 +60,12 @@ class AccumulatorTest {
         "string_agg(y, '+')",
         "mode(x % 3)",
         "percentile(x, 0.3)",
-        "approx_count_distinct(y)"
+        "percentile(x, array(0.3D, 0.9D))",
+        "approx_count_distinct(y)",
+        "approx_count_distinct(y, 0.02D)",
+        "bitmap_construct_agg(abs(x))",
+        "bitmap_or_agg(CAST(y AS BINARY))",
+        "bitmap_and_agg(CAST(y AS BINARY))"
       })
   void groupsAndPartialStatesAreIndependent(String text) {
     Random random = new Random(5);
@@ -97,8 +106,65 @@ class AccumulatorTest {
       partial.clear();
       partial.addInput(1, new int[rows.length], arguments.gatherRows(rows, 0, rows.length));
       assertThat(getValues(call.type(), merged.getResults(group, 1)))
+          .usingRecursiveComparison()
           .isEqualTo(getValues(call.type(), partial.getResults(0, 1)));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "bitmap_construct_agg(x)",
+        "bitmap_or_agg(unhex(hex(x)))",
+        "hll_sketch_agg(x, 21)",
+        "theta_sketch_agg(x, 26)",
+        "kll_sketch_agg_bigint(x, 65535)",
+        "approx_count_distinct(x, 0.003D)",
+        "percentile(x, array(0.1D, 0.2D, 0.3D, 0.4D, 0.5D, 0.6D, 0.7D, 0.8D, 0.9D))"
+      })
+  void aGroupOfOneRowHasASmallState(String text) {
+    Expression.Call call = (Expression.Call) parseExpression(text, DataType.BIGINT);
+    Page arguments =
+        FUNCTIONS
+            .compileProjection(call.arguments(), ENVIRONMENT)
+            .projectPage(
+                createPage(
+                    new LongColumn(GROUP_COUNT, LongStream.range(0, GROUP_COUNT).toArray(), null)));
+    Accumulator partial = createAccumulator(call);
+    partial.addInput(GROUP_COUNT, Selections.selectAll(GROUP_COUNT), arguments);
+
+    assertThat(partial.getRetainedBytes() / GROUP_COUNT).isLessThan(8192);
+    for (Page states :
+        List.of(partial.getStates(0, GROUP_COUNT), partial.convertToStates(arguments))) {
+      assertThat(states.getRetainedBytes() / GROUP_COUNT).isLessThan(200);
+      // A shuffle stores a constant array in each row.
+      assertThat(states.columns())
+          .noneMatch(
+              column ->
+                  column instanceof ConstantColumn && column.flatten() instanceof ArrayColumn);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2047, 2048, 32768})
+  void aBitmapKeepsItsBitsInEachForm(int bitCount) {
+    Expression.Call call =
+        (Expression.Call) parseExpression("bitmap_construct_agg(x)", DataType.BIGINT);
+    Accumulator partial = createAccumulator(call);
+    Accumulator merged = createAccumulator(call);
+    partial.addInput(
+        1,
+        new int[bitCount],
+        createPage(
+            new LongColumn(bitCount, LongStream.range(32768 - bitCount, 32768).toArray(), null)));
+    merged.addInput(1, new int[1], createPage(new LongColumn(1, new long[] {0}, null)));
+    merged.addStates(1, new int[1], partial.getStates(0, 1));
+
+    BitSet expected = new BitSet();
+    expected.set(0);
+    expected.set(32768 - bitCount, 32768);
+    assertThat(JavaValues.getValue(DataType.BINARY, merged.getResults(0, 1), 0))
+        .isEqualTo(expected.toByteArray());
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.type.DataType;
+import io.lineal.core.type.Layout;
 import io.lineal.functions.Functions;
 import io.lineal.functions.catalog.FunctionProperties.Trait;
 import java.util.List;
@@ -27,6 +28,14 @@ public record Aggregation(
 
   public boolean hasTrait(Trait trait) {
     return signature.properties().hasTrait(trait);
+  }
+
+  /** Returns whether the state grows with the input: its first column lists the values. */
+  public boolean retainsValues() {
+    List<DataType> stateTypes = signature.stateTypes();
+    return !stateTypes.isEmpty()
+        && stateTypes.getFirst().getLayout() == Layout.ARRAY
+        && !stateTypes.getFirst().equals(arguments.getFirst().type());
   }
 
   public List<ColumnReference> getInputColumns() {

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans an aggregation: in place, after a shuffle, or in a partial and a final step around one. */
 record AggregatePlanner(StageContext context) {
+  /** Most groups then have a task of their own. */
+  private static final int TASKS_PER_GROUP = 4;
+
   Fragment planAggregate(Aggregate aggregate, List<ColumnReference> preferredKeys) {
     Estimate inputSize = context.estimateSize(aggregate.input());
     List<ColumnReference> keys = context.chooseKeys(aggregate.keys(), preferredKeys, inputSize);
@@ -59,8 +62,34 @@ record AggregatePlanner(StageContext context) {
     } else {
       result = planInTwoSteps(input, aggregate, keys);
     }
-    result.taskCount().raiseEstimate(context.sizing().countForState(outputSize.getByteCount()));
+    double valueBytes = estimateRetainedBytes(aggregate, inputSize);
+    // No group is divided, so further tasks would be empty.
+    int valueTaskCount =
+        (int)
+            Math.min(
+                context.sizing().countForState(valueBytes),
+                TASKS_PER_GROUP * outputSize.rowCount());
+    result
+        .taskCount()
+        .raiseEstimate(
+            Math.max(valueTaskCount, context.sizing().countForState(outputSize.getByteCount())));
     return result.addStep(aggregate.aggregations().isEmpty() ? "deduplicate" : "aggregate");
+  }
+
+  /** Returns the bytes of the input values that states keep, as that of a median does. */
+  private static double estimateRetainedBytes(Aggregate aggregate, Estimate input) {
+    return aggregate.aggregations().stream()
+        .filter(Aggregation::retainsValues)
+        .mapToDouble(
+            call -> input.rowCount() * input.getColumn(call.arguments().getFirst()).byteWidth())
+        .sum();
+  }
+
+  /** Each slot emits a group about once. */
+  private Estimate estimateStates(Estimate input, Estimate groups) {
+    return new Estimate(
+        Math.min(input.rowCount(), groups.rowCount() * context.sizing().slotCount()),
+        groups.columns());
   }
 
   private Fragment planInTwoSteps(Fragment input, Aggregate aggregate, List<ColumnReference> keys) {
@@ -76,15 +105,16 @@ record AggregatePlanner(StageContext context) {
     Fragment partial =
         addOperator(
             input, aggregate, PlanNode.Mode.PARTIAL, bindCalls(input, aggregate), partialColumns);
-    // Each slot emits a group about once.
-    Estimate groups = context.estimateSize(aggregate);
-    double rowCount =
-        Math.min(
-            context.estimateSize(aggregate.input()).rowCount(),
-            groups.rowCount() * context.sizing().slotCount());
+    Estimate size =
+        estimateStates(context.estimateSize(aggregate.input()), context.estimateSize(aggregate));
     Fragment shuffled =
-        new CopartitionPlanner(context, aggregate)
-            .shuffleGroups(partial, keys, new Estimate(rowCount, groups.columns()));
+        new CopartitionPlanner(context, aggregate).shuffleGroups(partial, keys, size);
+    Estimate maxInput = context.estimateMaxSize(aggregate.input());
+    Estimate maxGroups = context.estimateMaxSize(aggregate);
+    context.raiseWorstCase(
+        shuffled,
+        estimateStates(maxInput, maxGroups).getByteCount()
+            + estimateRetainedBytes(aggregate, maxInput));
     List<AggregateCall> calls = new ArrayList<>();
     for (Aggregation call : aggregate.aggregations()) {
       calls.add(createCall(call, shuffled.getIndexes(states.get(calls.size())), null));

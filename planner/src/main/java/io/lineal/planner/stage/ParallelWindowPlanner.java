@@ -25,9 +25,12 @@ import org.jspecify.annotations.Nullable;
 record ParallelWindowPlanner(StageContext context, Window window) {
   /** Returns null if a shuffle by the partition keys is as fast, or the only exact plan. */
   @Nullable Fragment tryPlanWindow(Fragment source) {
-    Estimate size = context.estimateSize(window.input());
     WindowDecomposition parts = new WindowDecomposition(context.registry(), context.factory());
     SortPlanner sorts = new SortPlanner(context);
+    Estimate size = context.estimateSize(window.input());
+    if (!sorts.needsSeveralTasks(size)) {
+      size = context.estimateMaxSize(window.input());
+    }
     if (context.spreadsEvenly(window.partitionKeys(), size)
         || !sorts.needsSeveralTasks(size)
         || !window.functions().stream().allMatch(parts::tryAddFunction)) {

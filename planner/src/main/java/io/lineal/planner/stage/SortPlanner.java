@@ -48,7 +48,7 @@ record SortPlanner(StageContext context) {
     Estimate size = context.estimateSize(sort);
     if (sort.global() && !context.graph().tryPinSingleTask(input)) {
       input =
-          needsSeveralTasks(size)
+          needsSeveralTasks(size) || needsSeveralTasks(context.estimateMaxSize(sort))
               ? partitionForSort(input, sort)
               : context.graph().shuffleByHash(input, List.of(), size);
     }

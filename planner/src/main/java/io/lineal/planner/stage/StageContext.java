@@ -24,6 +24,7 @@ record StageContext(
     ColumnRegistry registry,
     ExpressionFactory factory,
     Estimator estimator,
+    Estimator upperBounds,
     TaskSizing sizing,
     StageGraph graph,
     LaterKeys laterKeys,
@@ -38,6 +39,16 @@ record StageContext(
 
   Estimate estimateSize(LogicalNode plan) {
     return estimator.estimateSize(plan);
+  }
+
+  Estimate estimateMaxSize(LogicalNode plan) {
+    return upperBounds.estimateSize(plan);
+  }
+
+  /** Returns {@code fragment}, after preparing its stage to handle up to {@code maxByteCount}. */
+  Fragment raiseWorstCase(Fragment fragment, double maxByteCount) {
+    fragment.taskCount().raiseWorstCase(sizing.countForWorstCase(maxByteCount));
+    return fragment;
   }
 
   Fragment createSource(PlanNode node, LogicalNode plan, TaskCount taskCount) {

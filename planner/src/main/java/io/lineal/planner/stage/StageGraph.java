@@ -192,6 +192,7 @@ final class StageGraph {
       taskCount.raiseEstimate(
           sizing.countForParallelism(producer.traits().inputBytes() / MAX_TRUSTED_REDUCTION));
     }
+    planForWorstCase(producer, taskCount);
     List<ColumnReference> columns = producer.columns();
     PlanNode read =
         new PlanNode.ShuffleRead(
@@ -202,6 +203,27 @@ final class StageGraph {
         Distribution.ARBITRARY,
         taskCount,
         StageTraits.createForInput(columns, byteCount));
+  }
+
+  /** Keeps both sides of a shuffle parallel if the producer emits far more than estimated. */
+  private void planForWorstCase(Fragment producer, TaskCount consumerCount) {
+    int worstCaseCount = producer.taskCount().getWorstCaseCount();
+    // A partial step reduces its stage's rows, and its planner bounds what remains.
+    if (!PlanNode.isPartial(producer.root())) {
+      consumerCount.raiseWorstCase(worstCaseCount);
+    }
+    if (mayMultiplyRows(producer.root()) && !producer.taskCount().isBroadcast()) {
+      producer
+          .taskCount()
+          .raiseEstimate(
+              Math.min(worstCaseCount, sizing.countForExpansion(producer.traits().inputBytes())));
+    }
+  }
+
+  private static boolean mayMultiplyRows(PlanNode node) {
+    return node instanceof PlanNode.Explode
+        || node instanceof PlanNode.Join
+        || node.getInputs().stream().anyMatch(StageGraph::mayMultiplyRows);
   }
 
   /** Returns a fragment whose root is a {@code BroadcastRead} of all rows of {@code producer}. */
@@ -272,6 +294,7 @@ final class StageGraph {
               describeStage(draft),
               fragment.root(),
               taskCount,
+              fragment.taskCount().countSpareTasks(settings),
               inputs,
               draft.output().get(),
               draft.commitGroup(),

@@ -80,9 +80,7 @@ final class StageInputs {
           PlanNode.Explode _,
           PlanNode.RowLookup _ ->
           true;
-      case PlanNode.Aggregate aggregate -> aggregate.mode() == PlanNode.Mode.PARTIAL;
-      case PlanNode.TopN top -> top.mode() == PlanNode.Mode.PARTIAL;
-      default -> false;
+      default -> PlanNode.isPartial(plan);
     };
   }
 }

@@ -62,6 +62,7 @@ public final class StagePlanner {
   private final BroadcastPolicy broadcasts;
   private final LaterKeys laterKeys;
   private final Estimator estimator = new Estimator();
+  private final Estimator upperBounds = Estimator.createForUpperBounds();
   private final Map<SharedPlan, Fragment> sharedStages = new HashMap<>();
   private final SharedKeys sharedKeys = new SharedKeys();
   private final ScanPlanner scans;
@@ -114,6 +115,7 @@ public final class StagePlanner {
         registry,
         factory,
         estimator,
+        upperBounds,
         sizing,
         graph,
         laterKeys,
@@ -123,6 +125,12 @@ public final class StagePlanner {
 
   private Fragment planFragment(LogicalNode plan, List<ColumnReference> preferredKeys) {
     StageContext context = createContext();
+    return context.raiseWorstCase(
+        planOperator(plan, preferredKeys, context), context.estimateMaxSize(plan).getByteCount());
+  }
+
+  private Fragment planOperator(
+      LogicalNode plan, List<ColumnReference> preferredKeys, StageContext context) {
     return switch (plan) {
       case Scan scan -> scans.planScan(context, scan, List.of());
       case LogicalNode.RowLookup lookup -> scans.planLookup(context, lookup);

@@ -12,6 +12,7 @@ final class TaskCount {
   private TaskCount representative = this;
   private int pinnedCount;
   private int estimatedCount = 1;
+  private int worstCaseCount = 1;
   private boolean readsShuffle;
   private boolean broadcast;
 
@@ -51,6 +52,19 @@ final class TaskCount {
     findRepresentative().estimatedCount = Math.max(getEstimatedCount(), count);
   }
 
+  int getWorstCaseCount() {
+    return findRepresentative().worstCaseCount;
+  }
+
+  /** Raises the count that the stage needs if its rows reach their upper bound. */
+  void raiseWorstCase(int count) {
+    findRepresentative().worstCaseCount = Math.max(getWorstCaseCount(), count);
+  }
+
+  boolean isBroadcast() {
+    return findRepresentative().broadcast;
+  }
+
   /** Lowers the estimate of a stage that reads a shuffle. */
   void limitShuffleEstimate(int maxCount) {
     TaskCount count = findRepresentative();
@@ -61,7 +75,7 @@ final class TaskCount {
 
   /** Fixes a count that would be 1 anyway, which lets the stage do the work of a single task. */
   void pinIfSingle(Settings settings) {
-    if (resolveCount(settings) == 1) {
+    if (resolveCount(settings, Math.max(getEstimatedCount(), getWorstCaseCount())) == 1) {
       findRepresentative().pinnedCount = 1;
     }
   }
@@ -81,19 +95,29 @@ final class TaskCount {
     TaskCount second = other.findRepresentative();
     first.pinnedCount = Math.max(first.pinnedCount, second.pinnedCount);
     first.estimatedCount = Math.max(first.estimatedCount, second.estimatedCount);
+    first.worstCaseCount = Math.max(first.worstCaseCount, second.worstCaseCount);
     first.readsShuffle |= second.readsShuffle;
 
     second.representative = first;
   }
 
+  /** A shuffle is planned for the worst case, because the scheduler measures its partitions. */
   int resolveCount(Settings settings) {
+    return resolveCount(
+        settings,
+        Math.max(getEstimatedCount(), findRepresentative().readsShuffle ? getWorstCaseCount() : 1));
+  }
+
+  int countSpareTasks(Settings settings) {
+    return resolveCount(settings) - resolveCount(settings, getEstimatedCount());
+  }
+
+  private int resolveCount(Settings settings, int automaticCount) {
     TaskCount count = findRepresentative();
     int configured =
         count.readsShuffle
             ? settings.getValue(ShuffleSettings.SHUFFLE_PARTITIONS)
             : count.broadcast ? 0 : settings.getValue(PlannerSettings.SCAN_TASKS);
-    return count.pinnedCount > 0
-        ? count.pinnedCount
-        : configured > 0 ? configured : count.estimatedCount;
+    return count.pinnedCount > 0 ? count.pinnedCount : configured > 0 ? configured : automaticCount;
   }
 }

@@ -24,6 +24,14 @@ record TaskSizing(int slotCount) {
   private static final double MIN_SAMPLED_PART_BYTES = 32 << 20;
   private static final double MAX_SAMPLED_BYTES_PER_TASK = 128 << 20;
 
+  private static final double MAX_WORST_CASE_BYTES_PER_TASK = 64 << 20;
+
+  /** On few slots, one wave of tasks would be large beside the workers' disks. */
+  private static final int SMALL_CLUSTER_TASK_COUNT = 64;
+
+  private static final int MAX_EXPANSION_TASK_COUNT = 16;
+  private static final double MIN_EXPANSION_BYTES_PER_TASK = 256;
+
   /** A hash table of this size stays in the CPU cache. */
   private static final double STATE_BYTES_PER_TASK = 2 << 20;
 
@@ -54,6 +62,23 @@ record TaskSizing(int slotCount) {
   int countForParallelism(double byteCount) {
     return limitCount(
         Math.min((double) slotCount * TASKS_PER_SLOT, byteCount / MIN_BYTES_PER_TASK));
+  }
+
+  /** Returns the task count with which {@code maxByteCount}, an upper bound, stalls no stage. */
+  int countForWorstCase(double maxByteCount) {
+    return Math.min(
+        Math.clamp(SMALL_CLUSTER_TASK_COUNT, slotCount, slotCount * TASKS_PER_SLOT),
+        limitCount(maxByteCount / MAX_WORST_CASE_BYTES_PER_TASK));
+  }
+
+  /**
+   * Returns the task count for rows that a join or generator may multiply. It is small, because no
+   * measurement shows in time whether these tasks are needed, so each costs a batch.
+   */
+  int countForExpansion(double byteCount) {
+    return Math.min(
+        Math.min(slotCount, MAX_EXPANSION_TASK_COUNT),
+        limitCount(byteCount / MIN_EXPANSION_BYTES_PER_TASK));
   }
 
   /** Python takes far longer per byte, but each further slot may have to start a process. */

@@ -33,19 +33,24 @@ public record ColumnEstimate(
       DataType type, double rowCount, Catalog.ColumnStatistics statistics) {
     double minimum = toNumber(statistics.minimum());
     double maximum = toNumber(statistics.maximum());
-    double valueRange =
-        type.isFloatingPoint() || Double.isNaN(maximum - minimum)
-            ? rowCount
-            : maximum - minimum + 1;
     Long distinctCount = statistics.distinctCount();
     double domainSize =
-        Math.min(Math.min(rowCount, valueRange), distinctCount == null ? rowCount : distinctCount);
+        Math.min(
+            countPossibleValues(type, rowCount, minimum, maximum),
+            distinctCount == null ? rowCount : distinctCount);
     double width =
         Math.max(
             statistics.uncompressedBytes() / rowCount,
             getDefaultWidth(type) / (type.getLayout() == Layout.BYTES ? 2 : 1));
     return new ColumnEstimate(
         Math.max(domainSize, 1), distinctCount != null, rowCount, width, minimum, maximum);
+  }
+
+  static double countPossibleValues(
+      DataType type, double rowCount, double minimum, double maximum) {
+    return type.isFloatingPoint() || Double.isNaN(maximum - minimum)
+        ? rowCount
+        : Math.min(rowCount, maximum - minimum + 1);
   }
 
   /** Returns the position of a literal in its type's order, or NaN if it is not a number. */
@@ -74,6 +79,11 @@ public record ColumnEstimate(
   ColumnEstimate withDomainSize(double newDomainSize) {
     return new ColumnEstimate(
         Math.max(newDomainSize, 1), measured, tableRowCount, byteWidth, minimum, maximum);
+  }
+
+  ColumnEstimate withMinByteWidth(double minByteWidth) {
+    return new ColumnEstimate(
+        domainSize, measured, tableRowCount, Math.max(byteWidth, minByteWidth), minimum, maximum);
   }
 
   ColumnEstimate withRange(double newMinimum, double newMaximum) {

@@ -2,6 +2,8 @@ package io.lineal.planner.statistics;
 
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.type.Layout;
+import io.lineal.planner.logical.Aggregation;
 import io.lineal.planner.logical.EquiCondition;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
@@ -35,18 +37,122 @@ public final class Estimator {
   private static final double OUTLIER_SELECTIVITY = 0.1;
   private static final double ANTI_JOIN_SELECTIVITY = 0.75;
 
+  private static final double MAX_ARRAY_LENGTH = 1 << 20;
+  private static final double MIN_JOIN_KEY_COUNT = 4;
+  private static final double MAX_COMPUTED_VALUE_BYTES = 1024;
+
+  /** Footers count the distinct values of each row group, which has at least about these rows. */
+  private static final double MIN_ROW_GROUP_ROW_COUNT = 65_536;
+
+  private final boolean isUpperBound;
   private final IdentityHashMap<LogicalNode, Estimate> estimates = new IdentityHashMap<>();
 
   /** The rows that a lookup restores from default rows, by the row id column of their scan. */
   private final Map<ColumnReference, Double> defaultRowCounts = new HashMap<>();
 
+  public Estimator() {
+    this(false);
+  }
+
+  private Estimator(boolean isUpperBound) {
+    this.isUpperBound = isUpperBound;
+  }
+
+  /**
+   * Returns an estimator that takes each guess at its worst: filters keep all rows, joins have few
+   * keys, arrays are long, computed values are wide, and row groups share no value.
+   */
+  public static Estimator createForUpperBounds() {
+    return new Estimator(true);
+  }
+
   public Estimate estimateSize(LogicalNode node) {
     Estimate estimate = estimates.get(node);
     if (estimate == null) {
-      estimate = computeEstimate(node);
+      estimate = isUpperBound ? computeUpperBound(node) : computeEstimate(node);
       estimates.put(node, estimate);
     }
     return estimate;
+  }
+
+  private Estimate computeUpperBound(LogicalNode plan) {
+    return switch (plan) {
+      case Scan scan -> raiseDistinctCounts(estimateScan(scan));
+      case Filter filter -> estimateSize(filter.input());
+      case Join join -> withOutputs(boundJoin(join), join);
+      case Explode node -> resizeEstimate(node, input -> input.rowCount() * MAX_ARRAY_LENGTH);
+      case Project project ->
+          widenValues(
+              computeEstimate(plan),
+              Lists.select(
+                  project.getColumns(),
+                  Lists.findIndexes(project.getExpressions(), Expression.Call.class::isInstance)),
+              MAX_COMPUTED_VALUE_BYTES);
+      case Aggregate aggregate -> {
+        Estimate groups = computeEstimate(plan);
+        double groupBytes =
+            aggregate.aggregations().stream().anyMatch(Aggregation::retainsValues)
+                ? estimateSize(aggregate.input()).getByteCount() / groups.rowCount()
+                : 0;
+        yield widenValues(
+            groups, plan.getDefinedColumns(), Math.max(groupBytes, MAX_COMPUTED_VALUE_BYTES));
+      }
+      case LogicalNode.PythonMap map ->
+          resizeEstimate(map, input -> input.rowCount() * MAX_ARRAY_LENGTH);
+      default -> computeEstimate(plan);
+    };
+  }
+
+  private static Estimate raiseDistinctCounts(Estimate scan) {
+    double rowGroupCount = Math.ceil(scan.rowCount() / MIN_ROW_GROUP_ROW_COUNT);
+    Map<ColumnReference, ColumnEstimate> columns = new HashMap<>(scan.columns());
+    columns.replaceAll(
+        (reference, column) ->
+            column.withDomainSize(
+                Math.min(
+                    column.domainSize() * rowGroupCount,
+                    ColumnEstimate.countPossibleValues(
+                        reference.type(), scan.rowCount(), column.minimum(), column.maximum()))));
+    return new Estimate(scan.rowCount(), columns);
+  }
+
+  private static Estimate widenValues(
+      Estimate estimate, List<ColumnReference> computed, double byteWidth) {
+    Map<ColumnReference, ColumnEstimate> columns = new HashMap<>(estimate.columns());
+    for (ColumnReference column : computed) {
+      Layout layout = column.type().getLayout();
+      if (layout != Layout.LONG && layout != Layout.INT128) {
+        columns.put(column, estimate.getColumn(column).withMinByteWidth(byteWidth));
+      }
+    }
+    return new Estimate(estimate.rowCount(), columns);
+  }
+
+  private Estimate boundJoin(Join join) {
+    Estimate left = estimateSize(join.left());
+    Estimate right = estimateSize(join.right());
+    Map<ColumnReference, ColumnEstimate> columns = new HashMap<>(left.columns());
+    columns.putAll(right.columns());
+    List<EquiCondition> keys = EquiCondition.findAll(join);
+    // Joins of small tables would reach any size if each multiplied the worst case of the last.
+    double pairCount =
+        countKeyRows(left, Lists.map(keys, EquiCondition::left))
+            * countKeyRows(right, Lists.map(keys, EquiCondition::right))
+            / (keys.isEmpty() ? 1 : MIN_JOIN_KEY_COUNT);
+    return new Estimate(
+        switch (join.kind()) {
+          case INNER, LEFT, FULL ->
+              Math.max(pairCount, Math.max(left.rowCount(), right.rowCount()));
+          case SEMI, ANTI, SINGLE, MARK -> left.rowCount();
+        },
+        columns);
+  }
+
+  /** Returns the rows of the smallest relation in which one of {@code keys} originates. */
+  private static double countKeyRows(Estimate input, List<Expression> keys) {
+    return keys.stream()
+        .mapToDouble(key -> input.getColumn(key).tableRowCount())
+        .reduce(input.rowCount(), Math::min);
   }
 
   private Estimate computeEstimate(LogicalNode plan) {

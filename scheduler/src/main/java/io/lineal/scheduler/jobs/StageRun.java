@@ -100,6 +100,9 @@ public final class StageRun {
             config.minSliceBytes(),
             weights.getShuffleShare(),
             stage.getPlan().output() instanceof StageOutput.TableWrite);
+    if (stage.getPlan().spareTaskCount() > 0) {
+      sizer.mergeSpareTasks(stage.getPlan().taskCount() - stage.getPlan().spareTaskCount());
+    }
     this.failureCounts = new RetryCounts(attempt.getTaskCount());
     this.crashCounts = new RetryCounts(attempt.getTaskCount());
     this.interruptionCounts = new RetryCounts(attempt.getTaskCount());

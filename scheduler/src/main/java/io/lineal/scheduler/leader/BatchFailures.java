@@ -165,7 +165,8 @@ final class BatchFailures {
       run.sizer.recordOversizedBatch(run.weights.getWeight(tasks));
     }
     run.incompleteSegments.addSegment(tasks, failure.metrics().outputBytes());
-    if (hasDiskTimeoutExpired(run, ErrorCode.DISK_FULL) && !run.job.exclusions.expectsMoreWorkers()) {
+    if (hasDiskTimeoutExpired(run, ErrorCode.DISK_FULL)
+        && !run.job.exclusions.expectsMoreWorkers()) {
       String excess = diskCapacity.findExcess(run, worker, failure);
       if (excess != null) {
         lifecycle.stopJob(run.job, ErrorCode.DISK_FULL, excess + " The last time, " + description);
@@ -206,7 +207,9 @@ final class BatchFailures {
         .job
         .channel
         .sendMessage(execution.getWorker(), new CoordinatorMessage.CancelBatch(batch));
-    handleFailure(execution, new WorkerMessage.BatchFailed(batch, failure.code(), failure.message(), metrics));
+    handleFailure(
+        execution,
+        new WorkerMessage.BatchFailed(batch, failure.code(), failure.message(), metrics));
   }
 
   void handleFetchFailure(Worker reader, WorkerMessage.FetchFailed failure) {

@@ -31,7 +31,10 @@ record DiskCapacity(WorkerPool workers, ReplicaMap replicas) {
     }
     return ("One task of stage %d needs at least %d bytes for its input, spill and shuffle files, and the largest worker disk has %d bytes."
             + " Use larger disks, or raise scan.tasks or shuffle.partitions. The rows of one key, such as NULL in PARTITION BY, stay in one task.")
-        .formatted(run.stage.getId(), Math.max(sumBatchBytes(run, worker, failure), failure.metrics().outputBytes()), (long) diskBytes.getMax());
+        .formatted(
+            run.stage.getId(),
+            Math.max(sumBatchBytes(run, worker, failure), failure.metrics().outputBytes()),
+            (long) diskBytes.getMax());
   }
 
   /** Returns whether the files of the failed batch alone would fill any worker's disk. */
@@ -39,7 +42,10 @@ record DiskCapacity(WorkerPool workers, ReplicaMap replicas) {
     double batchBytes = (double) sumBatchBytes(run, worker, failure);
     // The incomplete segment also counts the write that failed.
     double segmentBytes = (double) failure.metrics().outputBytes();
-    return workers.getWorkers().stream().allMatch(other -> batchBytes > computeFullDiskBytes(other) || segmentBytes > other.getMaxDiskBytes());
+    return workers.getWorkers().stream()
+        .allMatch(
+            other ->
+                batchBytes > computeFullDiskBytes(other) || segmentBytes > other.getMaxDiskBytes());
   }
 
   private static double computeFullDiskBytes(Worker worker) {
@@ -53,7 +59,8 @@ record DiskCapacity(WorkerPool workers, ReplicaMap replicas) {
 
   private long sumHeldInputBytes(StageRun run, Worker worker) {
     return run.attempt.getInputs().stream()
-        .flatMap(input -> run.job.state.getStage(input.stageId()).getAttempt().getSegments().stream())
+        .flatMap(
+            input -> run.job.state.getStage(input.stageId()).getAttempt().getSegments().stream())
         .filter(segment -> replicas.getSegments(worker).contains(segment.id()))
         .flatMapToLong(segment -> Arrays.stream(segment.sizes().bucketBytes()))
         .sum();

@@ -32,6 +32,9 @@ public final class BatchSizer {
 
   private static final double SHORT_BATCH_NANOS = 100e6;
 
+  /** The planner's least input of a task, applied here to measured sizes. */
+  private static final long MERGED_BATCH_BYTES = 1 << 20;
+
   /** Each success raises the limit that full disks have set, because space may have returned. */
   private static final double DISK_LIMIT_GROWTH_FACTOR = 1.1;
 
@@ -43,6 +46,7 @@ public final class BatchSizer {
   private final double shuffleShare;
   private final boolean writesTable;
   private double maxDiskWeight = Double.POSITIVE_INFINITY;
+  private long mergedWeight;
   private long measuredWeight;
   private double measuredNanos;
   private double measuredCpuNanos;
@@ -54,6 +58,14 @@ public final class BatchSizer {
     this.totalWeight = totalWeight;
     this.minSliceBytes = minSliceBytes;
     this.shuffleShare = shuffleShare;
+  }
+
+  /**
+   * Keeps the batches, and so the output files, of a stage with spare tasks as few as its {@code
+   * estimatedTaskCount}, unless the measured input is larger than that count suggests.
+   */
+  public void mergeSpareTasks(int estimatedTaskCount) {
+    mergedWeight = Math.min(Math.ceilDiv(totalWeight, estimatedTaskCount), MERGED_BATCH_BYTES);
   }
 
   public void addMeasurement(long weight, BatchMetrics metrics) {
@@ -94,7 +106,7 @@ public final class BatchSizer {
     double batchCount =
         Math.max(Math.sqrt(sliceCount), Math.min(MIN_WAVE_COUNT * slotCount, SMALL_BATCH_COUNT));
     long waveCount = Math.max(1, (long) batchCount / slotCount);
-    return Math.ceilDiv(totalWeight, waveCount * slotCount);
+    return Math.max(mergedWeight, Math.ceilDiv(totalWeight, waveCount * slotCount));
   }
 
   /**
@@ -146,6 +158,6 @@ public final class BatchSizer {
     double guidedWeight = Math.max((double) minWeight, Math.min((double) shareWeight, maxWeight));
     long spreadWeight = pendingWeight / (repair ? slotCount : Math.max(1, slots.freeCount()));
     double weight = speed * Math.min(guidedWeight, (double) Math.max(spreadWeight, minWeight / 4));
-    return (long) Math.min(weight, maxDiskWeight);
+    return (long) Math.min(Math.max(weight, (double) mergedWeight), maxDiskWeight);
   }
 }

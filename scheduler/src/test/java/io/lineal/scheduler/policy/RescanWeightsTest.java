@@ -124,6 +124,7 @@ class RescanWeightsTest {
         "scan " + table,
         new PlanNode.Scan(scan, List.of()),
         ROW_COUNTS.length,
+        0,
         inputs,
         new StageOutput.Shuffle(new Partitioning.ByTask(ROW_COUNTS.length)),
         0,
