@@ -35,6 +35,9 @@ public final class BatchSizer {
   /** The planner's least input of a task, applied here to measured sizes. */
   private static final long MERGED_BATCH_BYTES = 1 << 20;
 
+  /** Each batch that writes a table adds a file. */
+  private static final long MERGED_WRITE_BYTES = 32 << 20;
+
   /** Each success raises the limit that full disks have set, because space may have returned. */
   private static final double DISK_LIMIT_GROWTH_FACTOR = 1.1;
 
@@ -65,7 +68,10 @@ public final class BatchSizer {
    * estimatedTaskCount}, unless the measured input is larger than that count suggests.
    */
   public void mergeSpareTasks(int estimatedTaskCount) {
-    mergedWeight = Math.min(Math.ceilDiv(totalWeight, estimatedTaskCount), MERGED_BATCH_BYTES);
+    mergedWeight =
+        Math.min(
+            Math.ceilDiv(totalWeight, estimatedTaskCount),
+            writesTable ? MERGED_WRITE_BYTES : MERGED_BATCH_BYTES);
   }
 
   public void addMeasurement(long weight, BatchMetrics metrics) {

@@ -12,12 +12,12 @@ class BatchSizerTest {
   @Test
   void spareTasksShareABatchUnlessTheirInputIsLarge() {
     BatchSizer.Slots slots = new BatchSizer.Slots(SLOT_COUNT, SLOT_COUNT, 2L << 30);
-    BatchSizer small = new BatchSizer(50_000, 16 << 10, 1, true);
-    BatchSizer large = new BatchSizer(1L << 30, 16 << 10, 1, true);
+    BatchSizer small = new BatchSizer(5_000_000, 16 << 10, 1, true);
+    BatchSizer large = new BatchSizer(1L << 30, 16 << 10, 1, false);
     small.mergeSpareTasks(1);
     large.mergeSpareTasks(1);
 
-    assertThat(small.getTargetWeight(50_000, slots, false, 0.5)).isEqualTo(50_000);
+    assertThat(small.getTargetWeight(5_000_000, slots, false, 0.5)).isEqualTo(5_000_000);
     assertThat(large.getTargetWeight(1L << 30, slots, false, 1))
         .isLessThan((1L << 30) / SLOT_COUNT);
   }
