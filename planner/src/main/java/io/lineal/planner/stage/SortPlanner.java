@@ -106,6 +106,9 @@ record SortPlanner(StageContext context) {
     List<SortKey> keys = input.getSortKeys(sort.orderings());
     TaskCount taskCount = TaskCount.createForShuffle(0);
     taskCount.raiseEstimate(partitionCount);
+    if (!needsSeveralTasks(size)) {
+      taskCount.expectSingleTask();
+    }
     return context
         .graph()
         .shuffleRows(

@@ -15,6 +15,7 @@ final class TaskCount {
   private int worstCaseCount = 1;
   private boolean readsShuffle;
   private boolean broadcast;
+  private boolean expectsSingleTask;
 
   /**
    * Creates the count of a stage that reads a shuffle; a {@code pinnedCount} of 0 leaves it open.
@@ -61,6 +62,11 @@ final class TaskCount {
     findRepresentative().worstCaseCount = Math.max(getWorstCaseCount(), count);
   }
 
+  /** Makes all tasks but one spare, whatever the estimate. */
+  void expectSingleTask() {
+    findRepresentative().expectsSingleTask = true;
+  }
+
   boolean isBroadcast() {
     return findRepresentative().broadcast;
   }
@@ -96,6 +102,7 @@ final class TaskCount {
     first.pinnedCount = Math.max(first.pinnedCount, second.pinnedCount);
     first.estimatedCount = Math.max(first.estimatedCount, second.estimatedCount);
     first.worstCaseCount = Math.max(first.worstCaseCount, second.worstCaseCount);
+    first.expectsSingleTask &= second.expectsSingleTask;
     first.readsShuffle |= second.readsShuffle;
 
     second.representative = first;
@@ -109,7 +116,7 @@ final class TaskCount {
   }
 
   int countSpareTasks(Settings settings) {
-    return resolveCount(settings) - resolveCount(settings, getEstimatedCount());
+    return resolveCount(settings) - resolveCount(settings, findRepresentative().expectsSingleTask ? 1 : getEstimatedCount());
   }
 
   private int resolveCount(Settings settings, int automaticCount) {
