@@ -116,7 +116,8 @@ final class TaskCount {
   }
 
   int countSpareTasks(Settings settings) {
-    return resolveCount(settings) - resolveCount(settings, findRepresentative().expectsSingleTask ? 1 : getEstimatedCount());
+    return resolveCount(settings)
+        - resolveCount(settings, findRepresentative().expectsSingleTask ? 1 : getEstimatedCount());
   }
 
   private int resolveCount(Settings settings, int automaticCount) {
