@@ -52,6 +52,21 @@ public interface LoadedTable {
       TransactionRecord record, TableUpdate update, List<Marker> otherMarkers, boolean isForced);
 
   /**
+   * Like {@link #stageUpdate}, after {@code previous} has lost a race. Reuses its work, so that a
+   * large update has as good a chance as a small one.
+   *
+   * @param previous has checked its files after the transaction's decision
+   */
+  default StagedUpdate restageUpdate(
+      TransactionRecord record,
+      TableUpdate update,
+      List<Marker> otherMarkers,
+      boolean isForced,
+      StagedUpdate previous) {
+    return stageUpdate(record, update, otherMarkers, isForced);
+  }
+
+  /**
    * Returns the markers that {@link #stageUpdate} has left for unfinished creations of the table.
    */
   default List<Marker> listCreationMarkers() {

@@ -23,6 +23,7 @@ final class Publisher {
   private final TransactionRecord record;
   private final boolean isForced;
   private final Map<String, TableCommit> commitsByTableName = new HashMap<>();
+  private final Map<String, StagedUpdate> lastStagedByTableName = new HashMap<>();
   private @Nullable Outcome earlyOutcome;
 
   Publisher(
@@ -43,6 +44,7 @@ final class Publisher {
   /** Publishes the only table, first with an update that was staged before the decision. */
   Outcome publishStaged(StagedUpdate staged) {
     staged.beginCommit();
+    lastStagedByTableName.put(record.updates().getFirst().target().name(), staged);
     try {
       publishTable(record.updates().getFirst(), staged);
       return finishPublication();
@@ -117,7 +119,12 @@ final class Publisher {
           }
           List<Marker> markers = otherMarkers.resolveMarkers(record, target, table);
           if (markers != null) {
-            return table.stageUpdate(record, update, markers, isForced);
+            return lastStagedByTableName.compute(
+                target.name(),
+                (_, previous) ->
+                    previous == null
+                        ? table.stageUpdate(record, update, markers, isForced)
+                        : table.restageUpdate(record, update, markers, isForced, previous));
           }
         }
       }

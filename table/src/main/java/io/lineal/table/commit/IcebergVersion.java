@@ -168,16 +168,47 @@ final class IcebergVersion implements LoadedTable {
   @Override
   public StagedUpdate stageUpdate(
       TransactionRecord record, TableUpdate update, List<Marker> otherMarkers, boolean isForced) {
+    return stageVersion(
+        record,
+        update,
+        otherMarkers,
+        stagingStore,
+        new StagingState(stagingStore, createRequest(record, update, isForced)));
+  }
+
+  @Override
+  public StagedUpdate restageUpdate(
+      TransactionRecord record,
+      TableUpdate update,
+      List<Marker> otherMarkers,
+      boolean isForced,
+      StagedUpdate previous) {
+    if (base == null || !(previous instanceof StagedVersion lost) || !lost.isBasedOnTable(base)) {
+      return stageUpdate(record, update, otherMarkers, isForced);
+    }
+    return stageVersion(record, update, otherMarkers, lost.getStagingStore(), lost.startRetry());
+  }
+
+  private StagedUpdate stageVersion(
+      TransactionRecord record,
+      TableUpdate update,
+      List<Marker> otherMarkers,
+      StagingStore files,
+      StagingState state) {
     try {
-      return stageVersion(record, update, otherMarkers, isForced);
+      return writeVersion(record, update, otherMarkers, files, state);
     } catch (RuntimeException e) {
-      stagingStore.drainWrites();
+      files.drainWrites();
       throw e;
     }
   }
 
-  private StagedUpdate stageVersion(
-      TransactionRecord record, TableUpdate update, List<Marker> otherMarkers, boolean isForced) {
+  private StagedUpdate writeVersion(
+      TransactionRecord record,
+      TableUpdate update,
+      List<Marker> otherMarkers,
+      StagingStore files,
+      StagingState state) {
     checkExists(record);
     // Some catalogs refuse a table at the location of an earlier attempt.
     revokeCreations(record);
@@ -188,8 +219,7 @@ final class IcebergVersion implements LoadedTable {
                 openAttempts(rest, record),
                 () -> new TransactionDirectory(store, record.getUri()).findOutcome() != null)
             : null;
-    CommitRequest request = createRequest(record, update, isForced);
-    SnapshotWriter writer = new SnapshotWriter(stagingStore, request, creation);
+    SnapshotWriter writer = new SnapshotWriter(state, creation);
     SnapshotWriter.Change change =
         readSnapshots(
             () ->
@@ -215,9 +245,8 @@ final class IcebergVersion implements LoadedTable {
         base,
         MarkerProperties.replaceMarkers(change.table(), markers),
         marker,
-        stagingStore,
-        writer.getStagedFiles(),
-        request,
+        files,
+        state,
         creation);
   }
 

@@ -35,10 +35,18 @@ import org.apache.iceberg.util.PropertyUtil;
 final class ManifestUpdate extends BaseOverwriteFiles {
   private static final int CONCURRENT_MANIFEST_COUNT = 4;
 
+  /** The manifest that lists the files of an earlier one as deleted, and their totals. */
+  private record Removal(ManifestFile manifest, long fileCount, long rowCount, long fileBytes) {}
+
   private final List<OutputManifest> manifests;
-  private final Map<String, Long> removalCounts = new ConcurrentHashMap<>();
+
+  /** By the path of the earlier manifest. A retry reuses them. */
+  private final Map<String, Removal> writtenRemovals = new ConcurrentHashMap<>();
+
+  private List<Removal> appliedRemovals = List.of();
   private final boolean keepsAllRows;
   private boolean removesAllFiles;
+  private boolean usesIcebergFilter;
 
   ManifestUpdate(TableOperations operations, List<OutputManifest> manifests, boolean keepsAllRows) {
     super(operations.current().location(), operations);
@@ -66,16 +74,21 @@ final class ManifestUpdate extends BaseOverwriteFiles {
                         TableLocations.applyScheme(manifest.uri(), base.location()),
                         base.defaultSpecId()));
     // Iceberg would hold every removed file, which it needs only to find obsolete delete files.
-    Stream<ManifestFile> earlier =
-        removesAllFiles && parent != null && parent.deleteManifests(ops().io()).isEmpty()
-            ? parent.dataManifests(ops().io()).stream()
-                .filter(manifest -> manifest.hasAddedFiles() || manifest.hasExistingFiles())
-                .gather(
-                    Gatherers.mapConcurrent(
-                        countConcurrentManifests(parent),
-                        manifest -> writeRemovals(base, manifest)))
-            : super.apply(base, parent).stream();
-    return Stream.concat(added, earlier).toList();
+    // Only Iceberg's own pass resets the counts that it has added to the summary in an earlier one.
+    usesIcebergFilter |=
+        !removesAllFiles || parent == null || !parent.deleteManifests(ops().io()).isEmpty();
+    if (usesIcebergFilter) {
+      appliedRemovals = List.of();
+      return Stream.concat(added, super.apply(base, parent).stream()).toList();
+    }
+    appliedRemovals =
+        parent.dataManifests(ops().io()).stream()
+            .filter(manifest -> manifest.hasAddedFiles() || manifest.hasExistingFiles())
+            .gather(
+                Gatherers.mapConcurrent(
+                    countConcurrentManifests(parent), manifest -> getRemoval(base, manifest)))
+            .toList();
+    return Stream.concat(added, appliedRemovals.stream().map(Removal::manifest)).toList();
   }
 
   /** Small manifests are bound by the store's latency, and large ones by the heap. */
@@ -86,23 +99,33 @@ final class ManifestUpdate extends BaseOverwriteFiles {
         : CONCURRENT_MANIFEST_COUNT;
   }
 
-  private ManifestFile writeRemovals(TableMetadata base, ManifestFile manifest) {
+  private Removal getRemoval(TableMetadata base, ManifestFile manifest) {
+    Removal removal = writtenRemovals.get(manifest.path());
+    if (removal == null) {
+      removal = writeRemoval(base, manifest);
+      writtenRemovals.put(manifest.path(), removal);
+    }
+    return removal;
+  }
+
+  private Removal writeRemoval(TableMetadata base, ManifestFile manifest) {
     ManifestWriter<DataFile> writer = newManifestWriter(base.spec(manifest.partitionSpecId()));
+    long fileCount = 0;
+    long rowCount = 0;
+    long fileBytes = 0;
     try (writer;
         ManifestReader<DataFile> reader = newManifestReader(manifest)) {
       for (DataFile file : reader) {
         writer.delete(
             file.copyWithoutStats(), file.dataSequenceNumber(), file.fileSequenceNumber());
-        removalCounts.merge(SnapshotSummary.DELETED_FILES_PROP, 1L, Long::sum);
-        removalCounts.merge(SnapshotSummary.DELETED_RECORDS_PROP, file.recordCount(), Long::sum);
-        removalCounts.merge(
-            SnapshotSummary.REMOVED_FILE_SIZE_PROP, file.fileSizeInBytes(), Long::sum);
+        fileCount++;
+        rowCount += file.recordCount();
+        fileBytes += file.fileSizeInBytes();
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    removalCounts.merge(SnapshotSummary.CREATED_MANIFESTS_COUNT, 1L, Long::sum);
-    return writer.toManifestFile();
+    return new Removal(writer.toManifestFile(), fileCount, rowCount, fileBytes);
   }
 
   @Override
@@ -120,7 +143,12 @@ final class ManifestUpdate extends BaseOverwriteFiles {
   @Override
   protected Map<String, String> summary() {
     Map<String, String> summary = new LinkedHashMap<>(super.summary());
-    removalCounts.forEach((key, count) -> summary.put(key, count.toString()));
+    if (!appliedRemovals.isEmpty()) {
+      putRemovalCount(summary, SnapshotSummary.DELETED_FILES_PROP, Removal::fileCount);
+      putRemovalCount(summary, SnapshotSummary.DELETED_RECORDS_PROP, Removal::rowCount);
+      putRemovalCount(summary, SnapshotSummary.REMOVED_FILE_SIZE_PROP, Removal::fileBytes);
+      putRemovalCount(summary, SnapshotSummary.CREATED_MANIFESTS_COUNT, _ -> 1);
+    }
     if (!manifests.isEmpty()) {
       addCount(summary, SnapshotSummary.ADDED_FILES_PROP, OutputManifest::fileCount);
       addCount(summary, SnapshotSummary.ADDED_RECORDS_PROP, OutputManifest::rowCount);
@@ -132,6 +160,11 @@ final class ManifestUpdate extends BaseOverwriteFiles {
       summary.keySet().removeIf(key -> key.startsWith(SnapshotSummary.CHANGED_PARTITION_PREFIX));
     }
     return summary;
+  }
+
+  private void putRemovalCount(
+      Map<String, String> summary, String key, ToLongFunction<Removal> count) {
+    summary.put(key, Long.toString(appliedRemovals.stream().mapToLong(count).sum()));
   }
 
   private void addCount(

@@ -1,7 +1,6 @@
 package io.lineal.table.commit;
 
 import io.lineal.core.table.JobLayout;
-import io.lineal.core.table.OutputManifest;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableTarget.WriteMode;
@@ -16,50 +15,38 @@ import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.RestCreation;
-import io.lineal.table.manifest.OutputManifests;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.SnapshotSummary;
-import org.apache.iceberg.SnapshotUpdate;
-import org.apache.iceberg.StructLike;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.exceptions.ValidationException;
-import org.apache.iceberg.util.StructLikeSet;
-import org.apache.iceberg.util.StructLikeUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Stages one snapshot in the job's own metadata directory. */
 public final class SnapshotWriter {
-
-  private static final int MAX_INLINE_MANIFEST_COUNT = 4;
-
   private final Store store;
   private final CommitRequest request;
-  private final StagedFiles stagedFiles;
+  private final StagingState state;
   private final TableTarget target;
   private final String metadataDirectory;
   private final @Nullable RestCreation creation;
 
   SnapshotWriter(Store store, CommitRequest request, @Nullable RestCreation creation) {
-    this.creation = creation;
-    this.store = store;
-    this.request = request;
-    this.stagedFiles = new StagedFiles(store, request);
-    this.target = request.target();
-    this.metadataDirectory = JobLayout.getMetadataDirectory(target, request.jobId());
+    this(new StagingState(store, request), creation);
   }
 
-  StagedFiles getStagedFiles() {
-    return stagedFiles;
+  SnapshotWriter(StagingState state, @Nullable RestCreation creation) {
+    this.creation = creation;
+    this.state = state;
+    this.store = state.store;
+    this.request = state.request;
+    this.target = request.target();
+    this.metadataDirectory = JobLayout.getMetadataDirectory(target, request.jobId());
   }
 
   /** A commit, and the table version that has it. */
@@ -101,27 +88,21 @@ public final class SnapshotWriter {
     }
     CommitOperations operations = new CommitOperations(store, target, base, metadataDirectory);
     TableMetadata table = operations.prepareBranch(stageNewTable(operations.prepareTable()));
-    // Another writer can take the ids that were planned for a new partition spec.
-    List<OutputManifest> manifests =
-        StagedFiles.readManifests(
-            target,
-            () ->
-                OutputManifests.applySpec(
-                    store, request.files().manifests(), table.spec(), metadataDirectory));
-    Snapshot snapshot = applyUpdate(table, manifests, snapshotId);
+    SnapshotBuilder builder = state.getBuilder(table, snapshotId);
+    Snapshot snapshot = builder.buildSnapshot(table);
 
     String recordUri = chooseRecordUri(catalog, base);
     ConsistencyRecord record =
         ConsistencyRecord.create(
             request,
-            snapshotId,
-            ConsistencyRecord.Output.create(store, request, manifests),
+            snapshot.snapshotId(),
+            builder.getOutput(),
             listOwnMetadataUris(table, snapshot),
             new ConsistencyRecord.Publication(
                 table.uuid(),
                 snapshot.sequenceNumber(),
                 RecordCopies.formatCopyUri(
-                    target, request.jobId(), recordUri, !manifests.isEmpty()),
+                    target, request.jobId(), recordUri, !request.files().manifests().isEmpty()),
                 base == null ? target.warehouse() : null));
 
     byte[] recordContent = record.encodeRecord(recordUri);
@@ -145,7 +126,7 @@ public final class SnapshotWriter {
     TableCommit commit =
         new TableCommit(
             target.name(),
-            snapshotId,
+            snapshot.snapshotId(),
             record.rowCount(),
             recordUri,
             base == null,
@@ -164,7 +145,7 @@ public final class SnapshotWriter {
     if (base == null) {
       checkNewTable(catalog);
     }
-    stagedFiles.checkFilesExist();
+    state.checkFiles();
   }
 
   /** Repeats the checks of the table's name and directory that planning made. */
@@ -210,73 +191,6 @@ public final class SnapshotWriter {
             ? ObjectPlacement.selectIndex(
                 store, store.getServerIndex(directory.getCommitUri(base)), formatUri)
             : 0);
-  }
-
-  private Snapshot applyUpdate(
-      TableMetadata table, List<OutputManifest> manifests, long snapshotId) {
-    SnapshotUpdate<?> update = createUpdate(table, manifests, snapshotId);
-    update.toBranch(target.branch().name());
-    int manifestCount =
-        new Manifests(store, table)
-            .listLiveManifests(TableChanges.findLatestSnapshot(table, target))
-            .size();
-    // Iceberg polls its thread pool every 10 ms, which would dominate a small commit.
-    if (target.mode() == WriteMode.APPEND || manifestCount <= MAX_INLINE_MANIFEST_COUNT) {
-      update.scanManifestsWith(new InlineExecutor());
-      update.writeManifestsWith(new InlineExecutor(), 1);
-    }
-    try {
-      return update.apply();
-    } catch (ValidationException e) {
-      if (target.mode() != WriteMode.REWRITE && target.mode() != WriteMode.COMPACT) {
-        throw e;
-      }
-      throw ConflictChecker.createConflictException(target, String.valueOf(e.getMessage()));
-    }
-  }
-
-  private SnapshotUpdate<?> createUpdate(
-      TableMetadata metadata, List<OutputManifest> manifests, long snapshotId) {
-    // Merging would rewrite the manifests that an overwrite has just written.
-    boolean mergesManifests = target.mode().keepsRows();
-    ManifestUpdate update =
-        new ManifestUpdate(
-            new StagingOperations(
-                store,
-                TableChanges.addWriterDefaults(metadata, mergesManifests),
-                metadataDirectory,
-                snapshotId),
-            manifests,
-            target.mode() == WriteMode.COMPACT);
-
-    boolean replacesPartitions =
-        target.mode() == WriteMode.OVERWRITE_PARTITIONS
-            && !(manifests.isEmpty() && target.clearedPartitions().isEmpty());
-    if (target.mode() == WriteMode.COMPACT || !request.files().removedFileKeys().isEmpty()) {
-      FileRewrite.removeFiles(store, update, metadata, request);
-    } else if (target.mode() == WriteMode.OVERWRITE
-        || target.mode() == WriteMode.REPLACE
-        || (replacesPartitions && metadata.spec().isUnpartitioned())) {
-      update.removeAllFiles();
-    } else if (replacesPartitions) {
-      Set<StructLike> written =
-          StagedFiles.readManifests(target, () -> readPartitions(metadata, manifests));
-      ReplacedPartitions.checkEarlierSpecs(store, metadata, target, written);
-      if (!target.clearedPartitions().isEmpty()) {
-        update.overwriteByRowFilter(ReplacedPartitions.createFilter(target));
-      }
-      update.replacePartitions(written);
-      if (ReplacedPartitions.areAllWritten(metadata.spec(), target, written)) {
-        // This permits a cherry-pick, which validates only the partitions that have new files.
-        update.set(SnapshotSummary.REPLACE_PARTITIONS_PROP, "true");
-      }
-    }
-    return update;
-  }
-
-  private Set<StructLike> readPartitions(TableMetadata table, List<OutputManifest> manifests) {
-    return OutputManifests.mapFiles(store, manifests, file -> StructLikeUtil.copy(file.partition()))
-        .collect(Collectors.toCollection(() -> StructLikeSet.create(table.spec().partitionType())));
   }
 
   private List<String> listOwnMetadataUris(TableMetadata table, Snapshot snapshot) {

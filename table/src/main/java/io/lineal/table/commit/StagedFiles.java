@@ -2,6 +2,7 @@ package io.lineal.table.commit;
 
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.OutputManifest;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
@@ -29,6 +30,8 @@ final class StagedFiles {
   /** Bounds the memory that is held between two checks, to about 8 MB. */
   private static final int MAX_RETAINED_FILE_COUNT = 50_000;
 
+  private static final int FILES_PER_REQUEST = 1000;
+
   private final Store store;
   private final CommitRequest request;
   private @Nullable Map<String, Long> decodedSizes;
@@ -36,6 +39,12 @@ final class StagedFiles {
   StagedFiles(Store store, CommitRequest request) {
     this.store = store;
     this.request = request;
+  }
+
+  /** Returns whether the check of the data files takes one request. */
+  boolean hasFewFiles() {
+    return request.files().manifests().stream().mapToLong(OutputManifest::fileCount).sum()
+        <= FILES_PER_REQUEST;
   }
 
   /** Throws COMMIT_CONFLICT unless each manifest is intact, and each data file has its size. */
@@ -104,7 +113,7 @@ final class StagedFiles {
         };
     Optional<Map.Entry<String, Long>> changed =
         sizesByName.entrySet().stream()
-            .gather(Gatherers.windowFixed(1000))
+            .gather(Gatherers.windowFixed(FILES_PER_REQUEST))
             .gather(
                 Gatherers.mapConcurrent(
                     CONCURRENT_CHECK_COUNT,

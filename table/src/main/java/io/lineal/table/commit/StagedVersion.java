@@ -1,11 +1,9 @@
 package io.lineal.table.commit;
 
 import io.lineal.core.error.LinealException;
-import io.lineal.core.table.OutputManifest;
 import io.lineal.core.table.TableCommit;
 import io.lineal.storage.BackgroundRequest;
 import io.lineal.storage.Uris;
-import io.lineal.table.CommitRequest;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.RestCatalog;
@@ -23,16 +21,12 @@ import org.jspecify.annotations.Nullable;
  * The version {@code updated}, which has the PUBLISHED {@code marker}, and follows {@code base}.
  */
 final class StagedVersion implements StagedUpdate {
-  /** The check of at most this many files takes one request, so the base's check stays recent. */
-  private static final int MAX_OVERLAPPED_FILE_COUNT = 1000;
-
   private final MetadataCatalog catalog;
   private final @Nullable TableMetadata base;
   private final TableMetadata updated;
   private final Marker marker;
   private final StagingStore files;
-  private final StagedFiles stagedFiles;
-  private final CommitRequest request;
+  private final StagingState state;
   private final @Nullable RestCreation creation;
   private DirectoryCatalog.@Nullable CommitReads earlyReads;
   private @Nullable BackgroundRequest<Boolean> hintUpdate;
@@ -43,17 +37,31 @@ final class StagedVersion implements StagedUpdate {
       TableMetadata updated,
       Marker marker,
       StagingStore files,
-      StagedFiles stagedFiles,
-      CommitRequest request,
+      StagingState state,
       @Nullable RestCreation creation) {
     this.catalog = catalog;
     this.base = base;
     this.updated = updated;
     this.marker = marker;
     this.files = files;
-    this.stagedFiles = stagedFiles;
-    this.request = request;
+    this.state = state;
     this.creation = creation;
+  }
+
+  StagingStore getStagingStore() {
+    return files;
+  }
+
+  /** Returns the state for the next attempt, which uses the same staging store. */
+  StagingState startRetry() {
+    files.awaitWrites();
+    files.clearBuffers();
+    state.startRetry();
+    return state;
+  }
+
+  boolean isBasedOnTable(TableMetadata table) {
+    return base != null && Objects.equals(base.uuid(), table.uuid());
   }
 
   /** Returns null unless the transaction endpoint of a REST catalog can publish this version. */
@@ -75,14 +83,14 @@ final class StagedVersion implements StagedUpdate {
 
   @Override
   public void beginCommit() {
+    // After a longer check of the files, that of the base would no longer be recent.
     if (catalog instanceof DirectoryCatalog directory
         && !directory.getAddress().startsWith(Uris.FILE_PREFIX)
-        && request.files().manifests().stream().mapToLong(OutputManifest::fileCount).sum()
-            <= MAX_OVERLAPPED_FILE_COUNT) {
+        && state.files.hasFewFiles()) {
       earlyReads = directory.startCommit(base);
     }
     try {
-      stagedFiles.checkFilesExist();
+      state.files.checkFilesExist();
     } catch (RuntimeException e) {
       files.drainWrites();
       throw e;

@@ -15,11 +15,11 @@ import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.LocationProvider;
 
 /**
- * Lets Iceberg derive a change from fixed metadata and write its manifests, but never commit: its
+ * Lets Iceberg derive a change from given metadata and write its manifests, but never commit: its
  * own retry and cleanup logic has deleted committed files (F30, F31).
  */
 public final class StagingOperations implements TableOperations {
-  private final TableMetadata metadata;
+  private TableMetadata metadata;
   private final FileIO io;
   private final String outputDirectory;
   private final long snapshotId;
@@ -41,6 +41,11 @@ public final class StagingOperations implements TableOperations {
       Store store, TableMetadata metadata, String outputDirectory, long snapshotId) {
     return new BaseTable(
         new StagingOperations(store, metadata, outputDirectory, snapshotId), metadata.location());
+  }
+
+  /** Bases the next snapshot of an update on a later version of its table. */
+  void setMetadata(TableMetadata metadata) {
+    this.metadata = metadata;
   }
 
   @Override

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The store of one attempt to stage a snapshot. Iceberg sends its requests one after the other, and
+ * The store through which a snapshot is staged. Iceberg sends its requests one after the other, and
  * reads some files repeatedly. For an object store, this one reads ahead, caches small manifests,
  * and writes small objects in the background. Thread-safe.
  */
@@ -55,6 +55,13 @@ final class StagingStore implements Store {
   void awaitWrites() {
     drainWrites();
     writesByUri.values().forEach(BackgroundRequest::awaitResult);
+  }
+
+  /** Makes room for the objects of the next attempt. All writes must have ended. */
+  void clearBuffers() {
+    contentsByUri.clear();
+    firstPagesByUri.clear();
+    writesByUri.clear();
   }
 
   /** Awaits the end of each write. One that outlived a failed attempt could follow the cleanup. */
