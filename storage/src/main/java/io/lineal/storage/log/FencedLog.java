@@ -1,5 +1,7 @@
 package io.lineal.storage.log;
 
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
@@ -34,6 +36,9 @@ public final class FencedLog {
   private static final int NUMBER_LENGTH = 19;
   private static final Pattern ENTRY_NAME = Pattern.compile("\\d{" + NUMBER_LENGTH + "}");
 
+  /** A rejection of a smaller entry has another cause than its size. */
+  private static final int MIN_DIVIDED_BYTES = 8 << 10;
+
   private final Store store;
   private final String entriesUri;
   private final String writerId;
@@ -47,6 +52,11 @@ public final class FencedLog {
   private long takeoverAttemptCount;
   private boolean leader;
   private byte @Nullable [] unresolvedPayload;
+
+  /** How much of {@link #unresolvedPayload} is stored, and the most that its next entry has. */
+  private int storedByteCount;
+
+  private int maxPartBytes;
 
   /** Opens the log as a standby. {@code writerId} must be unique to this instance. */
   public FencedLog(Store store, String directoryUri, String writerId) {
@@ -123,7 +133,7 @@ public final class FencedLog {
    * success the caller has seen every entry that any leader has appended.
    *
    * @param leaderInfo for {@link #getLeaderInfo} of readers, such as this process's address
-   * @throws io.lineal.core.error.LinealException CORRUPT_INPUT if the log has a gap
+   * @throws LinealException CORRUPT_INPUT if the log has a gap
    */
   public boolean takeOver(byte[] leaderInfo) {
     checkRole(false);
@@ -148,6 +158,8 @@ public final class FencedLog {
 
   /**
    * Appends a payload durably. After STORE_UNAVAILABLE the next append must have the same payload.
+   * If the store rejects the entry, as a gateway does above its size limit, the payload is divided
+   * among several. Readers get it whole or not at all.
    *
    * @throws FencedException if another writer has taken over; this instance is then a standby
    */
@@ -157,14 +169,43 @@ public final class FencedLog {
       throw new IllegalStateException(
           "Entry %d has an unknown outcome; repeat its payload".formatted(state.sequence() + 1));
     }
-    unresolvedPayload = payload;
-    leader = createEntry(LogObject.Kind.RECORDS, writerId, payload);
-    unresolvedPayload = null;
+    if (unresolvedPayload == null) {
+      unresolvedPayload = payload;
+      storedByteCount = 0;
+      maxPartBytes = payload.length;
+    }
+    do {
+      appendNextPart(payload);
+    } while (unresolvedPayload != null);
+    entryBytes += payload.length;
+  }
+
+  private void appendNextPart(byte[] payload) {
+    int length = Math.min(maxPartBytes, payload.length - storedByteCount);
+    boolean isLast = storedByteCount + length == payload.length;
+    byte[] part =
+        length == payload.length
+            ? payload
+            : Arrays.copyOfRange(payload, storedByteCount, storedByteCount + length);
+    LogObject.Kind kind = isLast ? LogObject.Kind.RECORDS : LogObject.Kind.PART;
+    try {
+      // If an earlier, larger request has arrived after all, its entry looks like a successor's.
+      leader = createEntry(kind, writerId, part);
+    } catch (LinealException e) {
+      if (e.getCode() != ErrorCode.INVALID_ARGUMENT || length < MIN_DIVIDED_BYTES) {
+        throw e;
+      }
+      maxPartBytes = Math.ceilDiv(length, 2);
+      return;
+    }
+    if (isLast || !leader) {
+      unresolvedPayload = null;
+    }
     if (!leader) {
       throw new FencedException(entriesUri, getEpoch());
     }
-    advanceState(LogObject.Kind.RECORDS, payload);
-    entryBytes += payload.length;
+    storedByteCount += length;
+    advanceState(kind, part);
   }
 
   /**
@@ -242,7 +283,7 @@ public final class FencedLog {
         throw LogObject.createCorruptionException(uri, "it holds entry " + entry.sequence());
       }
       if (entry.kind() == LogObject.Kind.RECORDS) {
-        payloads.add(entry.payload());
+        payloads.add(current.completePayload(entry));
       }
       current = current.applyEntry(entry);
     }

@@ -18,14 +18,21 @@ import org.jspecify.annotations.Nullable;
 record LogObject(Kind kind, long sequence, LogPayload payload) {
   /** The codes are part of the stored format. */
   enum Kind {
-    RECORDS('R'),
-    TAKEOVER('T'),
-    SNAPSHOT('S');
+    RECORDS('R', 1),
+    TAKEOVER('T', 1),
+    SNAPSHOT('S', 1),
+
+    /** The start of the payload of the next RECORDS entry. A TAKEOVER before that discards it. */
+    PART('P', 2);
 
     private final byte code;
 
-    Kind(char code) {
+    /** The first version that has the kind. */
+    private final short formatVersion;
+
+    Kind(char code, int formatVersion) {
       this.code = (byte) code;
+      this.formatVersion = (short) formatVersion;
     }
   }
 
@@ -33,7 +40,7 @@ record LogObject(Kind kind, long sequence, LogPayload payload) {
   static final long MAX_BUFFERED_BYTES = 8 << 20;
 
   private static final int MAGIC = 0x4c4e4c47;
-  private static final short FORMAT_VERSION = 1;
+  private static final short MAX_FORMAT_VERSION = 2;
   private static final int HEADER_BYTES = 4 + 2 + 1 + 8 + 4;
 
   static byte[] encodeObject(Kind kind, long sequence, String writerId, byte[]... payloadParts) {
@@ -42,7 +49,7 @@ record LogObject(Kind kind, long sequence, LogPayload payload) {
     ByteBuffer buffer =
         ByteBuffer.allocate(
             Math.toIntExact(HEADER_BYTES + writer.length + payloadSize + Integer.BYTES));
-    buffer.putInt(MAGIC).putShort(FORMAT_VERSION).put(kind.code).putLong(sequence);
+    buffer.putInt(MAGIC).putShort(kind.formatVersion).put(kind.code).putLong(sequence);
     buffer.putInt(writer.length).put(writer);
     Arrays.stream(payloadParts).forEach(buffer::put);
     CRC32C checksum = new CRC32C();
@@ -86,11 +93,11 @@ record LogObject(Kind kind, long sequence, LogPayload payload) {
       }
     }
     short formatVersion = header.getShort();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < 1 || formatVersion > MAX_FORMAT_VERSION) {
       throw new LinealException(
           ErrorCode.STORE_UNSUPPORTED,
-          "Log object %s has format version %d, but this release reads version %d"
-              .formatted(uri, formatVersion, FORMAT_VERSION));
+          "Log object %s has format version %d, but this release reads versions 1 to %d"
+              .formatted(uri, formatVersion, MAX_FORMAT_VERSION));
     }
     byte code = header.get();
     Kind kind =

@@ -5,7 +5,11 @@ import io.lineal.storage.Store;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 
 /** The content of an entry or a snapshot, whose checksum has been verified. */
 public abstract class LogPayload {
@@ -30,6 +34,25 @@ public abstract class LogPayload {
       @Override
       InputStream openRange(long startOffset, long endOffset) {
         return new RangeInputStream(store, object, startOffset, endOffset);
+      }
+    };
+  }
+
+  static LogPayload concatenateParts(List<LogPayload> parts) {
+    return new LogPayload(parts.stream().mapToLong(LogPayload::getSize).sum()) {
+      @Override
+      InputStream openRange(long startOffset, long endOffset) {
+        List<InputStream> streams = new ArrayList<>();
+        long partOffset = 0;
+        for (LogPayload part : parts) {
+          long start = Math.max(startOffset - partOffset, 0);
+          long end = Math.min(endOffset - partOffset, part.getSize());
+          if (start < end) {
+            streams.add(part.openRange(start, end));
+          }
+          partOffset += part.getSize();
+        }
+        return new SequenceInputStream(Collections.enumeration(streams));
       }
     };
   }
