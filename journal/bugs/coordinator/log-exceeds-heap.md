@@ -19,6 +19,6 @@ Logs that commit ac5a70b3 left in the first, third and fourth row's scripts open
 The status of an archived job needs the store. Plans above an eighth of the coordinator's or the smallest worker's heap are refused.
 
 **Still open.** An undecodable record other than a plan stops the replay, since no leader could tell which files are committed. A worker that joins after the submit
-and is too small for the plan still dies. A large commit can still starve behind another cluster or engine.
+and is too small for the plan still dies.
 
 **Tests.** `JobRetentionTest`, `JobLogTest`, `ResourceLimitTest`, `FencedLogTest.readerHoldsOnlyAPartOfALargeLog`.

@@ -16,4 +16,7 @@ An export or expiry that exhausts the heap was repeated by each leader in turn (
 | Count the leaders that have started the step | Preemptions would fail a long export |
 | Poll the heap every 20 ms | Chosen. It misses a single allocation of over a third of the heap, and blames the step if another request fills the heap meanwhile |
 
-Commits have no guard, because a decided transaction must be finished. The cost is one request to the store per export or expiry. `HeapExhaustionGuardTest` simulates the heap; no test exhausts a real one.
+Commits had no guard at first, because a decided transaction must be finished. The next leader now revokes it, which stages nothing unless a table is already published. In that case it publishes the rest under a second guard, and a third leader ends the job with `OUTCOME_UNKNOWN`.
+The next job on those tables then finishes the transaction, and can exhaust the heap again. `FailoverTest.nextLeaderDoesNotRepeatACommitThatEndedInAFullHeap` plants the markers.
+
+The cost is one request to the store per export, expiry or inherited commit, and one thread per running step. `HeapExhaustionGuardTest` simulates the heap; no test exhausts a real one.

@@ -10,4 +10,6 @@ Found by a model that checked a record of clients' requests.
 | `core-8-hung-mount-blocks-other-warehouses`, from a model that tested the core | The probes and commits of all local tables shared 16 threads | Each warehouse has its own | `JobLogTest.jobsOfAHungWarehouseBlockNoOtherWarehouse` |
 | None; noted by a model that read this fix | The probe omitted a `data_directory` outside the table | It is probed too | `JobLogTest.standbyReplacesALeaderThatAloneCannotWriteADataDirectory` |
 
-**Limits.** 256 hung passes still block cleanup. A hung pass keeps its own job's checkpoints.
+**Cleanup (row R45).** 256 hung passes blocked all cleanup. Passes now have threads for each warehouse, as commits do (`ServerExecutorsTest`, which tests those pools, and not 256 real passes).
+
+**Limits.** A pass still waits while earlier ones start, at four per second. A hung pass keeps its own job's checkpoints.

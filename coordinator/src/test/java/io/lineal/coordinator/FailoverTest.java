@@ -16,9 +16,9 @@ import io.lineal.client.JobSummary;
 import io.lineal.client.LinealClient;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.table.JobLayout;
 import io.lineal.storage.log.FencedLog;
 import io.lineal.table.JobCleaner;
-import io.lineal.testsupport.KnownIssue;
 import io.lineal.worker.Worker;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,7 +33,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 class FailoverTest {
@@ -138,17 +139,9 @@ class FailoverTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.FAILURE,
-      trigger =
-          "A gateway in front of `--state` accepts a job's submit, but rejects the larger record of its end",
-      effect = "Every leader's term ends, and no job runs until the gateway's size limit is raised")
-  @ExpectedToFail(
-      value = "A job cannot end without its end record",
-      withExceptions = AssertionError.class)
   void endsAJobWhoseEndRecordTheStoreRejects() throws InterruptedException {
     JobRequest request = createRequest("SELECT 1 -- " + "c".repeat(30_000));
-    cluster.createClient(leader).submitJob(request);
+    String jobId = cluster.createClient(leader).submitJob(request).jobId();
     leaderStore.setMaxEntryBytes(20_000);
 
     cluster.startWorker(cluster.createStore(), leader);
@@ -159,7 +152,41 @@ class FailoverTest {
             leaderStore.getRejectedEntryCount() > 4
                 || cluster.listFiles("state/history-v1").stream()
                     .anyMatch(StoredJson::isJsonObject));
-    assertThat(leaderStore.getRejectedEntryCount()).isLessThanOrEqualTo(4);
+    assertThat(leaderStore.getRejectedEntryCount()).isBetween(1, 4);
+    leader.close();
+    JobService successor = cluster.startLeader(cluster.createStore()).getJobService();
+    assertThat(successor.waitForJob(jobId, TIMEOUT).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  /** The markers are those that {@code HeapExhaustionGuard} leaves when a leader dies. */
+  @ParameterizedTest
+  @CsvSource({"commit, OUT_OF_MEMORY", "commit revocation, OUTCOME_UNKNOWN"})
+  void nextLeaderDoesNotRepeatACommitThatEndedInAFullHeap(String stepNames, ErrorCode expectedCode)
+      throws InterruptedException {
+    cluster.startWorker(cluster.createStore(), leader);
+    TestCluster.runJob(leader.getJobService(), "INSERT INTO t SELECT 1 id");
+    leaderStore.crashAfterWriteTo("decision.json");
+    String jobId =
+        leader.getJobService().submitJob(createRequest("INSERT INTO t SELECT 2 id")).jobId();
+    waitUntil("the leader crashes", leaderStore::hasCrashed);
+    leader.close();
+    String directoryUri =
+        JobLayout.listCheckpointDirectories(cluster.getUri("state"), jobId).getFirst();
+    for (String stepName : stepNames.split(" ", -1)) {
+      String markerUri = "%s/%s-0-full-heap".formatted(directoryUri, stepName);
+      cluster.createStore().asStore().putObject(markerUri, List.of());
+    }
+
+    Coordinator successor = cluster.startLeader(cluster.createStore());
+    JobStatus status = successor.getJobService().waitForJob(jobId, TIMEOUT);
+
+    assertThat(status.errorCode()).isEqualTo(expectedCode);
+    assertThat(status.errorMessage()).contains("full heap");
+    if (expectedCode == ErrorCode.OUT_OF_MEMORY) {
+      cluster.startWorker(cluster.createStore(), successor);
+      assertThat(TestCluster.queryRows(successor.getJobService(), "SELECT count(*) FROM t"))
+          .containsExactly(List.of(1L));
+    }
   }
 
   @Test

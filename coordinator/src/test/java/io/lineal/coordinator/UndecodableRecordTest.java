@@ -13,6 +13,7 @@ import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.history.JobHistory;
 import io.lineal.coordinator.history.JobRecord;
 import io.lineal.core.Serialization;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.scheduler.api.LogRecord;
 import io.lineal.storage.file.Directories;
 import io.lineal.storage.log.FencedLog;
@@ -21,6 +22,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -116,6 +118,26 @@ class UndecodableRecordTest {
       if (hasHistory) {
         assertThat(history.findJob(jobId)).isEqualTo(original);
       }
+    }
+  }
+
+  @Test
+  void recordOfAnUnknownTypeAffectsOnlyItsJob(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      String jobId;
+      try (Coordinator leader = cluster.startLeader(cluster.createStore())) {
+        cluster.startWorker(cluster.createStore(), leader);
+        jobId = TestCluster.runJob(leader.getJobService(), TestCluster.WRITE_SQL).jobId();
+      }
+      rewriteLog(
+          cluster, "CommitStarted", "JobEnded", record -> ((ObjectNode) record).put("@type", "X"));
+
+      Coordinator leader = cluster.startLeader(cluster.createStore());
+
+      assertThat(leader.getJobService().waitForJob(jobId, TIMEOUT).errorCode())
+          .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+      cluster.startWorker(cluster.createStore(), leader);
+      TestCluster.assertTableComplete(leader.getJobService());
     }
   }
 

@@ -73,6 +73,12 @@ public final class TransactionOwner {
         () -> isAbortedByLog() ? Outcome.ABORTED : finishOrRevoke(revokesSingleTable));
   }
 
+  /** Aborts the transaction unless a table is published, in which case it publishes the others. */
+  public StepResult failTransaction(String outputDigest, LinealException cause) {
+    permanentFailure = cause;
+    return revokeTransaction(outputDigest, cause);
+  }
+
   /** Keeps the steps that still run from sending a commit. */
   public void markEnded() {
     transaction.markEnded();
@@ -106,6 +112,10 @@ public final class TransactionOwner {
         permanentFailure = known;
       }
     }
+    return revokeTransaction(outputDigest, cause);
+  }
+
+  private StepResult revokeTransaction(String outputDigest, LinealException cause) {
     try {
       return describeOutcome(
           isAbortedByLog() ? Outcome.ABORTED : transaction.revoke(), outputDigest, cause);

@@ -2,21 +2,17 @@ package io.lineal.coordinator.leader;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableTarget;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.Uris;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -30,7 +26,6 @@ final class CommitExecutor {
   /** A call to a hung mount never fails, so the tables of a longer commit step are probed. */
   private static final Duration SLOW_STEP_DURATION = Duration.ofSeconds(10);
 
-  private final LeaderTerm term;
   private final EventLoop events;
   private final TransactionTasks transactionTasks;
   private final LeaderContext context;
@@ -42,11 +37,7 @@ final class CommitExecutor {
   private final Map<Thread, WriteFailure> runningSteps = new ConcurrentHashMap<>();
   private final AtomicReference<@Nullable WriteFailure> lastWriteFailure = new AtomicReference<>();
 
-  /**
-   * Each catalog, bucket and local warehouse has its own threads, so one that hangs delays no
-   * other.
-   */
-  private final Map<List<String>, ThreadPoolExecutor> commitExecutors = new HashMap<>();
+  private final ServerExecutors executors;
 
   CommitExecutor(
       LeaderTerm term,
@@ -55,7 +46,7 @@ final class CommitExecutor {
       TransactionTasks transactionTasks,
       CommitTimeouts timeouts,
       Runnable leadershipCheck) {
-    this.term = term;
+    this.executors = new ServerExecutors(term, 16);
     this.events = events;
     this.transactionTasks = transactionTasks;
     this.catalogProgress = new CatalogProgress(events::postEvent);
@@ -146,37 +137,15 @@ final class CommitExecutor {
     lastWriteFailure.set(new WriteFailure(List.of(warehouseUri), false, System.nanoTime()));
   }
 
-  /** Called on the event thread. {@code tableUris} are URLs, directories or metadata files. */
   private void executeCommitTask(
       String name, JobSubmission job, Stream<String> tableUris, Supplier<Event> task) {
-    // Finding the mount of a local table could hang, so its parent directory stands for it.
-    Stream<String> servers =
-        tableUris
-            .map(
-                uri -> uri.startsWith(Uris.FILE_PREFIX) ? Uris.FILE_PREFIX : Uris.getServerUri(uri))
-            .distinct()
-            .flatMap(
-                server ->
-                    server.equals(Uris.FILE_PREFIX)
-                        ? listDirectoryUris(job.listTargets()).stream()
-                            .map(uri -> uri.substring(0, uri.lastIndexOf('/') + 1))
-                            .distinct()
-                        : Stream.of(server));
-    commitExecutors.values().removeIf(term::removeIfIdle);
-    ExecutorService executor =
-        commitExecutors.computeIfAbsent(
-            Stream.concat(Stream.of(name), servers).toList(),
-            _ -> term.createTransientExecutor(name, 16));
-    // The end of the term may have missed a new executor.
-    if (!term.hasEnded()) {
-      term.executeTask(executor, () -> events.postEvent(task.get()));
-    }
+    executors.executeTask(name, job.listTargets(), tableUris, () -> events.postEvent(task.get()));
   }
 
   /** Runs a step that writes to the job's tables, and records whether it hangs or fails. */
   private Event runWriteStep(JobSubmission job, boolean isFirstStep, Supplier<Event> step) {
     List<TableTarget> targets = job.listTargets();
-    List<String> tableUris = listDirectoryUris(targets);
+    List<String> tableUris = ServerExecutors.listDirectoryUris(targets);
     runningSteps.put(Thread.currentThread(), new WriteFailure(tableUris, false, System.nanoTime()));
     Event event;
     try {
@@ -204,12 +173,5 @@ final class CommitExecutor {
                   : last);
     }
     return event;
-  }
-
-  private static List<String> listDirectoryUris(List<TableTarget> targets) {
-    return Stream.concat(
-            targets.stream().map(TableTarget::location),
-            targets.stream().filter(JobLayout::hasExternalData).map(TableTarget::dataLocation))
-        .toList();
   }
 }

@@ -30,11 +30,30 @@ record HeapExhaustionGuard(Store store, String markerUri, BooleanSupplier heapCh
   /** {@code description} names the step's statements. */
   <T> T runStep(String description, Supplier<T> step) {
     if (store.findObject(markerUri) != null) {
-      throw new LinealException(
-          ErrorCode.OUT_OF_MEMORY,
-          "The previous leader ended with a full heap during %s, which is not repeated and may be incomplete. Give the coordinators a larger heap, and run that statement again"
-              .formatted(description));
+      throw createFailure(description);
     }
+    return watchStep(step);
+  }
+
+  /** Returns false also if the store fails, since that must not delay a step that can succeed. */
+  boolean hasMarker() {
+    try {
+      return store.findObject(markerUri) != null;
+    } catch (LinealException e) {
+      Threads.logFailure(e);
+      return false;
+    }
+  }
+
+  static LinealException createFailure(String description) {
+    return new LinealException(
+        ErrorCode.OUT_OF_MEMORY,
+        "The previous leader ended with a full heap during %s, which is not repeated and may be incomplete. Give the coordinators a larger heap, and run that statement again"
+            .formatted(description));
+  }
+
+  /** Runs the step, whatever an earlier leader has left. */
+  <T> T watchStep(Supplier<T> step) {
     CompletableFuture<Boolean> stepEnd = new CompletableFuture<>();
     CompletableFuture<Void> watcherEnd =
         CompletableFuture.runAsync(

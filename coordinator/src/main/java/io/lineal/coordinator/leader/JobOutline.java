@@ -173,10 +173,8 @@ record JobOutline(
           case "JobArchived" -> new LogRecord.JobArchived(jobId);
           case "JobForgotten" -> new LogRecord.JobForgotten(jobId);
           case "CommitStarted" -> new LogRecord.CommitStarted(jobId);
-          case "CommitFinished", "IntentLogged", "IntentResolved", "PlanDiscarded" ->
-              describeLostCommit(jobId, "record " + outline.type(), failure);
-          case null, default ->
-              throw new IOException("Cannot decode a log record of job " + jobId, failure);
+          // A record of an unknown type may concern a commit, too.
+          case null, default -> describeLostCommit(jobId, "record " + outline.type(), failure);
         });
   }
 

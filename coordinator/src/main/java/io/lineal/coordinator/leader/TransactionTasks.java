@@ -6,6 +6,7 @@ import io.lineal.core.Digests;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.PlanScans;
+import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableUpdate;
@@ -75,7 +76,7 @@ final class TransactionTasks {
                 last != null && last.uri().equals(command.getUri())
                     ? last
                     : openTransaction(command));
-    return () -> describeResult(command, runStep(command, open));
+    return () -> describeResult(command, runGuardedStep(command, open));
   }
 
   void removeJob(String jobId) {
@@ -132,6 +133,35 @@ final class TransactionTasks {
     RunningJobs jobs = runningJobs.get();
     return new OpenTransaction(
         command.getUri(), owner, Suppliers.memoize(() -> createRecord(command, jobs)));
+  }
+
+  /**
+   * A commit that has exhausted a leader's heap is revoked. That publishes the rest of a partly
+   * published transaction, which is left open if it exhausts another heap.
+   */
+  private StepResult runGuardedStep(Command.RunTransaction command, OpenTransaction open) {
+    HeapExhaustionGuard commitGuard = createGuard(command, "commit");
+    if (!command.isInherited() || !commitGuard.hasMarker()) {
+      return commitGuard.watchStep(() -> runStep(command, open));
+    }
+    LinealException cause =
+        new LinealException(
+            ErrorCode.OUT_OF_MEMORY,
+            "The previous leader ended with a full heap during the job's commit. Give the coordinators a larger heap");
+    HeapExhaustionGuard revocationGuard = createGuard(command, "revocation");
+    return revocationGuard.hasMarker()
+        ? new StepResult.Unknown(String.valueOf(cause.getMessage()))
+        : revocationGuard.watchStep(
+            () -> open.owner().failTransaction(digestOutputs(command), cause));
+  }
+
+  /** The cleanup of a resumed job deletes all of its checkpoint directories. */
+  private HeapExhaustionGuard createGuard(Command.RunTransaction command, String stepName) {
+    JobSubmission job = command.job();
+    String directoryUri =
+        JobLayout.listCheckpointDirectories(job.rootUri(), job.jobId()).getFirst();
+    return new HeapExhaustionGuard(
+        context.store(), "%s/%s-%d-full-heap".formatted(directoryUri, stepName, command.index()));
   }
 
   private StepResult runStep(Command.RunTransaction command, OpenTransaction open) {
