@@ -89,6 +89,12 @@ class OrderTest(SessionTest):
         self.assertEqual([row.id for row in rows.mapInPandas(keep_first, rows.schema).collect()], list(range(20)))
         self.assertEqual([row.id for row in rows.limit(2).collect()], [0, 20])
 
+    def test_a_write_of_ranges_gives_each_key_one_file(self):
+        rows = self.spark.range(0, 6_000_000, 1, 8).withColumn("key", F.col("id") % 3).repartitionByRange("key")
+        rows.write.saveAsTable("ranges")
+        files = self.spark.table("ranges").select("key", F.input_file_name()).distinct()
+        self.assertEqual(files.count(), 3)
+
     def test_draws_after_a_map_depend_on_neither_filters_nor_tasks(self):
         rows = self.spark.range(0, 600, 1, 4).select((F.col("id") % 20).alias("key"), F.create_map(F.lit(1), F.lit(2)).alias("entries"))
         for mapped in rows.mapInPandas(lambda batches: batches, rows.schema), rows.groupBy("key").applyInPandas(lambda group: group, rows.schema):

@@ -70,6 +70,12 @@ class AttributionPlanTest {
         .contains("salt <- draw <- RAND()", "attempt_tag <- STAGE_ATTEMPT_ID()", "ExceptionMerge");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {26_000_000, 1_500_000_000, 150_000_000_000L})
+  void needsNoFallback(long clickCount) throws IOException {
+    assertThat(planAttribution(clickCount).fallback()).isNull();
+  }
+
   @Test
   void tracesTheSaltToItsRandomCall() throws IOException {
     JobPlan plan = planAttribution(100_000_000, "scan.late_materialization=never");

@@ -87,7 +87,7 @@ class PlanShapeTest {
           SELECT name FROM dimension LEFT JOIN t USING (a)                                | Join BUILD_OUTER
           SELECT /*+ BROADCAST(u) */ b FROM t JOIN u USING (a)                            | BroadcastRead
           SELECT b FROM t QUALIFY row_number() OVER (PARTITION BY a ORDER BY b) <= 3      | TopN PARTIAL 3
-          SELECT b FROM t ORDER BY b                                                      | range of ($0) sampled by stage
+          SELECT b FROM t ORDER BY b                                                      | range of ($0, $1) sampled by stage
           SELECT e FROM u WHERE f IN (SELECT c FROM t)                                    | BroadcastRead
           SELECT c, sum(b) FROM t GROUP BY c                                               | Aggregate PARTIAL
           SELECT b FROM t WHERE 1 + 1 = 3                                                 | Values ()
@@ -154,6 +154,19 @@ class PlanShapeTest {
                 .getStage(3)
                 .inputs())
         .noneMatch(StageInput::splittable);
+  }
+
+  @Test
+  void splitsAFrequentTablePartitionDespiteTheWritersSort() {
+    StagePlan write = catalog.planJob("CREATE TABLE x PARTITIONED BY (f) AS TABLE u").getStage(2);
+    StagePlan sortedWrite =
+        catalog
+            .planJob("CREATE TABLE x PARTITIONED BY (f) AS SELECT * FROM u CLUSTER BY f")
+            .getStage(2);
+
+    assertThat(write.description()).isEqualTo("sort, write x");
+    assertThat(write.inputs()).singleElement().matches(StageInput::splittable);
+    assertThat(sortedWrite.inputs()).noneMatch(StageInput::splittable);
   }
 
   @Test

@@ -394,7 +394,7 @@ final class RelationTranslator {
   private Step translateRepartition(RepartitionByExpression repartition) {
     List<Expression> keys = repartition.getPartitionExprsList();
     if (!keys.isEmpty() && keys.stream().allMatch(Expression::hasSortOrder)) {
-      return createUnary("sort", repartition.getInput())
+      return createUnary("repartition_by_range", repartition.getInput())
           .addList(expressions.translateOrder(Lists.map(keys, Expression::getSortOrder)));
     }
     return createUnary("repartition", repartition.getInput())

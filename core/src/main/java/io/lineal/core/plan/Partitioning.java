@@ -32,7 +32,8 @@ public sealed interface Partitioning {
 
   /**
    * By key range. The bounds are quantiles of a broadcast sample of the key columns, so they follow
-   * lineage like any other input.
+   * lineage like any other input. A further column of the sample has the number of rows that each
+   * of its rows represents; the plans of release 0.4.0 lack it.
    */
   record KeyRange(List<SortKey> keys, PlanNode.BroadcastRead sample, int partitionCount)
       implements Partitioning {}

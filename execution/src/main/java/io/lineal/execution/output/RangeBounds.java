@@ -2,6 +2,7 @@ package io.lineal.execution.output;
 
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.Column;
+import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.column.PageBuilder;
 import io.lineal.core.plan.Partitioning;
@@ -17,6 +18,7 @@ import io.lineal.execution.sort.SortPrefixes;
 import io.lineal.functions.expression.Selections;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The sorted keys that separate range partitions. They depend only on the multiset of sampled keys,
@@ -32,16 +34,17 @@ public record RangeBounds(Page keys, long[][] prefixes, long hash) {
 
   public static RangeBounds computeBounds(
       BatchResources resources, Partitioning.KeyRange partitioning) {
-    List<DataType> types = partitioning.sample().outputTypes();
+    List<DataType> sampleTypes = partitioning.sample().outputTypes();
+    List<DataType> types = sampleTypes.subList(0, partitioning.keys().size());
     List<SortKey> sortKeys = SortKeys.renumberColumns(partitioning.keys());
-    ExternalSorter sorter = new ExternalSorter(resources, types, sortKeys);
+    ExternalSorter sorter = new ExternalSorter(resources, sampleTypes, sortKeys);
     PageSource sample = resources.readBroadcast(partitioning.sample());
-    long sampleSize = 0;
+    long totalWeight = 0;
     for (Page page = sample.nextPage(); page != null; page = sample.nextPage()) {
       sorter.addPage(page);
-      sampleSize += page.rowCount();
+      totalWeight += Arrays.stream(getWeights(page, types.size())).sum();
     }
-    Page keys = selectQuantiles(types, sorter.finish(), sampleSize, partitioning.partitionCount());
+    Page keys = selectQuantiles(types, sorter.finish(), totalWeight, partitioning.partitionCount());
     long[][] prefixes = new long[sortKeys.size()][keys.rowCount()];
     int[] sequence = Selections.selectAll(keys.rowCount());
     for (int i = 0; i < prefixes.length; i++) {
@@ -53,21 +56,33 @@ public record RangeBounds(Page keys, long[][] prefixes, long hash) {
   }
 
   private static Page selectQuantiles(
-      List<DataType> types, PageSource sorted, long sampleSize, int partitionCount) {
+      List<DataType> types, PageSource sorted, long totalWeight, int partitionCount) {
     PageBuilder quantiles = new PageBuilder(types);
     int maxLength = Math.max(MAX_COLUMN_BYTES / partitionCount, MIN_TRUNCATED_LENGTH);
-    long pageStart = 0;
+    List<Integer> keyColumns = IntStream.range(0, types.size()).boxed().toList();
+    long weight = 0;
     for (Page page = sorted.nextPage(); page != null; page = sorted.nextPage()) {
-      while (quantiles.getRowCount() < partitionCount - 1) {
-        long row = (quantiles.getRowCount() + 1) * sampleSize / partitionCount - pageStart;
-        if (row >= page.rowCount()) {
-          break;
+      long[] weights = getWeights(page, types.size());
+      Page keys = page.selectColumns(keyColumns);
+      for (int row = 0; row < weights.length; row++) {
+        weight += weights[row];
+        while (quantiles.getRowCount() < partitionCount - 1
+            && (quantiles.getRowCount() + 1) * totalWeight / partitionCount < weight) {
+          quantiles.appendPage(truncateStrings(keys.copyRange(row, 1), maxLength));
         }
-        quantiles.appendPage(truncateStrings(page.copyRange((int) row, 1), maxLength));
       }
-      pageStart += page.rowCount();
     }
     return quantiles.build();
+  }
+
+  private static long[] getWeights(Page sample, int keyCount) {
+    if (sample.columns().length > keyCount) {
+      LongColumn weights = (LongColumn) sample.getColumn(keyCount).flatten();
+      return Arrays.copyOf(weights.values(), sample.rowCount());
+    }
+    long[] weights = new long[sample.rowCount()];
+    Arrays.fill(weights, 1);
+    return weights;
   }
 
   /** Only the balance can suffer: a binary search among any bounds keeps the order of the keys. */

@@ -29,7 +29,7 @@ public final class RangePartitioner implements Partitioner {
     this.bounds = bounds;
     sortKeys = partitioning.keys();
     keyColumns = SortKeys.getColumns(sortKeys);
-    keyTypes = partitioning.sample().outputTypes();
+    keyTypes = partitioning.sample().outputTypes().subList(0, sortKeys.size());
     comparator = new RowComparator(keyTypes, SortKeys.renumberColumns(sortKeys));
     prefixes = new long[sortKeys.size()][0];
     isPrefixExact = new boolean[sortKeys.size()][bounds.keys().rowCount()];

@@ -300,7 +300,7 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
                   DataType.createArray(type.children().get(index).type()),
                   value,
                   Expressions.createInt(index))
-              : getField(value, index);
+              : Expressions.createFieldAccess(value, index);
     }
     return value;
   }
@@ -310,16 +310,9 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
     List<Field> fields =
         struct.type().kind() == TypeKind.STRUCT ? struct.type().children() : List.of();
     return IntStream.range(0, fields.size())
-        .mapToObj(i -> new NamedValue(fields.get(i).name(), getField(struct, i)))
+        .mapToObj(
+            i -> new NamedValue(fields.get(i).name(), Expressions.createFieldAccess(struct, i)))
         .toList();
-  }
-
-  private static Expression getField(Expression struct, int index) {
-    return Expressions.createCall(
-        "get_field",
-        struct.type().children().get(index).type(),
-        struct,
-        Expressions.createInt(index));
   }
 
   /**

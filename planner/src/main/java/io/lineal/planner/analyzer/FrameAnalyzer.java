@@ -144,6 +144,7 @@ final class FrameAnalyzer {
       case "set_operation" -> FrameJoins.combineInputs(step);
       case "filter" -> FrameRowOperators.filterRows(step);
       case "sort" -> FrameRowOperators.sortRows(step, true);
+      case "repartition_by_range" -> FrameRowOperators.repartitionByRange(step);
       case "sort_partitions" -> FrameRowOperators.sortRows(step, false);
       case "limit" -> FrameRowOperators.limitRows(step);
       case "sample" -> FrameRowOperators.sampleRows(step);

@@ -37,6 +37,11 @@ final class FrameRowOperators {
     return input.withPlan(builder.getPlan());
   }
 
+  static FrameRows repartitionByRange(FrameStep step) {
+    FrameRows sorted = sortRows(step, true);
+    return sorted.withPlan(RowOrder.groupTies(sorted.getPlan()));
+  }
+
   static FrameRows sortRows(FrameStep step, boolean isGlobal) {
     List<SqlNode> keys = step.syntax().getExpressions(1);
     FrameStep aggregation = isGlobal ? findAggregation(step, keys) : null;

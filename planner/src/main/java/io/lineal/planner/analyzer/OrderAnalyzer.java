@@ -95,7 +95,8 @@ final class OrderAnalyzer {
       if (!sortKeys.isEmpty()) {
         List<Ordering> orderings =
             SortItem.createOrderings(sortItems, columns.subList(0, sortKeys.size()));
-        builder.setPlan(new Sort(builder.getPlan(), orderings, !clauses.orderBy().isEmpty()));
+        boolean isGlobal = !clauses.orderBy().isEmpty();
+        builder.setPlan(new Sort(builder.getPlan(), orderings, isGlobal, isGlobal));
       }
     }
     SqlNode node = clauses.limit() != null ? clauses.limit() : clauses.offset();

@@ -35,7 +35,8 @@ record SharedRelation(SharedPlan source, List<String> names, List<ColumnReferenc
               Lists.map(
                   orderings,
                   key -> key.mapColumn(column -> sortAliases.get(sortKeys.indexOf(column)))),
-              RowOrder.findOrder(source.getPlan()).isGlobal());
+              RowOrder.findOrder(source.getPlan()).isGlobal(),
+              RowOrder.splitsTies(source.getPlan()));
     }
     return Relation.create(plan, names, aliases);
   }

@@ -19,7 +19,7 @@ import java.util.List;
  */
 record IndexedElements(int parameterId) {
   static Expression getIndex(Expression indexed) {
-    return getField(indexed, 1);
+    return Expressions.createFieldAccess(indexed, 1);
   }
 
   Expression addIndexes(Expression array) {
@@ -32,7 +32,7 @@ record IndexedElements(int parameterId) {
 
   Expression removeIndexes(Expression array) {
     Expression indexed = Lambdas.createParameter(parameterId, array.type().getElementType());
-    return createTransform(array, List.of(indexed), getField(indexed, 0));
+    return createTransform(array, List.of(indexed), Expressions.createFieldAccess(indexed, 0));
   }
 
   /** Makes the parameters of {@code lambda} from {@code firstElement} on take indexed elements. */
@@ -43,7 +43,7 @@ record IndexedElements(int parameterId) {
       Expression element = parameters.get(i);
       DataType type = createPair(List.of(element, Expressions.createInt(0))).type();
       parameters.set(i, Lambdas.createParameter(parameterId - i, type));
-      body = createLet(element, getField(parameters.get(i), 0), body);
+      body = createLet(element, Expressions.createFieldAccess(parameters.get(i), 0), body);
     }
     return Lambdas.createLambda(parameters, body);
   }
@@ -56,7 +56,7 @@ record IndexedElements(int parameterId) {
     Expression pair = Lambdas.createParameter(parameterId, zipped.type());
     Expression body = Lambdas.getBody(lambda);
     for (int i = 0; i < parameters.size(); i++) {
-      body = createLet(parameters.get(i), getField(pair, i), body);
+      body = createLet(parameters.get(i), Expressions.createFieldAccess(pair, i), body);
     }
     List<Expression> arguments =
         Lists.append(zip.arguments().subList(0, 2), Lambdas.createLambda(parameters, zipped));
@@ -91,10 +91,5 @@ record IndexedElements(int parameterId) {
         values.getFirst(),
         new Literal("second", DataType.STRING),
         values.getLast());
-  }
-
-  private static Expression getField(Expression pair, int index) {
-    return Expressions.createCall(
-        "get_field", pair.type().children().get(index).type(), pair, Expressions.createInt(index));
   }
 }

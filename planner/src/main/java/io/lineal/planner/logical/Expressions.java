@@ -65,6 +65,24 @@ public final class Expressions {
     return new Literal(Integer.toString(value), DataType.INT);
   }
 
+  /** Returns a struct of {@code values}, whose fields are named by their indexes. */
+  public static Expression createStruct(List<? extends Expression> values) {
+    List<Field> fields = new ArrayList<>();
+    List<Expression> arguments = new ArrayList<>();
+    for (Expression value : values) {
+      fields.add(new Field("_" + fields.size(), value.type()));
+      arguments.add(new Literal(fields.getLast().name(), DataType.STRING));
+      arguments.add(value);
+    }
+    return createCall(
+        "named_struct", DataType.createStruct(fields), arguments.toArray(Expression[]::new));
+  }
+
+  public static Expression createFieldAccess(Expression struct, int index) {
+    return createCall(
+        "get_field", struct.type().children().get(index).type(), struct, createInt(index));
+  }
+
   public static Literal createBigint(long value) {
     return new Literal(Long.toString(value), DataType.BIGINT);
   }

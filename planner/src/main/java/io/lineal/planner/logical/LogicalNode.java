@@ -157,8 +157,17 @@ public sealed interface LogicalNode {
       ColumnReference rowNumber)
       implements LogicalNode {}
 
-  /** ORDER BY if {@code global}; otherwise SORT BY, which orders each task's rows. */
-  record Sort(LogicalNode input, List<Ordering> orderings, boolean global) implements LogicalNode {}
+  /**
+   * ORDER BY if {@code global}; otherwise SORT BY, which orders each task's rows.
+   *
+   * @param splitsTies whether rows with equal keys may be in several consecutive tasks
+   */
+  record Sort(LogicalNode input, List<Ordering> orderings, boolean global, boolean splitsTies)
+      implements LogicalNode {
+    public Sort(LogicalNode input, List<Ordering> orderings, boolean global) {
+      this(input, orderings, global, false);
+    }
+  }
 
   record Limit(LogicalNode input, long offset, long limit, SourcePosition position)
       implements LogicalNode {}
@@ -321,7 +330,7 @@ public sealed interface LogicalNode {
           new Window(input, node.partitionKeys(), node.orderings(), node.functions());
       case TopN node ->
           new TopN(input, node.partitionKeys(), node.orderings(), node.limit(), node.rowNumber());
-      case Sort node -> new Sort(input, node.orderings(), node.global());
+      case Sort node -> new Sort(input, node.orderings(), node.global(), node.splitsTies());
       case Limit node -> new Limit(input, node.offset(), node.limit(), node.position());
       case Expand node -> new Expand(input, node.projections(), node.columns());
       case Explode node ->

@@ -106,7 +106,9 @@ public record PlanCopy(LogicalNode plan, Map<ColumnReference, ColumnReference> c
               orderings.apply(node.orderings()),
               node.limit(),
               column.apply(node.rowNumber()));
-      case Sort node -> new Sort(node.input(), orderings.apply(node.orderings()), node.global());
+      case Sort node ->
+          new Sort(
+              node.input(), orderings.apply(node.orderings()), node.global(), node.splitsTies());
       case Union node ->
           new Union(
               node.inputs(),

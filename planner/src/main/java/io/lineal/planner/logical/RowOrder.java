@@ -52,6 +52,21 @@ public record RowOrder(List<Ordering> keys, Scope scope, boolean isExact) {
     };
   }
 
+  /** Returns whether {@code plan} keeps the order of a sort that may split its ties. */
+  public static boolean splitsTies(LogicalNode plan) {
+    return plan instanceof Sort sort
+        ? sort.splitsTies()
+        : keepsOrder(plan) && splitsTies(plan.getInputs().getFirst());
+  }
+
+  /** Makes the sort whose order {@code plan} keeps, if any, give equal keys one task. */
+  public static LogicalNode groupTies(LogicalNode plan) {
+    if (plan instanceof Sort sort && sort.splitsTies()) {
+      return new Sort(sort.input(), sort.orderings(), sort.global());
+    }
+    return keepsOrder(plan) ? plan.mapInputs(RowOrder::groupTies) : plan;
+  }
+
   public static RowOrder findOrder(LogicalNode plan) {
     if (plan instanceof Sort sort) {
 

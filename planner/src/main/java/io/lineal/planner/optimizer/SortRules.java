@@ -23,16 +23,14 @@ record SortRules(ColumnRegistry registry) {
       case Sort sort when !ordered && sort.global() -> rewritePlan(sort.input(), false);
       case Sort sort when isRedundant(sort) -> rewritePlan(sort.input(), ordered);
       // After repartitionByRange, a SORT BY shows which task has which keys.
-      case Sort sort when !sort.global() -> sort.mapInputs(input -> rewritePlan(input, ordered));
+      case Sort sort when !sort.global() ->
+          sort.mapInputs(input -> rewritePlan(RowOrder.groupTies(input), ordered));
       case Limit limit -> pushLimit(limit, rewritePlan(limit.input(), true));
-      // A volatile call, such as monotonically_increasing_id() or a Python function, observes it
-      // too.
-      default ->
-          plan.mapInputs(
-              input ->
-                  rewritePlan(
-                      input,
-                      RowOrder.keepsOrder(plan) && (ordered || Plans.hasVolatileCall(plan))));
+      // A volatile call, such as monotonically_increasing_id() or a Python function, observes the
+      // order too, and which rows share a task.
+      case LogicalNode node when RowOrder.keepsOrder(node) && Plans.hasVolatileCall(node) ->
+          node.mapInputs(input -> rewritePlan(RowOrder.groupTies(input), true));
+      default -> plan.mapInputs(input -> rewritePlan(input, RowOrder.keepsOrder(plan) && ordered));
     };
   }
 

@@ -136,6 +136,11 @@ record Fragment(
     return addProject(Lists.concat(Assignment.createIdentities(columns), assignments));
   }
 
+  Fragment addTaskIndex(ColumnReference column) {
+    List<ColumnReference> extended = Lists.append(columns, column);
+    return withRoot(new PlanNode.TaskIndex(root, getTypes(extended)), extended);
+  }
+
   Fragment selectColumns(List<ColumnReference> selected) {
     return addProject(Assignment.createIdentities(selected));
   }

@@ -157,6 +157,7 @@ record OutputPlanner(StageContext context) {
               Lists.concat(
                   Lists.map(keys, Ordering::createAscending),
                   Lists.filter(rows.orderings(), ordering -> !keys.contains(ordering.column()))),
+              true,
               true));
     }
     Estimate size = context.estimateSize(rows.plan());
@@ -262,7 +263,10 @@ record OutputPlanner(StageContext context) {
         return clustered;
       }
     }
-    return SortPlanner.addSort(clustered, Lists.map(keys, Ordering::createAscending));
+    return context
+        .graph()
+        .markClusteringSort(
+            SortPlanner.addSort(clustered, Lists.map(keys, Ordering::createAscending)));
   }
 
   /** Appends a hash of {@code columns} to {@code keys} if a table partition needs several tasks. */

@@ -37,7 +37,7 @@ record ParallelWindowPlanner(StageContext context, Window window) {
       return null;
     }
     if (parts.localFunctions.isEmpty()) {
-      Fragment rows = sorts.makeRepeatable(source, window.input());
+      Fragment rows = new RangePlanner(context).makeRepeatable(source, window.input());
       return addResults(rows, rows, parts);
     }
     // The sample and the summaries about double the work, which idle slots must repay.
@@ -45,7 +45,8 @@ record ParallelWindowPlanner(StageContext context, Window window) {
       return null;
     }
     Fragment ranges =
-        sorts.partitionByRange(source, new Sort(window.input(), getRangeKeys(), true));
+        new RangePlanner(context)
+            .partitionByRange(source, new Sort(window.input(), getRangeKeys(), true));
     return context.graph().tryPinSingleTask(ranges)
         ? new WindowPlanner(context).addWindow(ranges, window)
         : addResults(evaluateRanges(ranges, parts), ranges, parts);
@@ -82,9 +83,9 @@ record ParallelWindowPlanner(StageContext context, Window window) {
         new Window(
             window.input(), window.partitionKeys(), window.orderings(), parts.localFunctions);
     Fragment result =
-        addTaskIndex(
-            new WindowPlanner(context).addWindow(ranges.addColumns(parts.operands), local),
-            rangeIndex);
+        new WindowPlanner(context)
+            .addWindow(ranges.addColumns(parts.operands), local)
+            .addTaskIndex(rangeIndex);
     List<Aggregation> rowCalls = parts.rowSummary.subtotals();
     if (!rowCalls.isEmpty()) {
       // Selecting first leaves the other columns in the shuffle files.
@@ -117,8 +118,8 @@ record ParallelWindowPlanner(StageContext context, Window window) {
                 + rows.taskCount().getEstimatedCount(),
             Map.of());
     Fragment subtotals =
-        addTaskIndex(
-            aggregateInTask(rows, window.partitionKeys(), summary.subtotals()), keys.getLast());
+        aggregateInTask(rows, window.partitionKeys(), summary.subtotals())
+            .addTaskIndex(keys.getLast());
     Fragment gathered =
         context.graph().shuffleByHash(subtotals.addStep("summarize ranges"), List.of(), size);
     Window accumulation =
@@ -138,12 +139,6 @@ record ParallelWindowPlanner(StageContext context, Window window) {
       Fragment rows, List<ColumnReference> keys, List<Aggregation> calls) {
     return new AggregatePlanner(context)
         .addAggregate(rows, new Aggregate(window.input(), keys, calls), PlanNode.Mode.COMPLETE);
-  }
-
-  private static Fragment addTaskIndex(Fragment input, ColumnReference column) {
-    List<ColumnReference> columns = Lists.append(input.columns(), column);
-    return input.withRoot(
-        new PlanNode.TaskIndex(input.root(), Fragment.getTypes(columns)), columns);
   }
 
   /** Appends to each row the other columns of the one row of {@code totals} with its keys. */

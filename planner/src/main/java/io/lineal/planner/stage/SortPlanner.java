@@ -1,23 +1,12 @@
 package io.lineal.planner.stage;
 
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
-import io.lineal.core.plan.SortKey;
-import io.lineal.core.type.DataType;
-import io.lineal.core.type.Layout;
-import io.lineal.planner.logical.Assignment;
-import io.lineal.planner.logical.Expressions;
-import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Limit;
 import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.Sort;
 import io.lineal.planner.logical.LogicalNode.TopN;
 import io.lineal.planner.logical.Ordering;
-import io.lineal.planner.logical.Plans;
-import io.lineal.planner.logical.RowOrder;
 import io.lineal.planner.statistics.Estimate;
 import java.util.List;
 
@@ -27,10 +16,6 @@ record SortPlanner(StageContext context) {
   private static final long MAX_SINGLE_TASK_BYTE_COUNT = 32 << 20;
 
   private static final long MAX_SEQUENTIAL_SCAN_ROW_COUNT = 100_000;
-  private static final int SAMPLE_MARGIN = 8;
-  private static final int SAMPLE_ROWS_PER_PARTITION = 50;
-  private static final int MIN_SAMPLE_ROW_COUNT = 2000;
-  private static final int MAX_SAMPLE_ROW_COUNT = 200_000;
 
   static Fragment addSort(Fragment input, List<Ordering> orderings) {
     return orderings.isEmpty()
@@ -48,104 +33,16 @@ record SortPlanner(StageContext context) {
     Estimate size = context.estimateSize(sort);
     if (sort.global() && !context.graph().tryPinSingleTask(input)) {
       input =
-          needsSeveralTasks(size) || needsSeveralTasks(context.estimateMaxSize(sort))
-              ? partitionForSort(input, sort)
+needsSeveralTasks(size) || needsSeveralTasks(context.estimateMaxSize(sort))
+              ? new RangePlanner(context).partitionByRange(input, sort)
               : context.graph().shuffleByHash(input, List.of(), size);
     }
     return addSort(input, sort.orderings());
   }
 
-  /**
-   * All rows of a union's input without keys, such as an Iceberg table, are ties, which one task
-   * would receive. A hash of each row divides their range.
-   */
-  private Fragment partitionForSort(Fragment input, Sort sort) {
-    String firstKeyName = context.registry().getName(sort.orderings().getFirst().column());
-    if (!firstKeyName.equals(RowOrder.UNION_INDEX_NAME)) {
-      return partitionByRange(input, sort);
-    }
-    Expression hash =
-        context.factory().createInternalCall("xxhash64", List.copyOf(input.columns()));
-    Assignment key = new Assignment(context.registry().createColumn("", hash), hash);
-    Sort divided =
-        new Sort(
-            Plans.addColumns(sort.input(), List.of(key)),
-            Lists.append(sort.orderings(), Ordering.createAscending(key.column())),
-            true);
-    return partitionByRange(input.addColumns(List.of(key)), divided).selectColumns(input.columns());
-  }
-
   boolean needsSeveralTasks(Estimate size) {
     return size.getByteCount() > MAX_SINGLE_TASK_BYTE_COUNT
         || context.graph().hasExactPartitionCount();
-  }
-
-  /** Returns a fragment with the rows of {@code plan} that several stages can start with. */
-  Fragment makeRepeatable(Fragment source, LogicalNode plan) {
-    Estimate size = context.estimateSize(plan);
-    boolean selective = size.getByteCount() < source.traits().inputBytes() / 4;
-    boolean repeatable =
-        (Plans.isCheapToRepeat(plan) && !selective)
-            || source.root() instanceof PlanNode.ShuffleRead;
-    return repeatable ? source : context.graph().materializeFragment(source, size, "");
-  }
-
-  Fragment partitionByRange(Fragment source, Sort sort) {
-    Estimate size = context.estimateSize(sort);
-    // The sample and the shuffle must see the same rows.
-    Fragment input = makeRepeatable(source, sort.input());
-    int partitionCount = context.sizing().countForState(size.getByteCount());
-    PlanNode.BroadcastRead sample =
-        planSample(
-            input,
-            sort,
-            Math.clamp(
-                (long) partitionCount * SAMPLE_ROWS_PER_PARTITION,
-                MIN_SAMPLE_ROW_COUNT,
-                MAX_SAMPLE_ROW_COUNT));
-    List<SortKey> keys = input.getSortKeys(sort.orderings());
-    TaskCount taskCount = TaskCount.createForShuffle(0);
-    taskCount.raiseEstimate(partitionCount);
-    if (!needsSeveralTasks(size)) {
-      taskCount.expectSingleTask();
-    }
-    return context
-        .graph()
-        .shuffleRows(
-            input, count -> new Partitioning.KeyRange(keys, sample, count), taskCount, size, "");
-  }
-
-  /** Samples the keys with the smallest hashes, which every run agrees on. */
-  private PlanNode.BroadcastRead planSample(Fragment input, Sort sort, int rowCount) {
-    List<ColumnReference> keys = Ordering.getColumns(sort.orderings());
-    // One more column keeps the rows of a frequent key from entering the sample all or none.
-    List<ColumnReference> others =
-        Lists.filter(
-            input.columns(),
-            column -> !keys.contains(column) && column.type().getLayout() == Layout.LONG);
-    List<Expression> hashed = Lists.concat(keys, others.subList(0, Math.min(others.size(), 2)));
-    Expression hash = context.factory().createInternalCall("xxhash64", hashed);
-    ColumnReference hashColumn = context.registry().createColumn("", hash);
-    Project project =
-        new Project(
-            sort.input(),
-            Lists.append(Assignment.createIdentities(keys), new Assignment(hashColumn, hash)));
-    ColumnReference rowNumber = context.registry().createColumn("", DataType.INT, List.of());
-    TopN top =
-        new TopN(
-            project, List.of(), List.of(Ordering.createAscending(hashColumn)), rowCount, rowNumber);
-    // Without this bound, every batch would send a full sample to one task.
-    double fraction =
-        Math.min(1, (double) SAMPLE_MARGIN * rowCount / context.estimateSize(sort).rowCount());
-    Expression bound = Expressions.createBigint((long) ((2 * fraction - 1) * 0x1p63));
-    Fragment candidates =
-        input
-            .addProject(project.assignments())
-            .addFilter(Expressions.createPredicate("<=", hashColumn, bound));
-    Fragment sample =
-        new WindowPlanner(context).addTopN(candidates.addStep("sample sort keys"), top, List.of());
-    return (PlanNode.BroadcastRead)
-        context.graph().broadcastRows(sample.selectColumns(keys), context.estimateSize(top)).root();
   }
 
   Fragment planLimit(Limit limit) {

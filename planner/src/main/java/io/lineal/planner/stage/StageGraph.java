@@ -15,10 +15,13 @@ import io.lineal.core.settings.ShuffleSettings;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.statistics.Estimate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +55,7 @@ final class StageGraph {
   private final TaskSizing sizing;
   private final List<Draft> drafts = new ArrayList<>();
   private final Map<Integer, Double> rowWidthsByStageId = new HashMap<>();
+  private final Set<PlanNode> clusteringSorts = Collections.newSetFromMap(new IdentityHashMap<>());
   private final int firstStageId;
   private int commitGroup;
   private ErrorSite site = ErrorSite.NONE;
@@ -88,6 +92,11 @@ final class StageGraph {
     return settings.getValue(ShuffleSettings.SHUFFLE_PARTITIONS);
   }
 
+  /** Returns the count so far, which later operators can change. */
+  int getTaskCount(TaskCount count) {
+    return count.resolveCount(settings);
+  }
+
   boolean hasExactPartitionCount() {
     return getConfiguredPartitionCount() > 1;
   }
@@ -96,6 +105,14 @@ final class StageGraph {
   boolean tryPinSingleTask(Fragment fragment) {
     fragment.taskCount().pinIfSingle(settings);
     return fragment.isSingleTask();
+  }
+
+  /**
+   * Records that the root of {@code sorted} only clusters rows for a writer, as its parts do too.
+   */
+  Fragment markClusteringSort(Fragment sorted) {
+    clusteringSorts.add(sorted.root());
+    return sorted;
   }
 
   void addOutputStage(Fragment fragment, StageOutput output) {
@@ -281,7 +298,8 @@ final class StageGraph {
       int id = firstStageId + stages.size();
       List<Origin> origins = analysis.findOrigins(id, fragment);
       List<StageInput> inputs =
-          StageInputs.findInputs(fragment.root(), draft.sampleReads(), origins.isEmpty());
+          StageInputs.findInputs(
+              fragment.root(), draft.sampleReads(), origins.isEmpty(), clusteringSorts);
       int taskCount = fragment.taskCount().resolveCount(settings);
       inputs.forEach(
           input -> checkCoverage(id, taskCount, input, stages.get(input.stageId() - firstStageId)));

@@ -17,14 +17,19 @@ final class StageInputs {
 
   private final Map<StageInput, Boolean> splittableByEdge = new LinkedHashMap<>();
   private final boolean deterministic;
+  private final Set<PlanNode> clusteringSorts;
 
-  private StageInputs(boolean deterministic) {
+  private StageInputs(boolean deterministic, Set<PlanNode> clusteringSorts) {
+    this.clusteringSorts = clusteringSorts;
     this.deterministic = deterministic;
   }
 
   static List<StageInput> findInputs(
-      PlanNode root, List<PlanNode> sampleReads, boolean deterministic) {
-    StageInputs inputs = new StageInputs(deterministic);
+      PlanNode root,
+      List<PlanNode> sampleReads,
+      boolean deterministic,
+      Set<PlanNode> clusteringSorts) {
+    StageInputs inputs = new StageInputs(deterministic, clusteringSorts);
     inputs.visitNode(root, true);
     sampleReads.forEach(read -> inputs.visitNode(read, false));
     return Lists.map(
@@ -55,6 +60,8 @@ final class StageInputs {
             join.build(),
             repeatable && SPLITTABLE_BUILD.contains(join.type()) && !hasVolatileCall(join.probe()));
       }
+      case PlanNode.Sort sort ->
+          visitNode(sort.input(), splittable && clusteringSorts.contains(sort));
       case PlanNode.Union union
           when union.inputs().stream()
               .skip(1)
@@ -78,6 +85,7 @@ final class StageInputs {
           PlanNode.Project _,
           PlanNode.Expand _,
           PlanNode.Explode _,
+          PlanNode.TaskIndex _,
           PlanNode.RowLookup _ ->
           true;
       default -> PlanNode.isPartial(plan);
