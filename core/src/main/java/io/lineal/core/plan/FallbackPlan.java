@@ -11,8 +11,12 @@ import java.util.List;
  *     commit group on is shared with an earlier group, in either plan
  */
 public record FallbackPlan(List<StagePlan> stages, List<EstimatedBroadcast> broadcasts) {
-  /** A broadcast of up to this multiple of {@code join.broadcast_threshold} is always kept. */
-  public static final int THRESHOLD_MARGIN = 2;
+  private static final int THRESHOLD_MARGIN = 2;
+
+  /** Returns whether a broadcast is so close to the threshold that it never starts a fallback. */
+  public static boolean isAlwaysKept(double byteCount, long broadcastThreshold) {
+    return byteCount <= (double) THRESHOLD_MARGIN * broadcastThreshold;
+  }
 
   /**
    * A stage whose output a join broadcasts.

@@ -1,5 +1,6 @@
 package io.lineal.planner.optimizer;
 
+import io.lineal.core.plan.FallbackPlan;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.settings.PlannerSettings;
 import io.lineal.planner.logical.ColumnRegistry;
@@ -8,7 +9,6 @@ import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.logical.Subtotals;
 import io.lineal.planner.statistics.Estimator;
-import io.lineal.planner.statistics.SizeBounds;
 import java.util.List;
 
 /** Lists the rewrites in their order. No rule copies, merges, folds or moves a volatile call. */
@@ -33,10 +33,10 @@ public final class Optimizer {
 
   /** Rewrites the membership tests of optimized outputs whose subquery may be large after all. */
   public List<QueryOutput> partitionMembershipTests(List<QueryOutput> outputs) {
-    SizeBounds bounds = new SizeBounds(new Estimator());
+    Estimator upperBounds = Estimator.createForUpperBounds();
     return PlanRule.applyBottomUp(
             new LargeMembershipTests(
-                    registry, factory, plan -> bounds.isBounded(plan, broadcastThreshold))
+                    registry, factory, plan -> FallbackPlan.isAlwaysKept(upperBounds.estimateSize(plan).getByteCount(), broadcastThreshold))
                 ::rewritePlan)
         .rewriteOutputs(outputs);
   }

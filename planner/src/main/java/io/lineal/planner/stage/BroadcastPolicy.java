@@ -1,11 +1,11 @@
 package io.lineal.planner.stage;
 
+import io.lineal.core.plan.FallbackPlan;
 import io.lineal.core.plan.FallbackPlan.EstimatedBroadcast;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.statistics.Estimate;
 import io.lineal.planner.statistics.Estimator;
-import io.lineal.planner.statistics.SizeBounds;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,16 +13,16 @@ import java.util.List;
 final class BroadcastPolicy {
   private final long threshold;
   private final Estimator estimator;
-  private final SizeBounds bounds;
+  private final Estimator upperBounds;
   private final StageGraph graph;
   private final int firstBoundedGroup;
   private final List<EstimatedBroadcast> estimatedBroadcasts = new ArrayList<>();
 
   /** From commit group {@code firstBoundedGroup} on, an estimate alone permits no broadcast. */
-  BroadcastPolicy(long threshold, Estimator estimator, StageGraph graph, int firstBoundedGroup) {
+  BroadcastPolicy(long threshold, Estimator estimator, Estimator upperBounds, StageGraph graph, int firstBoundedGroup) {
     this.threshold = threshold;
     this.estimator = estimator;
-    this.bounds = new SizeBounds(estimator);
+    this.upperBounds = upperBounds;
     this.graph = graph;
     this.firstBoundedGroup = firstBoundedGroup;
   }
@@ -35,7 +35,7 @@ final class BroadcastPolicy {
   Fragment broadcastBuild(Fragment rows, LogicalNode plan) {
     Estimate size = estimator.estimateSize(plan);
     Fragment broadcast = graph.broadcastRows(rows, size);
-    if (isSmall(plan) && !bounds.isBounded(plan, threshold)) {
+    if (isSmall(plan) && !isBounded(plan)) {
       int stageId = ((PlanNode.BroadcastRead) broadcast.root()).stageId();
       double rowWidth = size.getRowWidth(broadcast.columns());
       estimatedBroadcasts.add(
@@ -54,6 +54,10 @@ final class BroadcastPolicy {
 
   /** Returns whether a fallback plan or a bound limits the cost of underestimating {@code plan}. */
   boolean trustsEstimate(LogicalNode plan) {
-    return graph.getCommitGroup() < firstBoundedGroup || bounds.isBounded(plan, threshold);
+    return graph.getCommitGroup() < firstBoundedGroup || isBounded(plan);
+  }
+
+  private boolean isBounded(LogicalNode plan) {
+    return FallbackPlan.isAlwaysKept(upperBounds.estimateSize(plan).getByteCount(), threshold);
   }
 }

@@ -89,7 +89,7 @@ public final class StagePlanner {
     broadcasts =
         new BroadcastPolicy(
             settings.getValue(PlannerSettings.BROADCAST_THRESHOLD),
-            estimator,
+            estimator, upperBounds,
             graph,
             firstBoundedGroup);
   }

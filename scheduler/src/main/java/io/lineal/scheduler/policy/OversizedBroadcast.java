@@ -23,20 +23,18 @@ public record OversizedBroadcast(int stageId, double byteCount) {
    */
   public static @Nullable OversizedBroadcast findInput(
       DurableJob job, StageState consumer, int workerCount, long workerMemoryBytes) {
-    double threshold = (double) job.getSetting(PlannerSettings.BROADCAST_THRESHOLD);
+    long threshold = job.getSetting(PlannerSettings.BROADCAST_THRESHOLD);
     double cheapBytes =
         Math.max(
-            RESIDENT_THRESHOLD_MARGIN * threshold,
+            (double) RESIDENT_THRESHOLD_MARGIN * threshold,
             (double) consumer.getPlan().estimatedBytes() / workerCount);
     double maxBytes =
-        Math.max(
-            FallbackPlan.THRESHOLD_MARGIN * threshold,
-            Math.min(cheapBytes, (double) workerMemoryBytes / WORKER_MEMORY_DIVISOR));
+        Math.min(cheapBytes, (double) workerMemoryBytes / WORKER_MEMORY_DIVISOR);
     for (FallbackPlan.EstimatedBroadcast broadcast : job.listEstimatedInputs(consumer)) {
       AttemptState producer = job.getStage(broadcast.stageId()).getAttempt();
       double byteCount =
           broadcast.computeSize(producer.getRowCount(), producer.getMetrics().outputBytes());
-      if (byteCount > maxBytes) {
+      if (byteCount > maxBytes && !FallbackPlan.isAlwaysKept(byteCount, threshold)) {
         return new OversizedBroadcast(broadcast.stageId(), byteCount);
       }
     }
