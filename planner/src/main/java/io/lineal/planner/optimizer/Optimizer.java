@@ -36,7 +36,11 @@ public final class Optimizer {
     Estimator upperBounds = Estimator.createForUpperBounds();
     return PlanRule.applyBottomUp(
             new LargeMembershipTests(
-                    registry, factory, plan -> FallbackPlan.isAlwaysKept(upperBounds.estimateSize(plan).getByteCount(), broadcastThreshold))
+                    registry,
+                    factory,
+                    plan ->
+                        FallbackPlan.isAlwaysKept(
+                            upperBounds.estimateSize(plan).getByteCount(), broadcastThreshold))
                 ::rewritePlan)
         .rewriteOutputs(outputs);
   }

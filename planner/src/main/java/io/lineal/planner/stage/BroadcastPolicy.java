@@ -19,7 +19,12 @@ final class BroadcastPolicy {
   private final List<EstimatedBroadcast> estimatedBroadcasts = new ArrayList<>();
 
   /** From commit group {@code firstBoundedGroup} on, an estimate alone permits no broadcast. */
-  BroadcastPolicy(long threshold, Estimator estimator, Estimator upperBounds, StageGraph graph, int firstBoundedGroup) {
+  BroadcastPolicy(
+      long threshold,
+      Estimator estimator,
+      Estimator upperBounds,
+      StageGraph graph,
+      int firstBoundedGroup) {
     this.threshold = threshold;
     this.estimator = estimator;
     this.upperBounds = upperBounds;

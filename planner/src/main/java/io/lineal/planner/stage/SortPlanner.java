@@ -33,7 +33,7 @@ record SortPlanner(StageContext context) {
     Estimate size = context.estimateSize(sort);
     if (sort.global() && !context.graph().tryPinSingleTask(input)) {
       input =
-needsSeveralTasks(size) || needsSeveralTasks(context.estimateMaxSize(sort))
+          needsSeveralTasks(size) || needsSeveralTasks(context.estimateMaxSize(sort))
               ? new RangePlanner(context).partitionByRange(input, sort)
               : context.graph().shuffleByHash(input, List.of(), size);
     }

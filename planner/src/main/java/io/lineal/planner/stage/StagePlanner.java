@@ -89,7 +89,8 @@ public final class StagePlanner {
     broadcasts =
         new BroadcastPolicy(
             settings.getValue(PlannerSettings.BROADCAST_THRESHOLD),
-            estimator, upperBounds,
+            estimator,
+            upperBounds,
             graph,
             firstBoundedGroup);
   }

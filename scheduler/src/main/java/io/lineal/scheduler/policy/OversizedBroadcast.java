@@ -28,8 +28,7 @@ public record OversizedBroadcast(int stageId, double byteCount) {
         Math.max(
             (double) RESIDENT_THRESHOLD_MARGIN * threshold,
             (double) consumer.getPlan().estimatedBytes() / workerCount);
-    double maxBytes =
-        Math.min(cheapBytes, (double) workerMemoryBytes / WORKER_MEMORY_DIVISOR);
+    double maxBytes = Math.min(cheapBytes, (double) workerMemoryBytes / WORKER_MEMORY_DIVISOR);
     for (FallbackPlan.EstimatedBroadcast broadcast : job.listEstimatedInputs(consumer)) {
       AttemptState producer = job.getStage(broadcast.stageId()).getAttempt();
       double byteCount =
