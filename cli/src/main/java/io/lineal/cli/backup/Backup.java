@@ -133,7 +133,7 @@ public final class Backup {
    * the time in which they must not change does not grow with the warehouse.
    */
   private Summary copyCut() {
-    PendingJobMarkers.markJobs(store, sources);
+    List<String> markerUris = PendingJobMarkers.markJobs(store, sources);
     Listing earlier = lastListing;
     Set<String> volatileUris = sources.listVolatileDirectories(earlier);
     Listing before = addOtherTrees(new Listing(), volatileUris);
@@ -167,7 +167,8 @@ public final class Backup {
     if (catalog != null) {
       catalog.tablesByName().forEach(check::checkCatalogTable);
     }
-    return writer.finishBackup(cut, unfinishedVersions, catalog == null ? null : catalog.image());
+    return writer.finishBackup(
+        cut, unfinishedVersions, markerUris, catalog == null ? null : catalog.image());
   }
 
   private CatalogImage.@Nullable Loaded loadCatalog() {

@@ -13,22 +13,25 @@ import org.jspecify.annotations.Nullable;
  * The last object of a backup, without which it is incomplete.
  *
  * @param roots the URI of each copied directory, by a name such as "warehouse"
+ * @param markerUris see {@link PendingJobMarkers}
  * @param catalog null unless the warehouse is a REST catalog
  */
 record BackupIndex(
     Map<String, String> roots,
     List<Part> parts,
     List<UnfinishedVersion> unfinishedVersions,
+    List<String> markerUris,
     @Nullable CatalogImage catalog) {
   static final int FORMAT_VERSION = 2;
 
-  /** Written by release 0.4.0. It has no unfinished versions and no catalog. */
+  /** Written by release 0.4.0. It has no unfinished versions, markers or catalog. */
   static final int PREVIOUS_FORMAT_VERSION = 1;
 
   static final String FILE_NAME = "backup.json";
 
   BackupIndex {
     unfinishedVersions = Objects.requireNonNullElse(unfinishedVersions, List.of());
+    markerUris = Objects.requireNonNullElse(markerUris, List.of());
   }
 
   /** A bounded part of the list of entries. */

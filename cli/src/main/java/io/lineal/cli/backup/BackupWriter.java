@@ -66,6 +66,7 @@ final class BackupWriter {
   Backup.Summary finishBackup(
       Cut cut,
       List<BackupIndex.UnfinishedVersion> unfinishedVersions,
+      List<String> markerUris,
       @Nullable CatalogImage catalog) {
     store.deleteObjects(
         copiesByUri.keySet().stream()
@@ -90,7 +91,7 @@ final class BackupWriter {
                 .forEach(batch -> parts.add(writeManifest(root, batch))));
     byte[] index =
         StoredJson.encodeObject(
-            new BackupIndex(sources.roots(), parts, unfinishedVersions, catalog));
+            new BackupIndex(sources.roots(), parts, unfinishedVersions, markerUris, catalog));
     store.putObject(
         Uris.resolveUri(backupUri, BackupIndex.FILE_NAME),
         List.of(ByteBuffer.wrap(JsonEnvelope.wrapValue(BackupIndex.FORMAT_VERSION, index))));

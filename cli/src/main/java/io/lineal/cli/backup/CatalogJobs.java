@@ -39,7 +39,7 @@ final class CatalogJobs {
       if (warehouse != null
           && TableDefinition.isCatalogUrl(warehouse)
           && submission.listTransactionUris().isEmpty()) {
-        restoredJobs.addJob(job.getId());
+        restoredJobs.addMark(job.getId(), RestoredJobs.Mark.STALE);
       }
     }
   }
@@ -59,7 +59,7 @@ final class CatalogJobs {
                 boolean isLost =
                     resolveWarehouse(warehouse).equals(findChangedWarehouse(attachment));
                 if (isLost) {
-                  restoredJobs.addJob(job.getKey());
+                  restoredJobs.addMark(job.getKey(), RestoredJobs.Mark.UNDONE);
                 }
                 return isLost;
               });

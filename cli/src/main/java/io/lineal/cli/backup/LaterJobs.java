@@ -5,6 +5,7 @@ import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.history.JobHistory;
 import io.lineal.coordinator.history.JobRecord;
 import io.lineal.coordinator.history.RecoveredJobs;
+import io.lineal.coordinator.history.RestoredJobs;
 import io.lineal.coordinator.standalone.OpenCommits;
 import io.lineal.core.table.JobLayout;
 import io.lineal.scheduler.api.JobSubmission;
@@ -25,21 +26,12 @@ import java.util.function.Predicate;
 /** Tells a state directory that is restored without its tables what has happened there since. */
 final class LaterJobs {
   private final Store store;
-  private final Set<String> copiedUris;
-  private final Predicate<String> isKept;
 
   /** The records of the transactions that the backup lacks. */
   private final List<String> recordUris;
 
-  /** {@code directoryUris} are those of the backup that are not {@code restored}. */
-  LaterJobs(
-      Store store, Collection<String> directoryUris, Sources restored, Set<String> copiedUris) {
-    this.isKept =
-        uri ->
-            restored.findRoot(uri) == null
-                && directoryUris.stream().anyMatch(root -> Sources.isInDirectory(uri, root));
+  LaterJobs(Store store, Collection<String> directoryUris, Set<String> copiedUris) {
     this.store = store;
-    this.copiedUris = copiedUris;
     this.recordUris =
         new Listing()
                 .addTrees(store, directoryUris, uri -> uri.endsWith("/lost+found"))
@@ -51,7 +43,8 @@ final class LaterJobs {
                 .toList();
   }
 
-  void updateState(String stateUri) {
+  /** {@code mayHaveEnded} judges a pending job by the marker that the backup has written. */
+  void updateState(String stateUri, Predicate<JobSubmission> mayHaveEnded) {
     Map<String, DurableJob> pendingJobs =
         Maps.uniqueIndex(OpenCommits.readRunningJobs(store, stateUri), DurableJob::getId);
     Set<String> endedJobIds = new HashSet<>();
@@ -72,29 +65,12 @@ final class LaterJobs {
         pendingJobs.keySet().stream().filter(runningJobs::provesEnd).forEach(endedJobIds::add);
       }
     }
+    // Running such a job could replace the rows of a later one, or append those of its own rerun.
+    RestoredJobs restoredJobs = new RestoredJobs(store, new StateLayout(stateUri));
     pendingJobs.values().stream()
-        .filter(job -> endedJobIds.contains(job.getId()) || lacksMarker(job.getSubmission()))
-        .forEach(job -> preventCommits(job.getSubmission()));
-  }
-
-  /** A job that the backup could not mark may have been cancelled too. */
-  private boolean lacksMarker(JobSubmission job) {
-    String uri = PendingJobMarkers.findUri(job);
-    return uri != null
-        && isKept.test(uri)
-        && (!copiedUris.contains(uri) || store.findObject(uri) == null);
-  }
-
-  /**
-   * A job that has ended without one of its commits was cancelled or has failed. Running it now
-   * could replace the rows of a later job, or append those of its own rerun again.
-   */
-  private void preventCommits(JobSubmission job) {
-    for (String uri : job.listTransactionUris().values()) {
-      if (new TransactionDirectory(store, uri).tryClose()) {
-        return;
-      }
-    }
+        .filter(job -> !job.getSubmission().listTransactionUris().isEmpty())
+        .filter(job -> endedJobIds.contains(job.getId()) || mayHaveEnded.test(job.getSubmission()))
+        .forEach(job -> restoredJobs.addMark(job.getId(), RestoredJobs.Mark.STALE));
   }
 
   private void addKey(JobHistory history, JobIdentity job) {

@@ -10,7 +10,7 @@ import io.lineal.storage.Volumes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,37 +21,66 @@ import org.jspecify.annotations.Nullable;
 /**
  * A cancelled job leaves no file, so the tables alone cannot tell it from one that still runs. A
  * backup therefore puts an empty marker into the directory of each pending job. The job's cleanup
- * deletes it, and a marker that only the backup has shows the job's end.
+ * deletes it, so a marker that remains shows that the job has not ended.
  */
 final class PendingJobMarkers {
   private PendingJobMarkers() {}
 
   /** Returns null for a job that writes no table. */
-  static @Nullable String findUri(JobSubmission job) {
+  private static @Nullable String findUri(JobSubmission job) {
     Map.Entry<Integer, String> first = job.listTransactionUris().firstEntry();
     return first == null ? null : Volumes.getParentUri(first.getValue()) + "/_backed-up";
   }
 
-  /** A user who can only read the tables still gets a backup. */
-  static void markJobs(Store store, Sources sources) {
+  /** Returns the written markers. A user who can only read the tables still gets a backup. */
+  static List<String> markJobs(Store store, Sources sources) {
     String stateUri = sources.roots().get(Backup.STATE);
     if (stateUri == null) {
-      return;
+      return List.of();
+    }
+    List<String> uris = new ArrayList<>();
+    tryRequests(
+        () -> {
+          for (String uri : listUris(store, stateUri)) {
+            if (ownsDirectory(uri) && tryRequests(() -> store.putIfAbsent(uri, new byte[0]))) {
+              uris.add(uri);
+            }
+          }
+          // The cleanup of a job that has ended meanwhile may have preceded its marker.
+          List<String> endedUris = new ArrayList<>(uris);
+          endedUris.removeAll(uris.isEmpty() ? Set.of() : listUris(store, stateUri));
+          store.deleteObjects(endedUris);
+          endedUris.forEach(uri -> store.deleteEmptyDirectories(Volumes.getParentUri(uri)));
+        });
+    return uris;
+  }
+
+  /**
+   * Returns false if the job's first table is {@code restored} too, or still has its marker.
+   *
+   * @param markerUris the result of {@link #markJobs}
+   */
+  static boolean mayHaveEnded(
+      Store store, JobSubmission job, List<String> markerUris, Sources restored) {
+    String uri = findUri(job);
+    if (uri == null || restored.findRoot(uri) != null) {
+      return false;
     }
     try {
-      Set<String> uris = new HashSet<>(listUris(store, stateUri));
-      uris.removeIf(uri -> sources.findRoot(uri) == null || !ownsDirectory(uri));
-      if (uris.isEmpty()) {
-        return;
-      }
-      uris.forEach(uri -> store.putIfAbsent(uri, new byte[0]));
-      // The cleanup of a job that has ended meanwhile may have preceded its marker.
-      uris.removeAll(listUris(store, stateUri));
-      store.deleteObjects(List.copyOf(uris));
-      uris.forEach(uri -> store.deleteEmptyDirectories(Volumes.getParentUri(uri)));
+      return !markerUris.contains(uri) || store.findObject(uri) == null;
+    } catch (LinealException _) {
+      return true;
+    }
+  }
+
+  private static boolean tryRequests(Runnable requests) {
+    try {
+      requests.run();
+      return true;
     } catch (LinealException e) {
       System.getLogger(PendingJobMarkers.class.getName())
-          .log(System.Logger.Level.WARNING, "Cannot mark the pending jobs: " + e.getMessage());
+          .log(System.Logger.Level.WARNING, "Cannot mark a pending job: " + e.getMessage());
+      return false;
     }
   }
 

@@ -120,7 +120,10 @@ public final class Restore {
       catalog.restoreCatalog(openCatalog(roots));
     }
     if (laterJobs != null) {
-      laterJobs.updateState(Objects.requireNonNull(roots.get(Backup.STATE)));
+      Sources restored = new Sources(Maps.filterKeys(index.roots(), roots::containsKey));
+      laterJobs.updateState(
+          Objects.requireNonNull(roots.get(Backup.STATE)),
+          job -> PendingJobMarkers.mayHaveEnded(store, job, index.markerUris(), restored));
     }
     if (roots.containsKey(Backup.STATE) && !roots.containsKey(Backup.WAREHOUSE)) {
       new CatalogJobs(store, roots.get(Backup.STATE)).markPendingJobs();
@@ -142,21 +145,20 @@ public final class Restore {
     }
   }
 
-  /** Returns null unless the state returns to its original location without some of its tables. */
+  /** Returns null unless the state returns to its original location. */
   private @Nullable LaterJobs findLaterJobs(Map<String, String> roots) {
     String stateUri = roots.get(Backup.STATE);
     Map<String, String> keptRoots = new HashMap<>(index.roots());
     keptRoots.keySet().removeIf(name -> roots.containsKey(name) || name.equals(Backup.CHECKPOINTS));
-    if (stateUri == null
-        || !stateUri.equals(index.roots().get(Backup.STATE))
-        || keptRoots.isEmpty()) {
+    if (stateUri == null || !stateUri.equals(index.roots().get(Backup.STATE))) {
       return null;
     }
     return new LaterJobs(
         store,
         keptRoots.values(),
-        new Sources(Maps.filterKeys(index.roots(), roots::containsKey)),
-        listTargets(index.roots()).stream().map(Target::uri).collect(Collectors.toSet()));
+        keptRoots.isEmpty()
+            ? Set.of()
+            : listTargets(index.roots()).stream().map(Target::uri).collect(Collectors.toSet()));
   }
 
   private static RestCatalogClient openCatalog(Map<String, String> roots) {

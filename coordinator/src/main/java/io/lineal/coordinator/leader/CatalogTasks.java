@@ -112,7 +112,7 @@ record CatalogTasks(
   }
 
   private void checkNotRestored(String jobId, CatalogUpdate update) {
-    if (new RestoredJobs(store, layout).containsJob(jobId)) {
+    if (new RestoredJobs(store, layout).hasMark(jobId, RestoredJobs.Mark.STALE)) {
       throw new LinealException(
           ErrorCode.OUTCOME_UNKNOWN,
           "The state was restored without the catalog, which may have had the job's changes, and later ones: %s. Check the catalog, and submit those that it lacks"

@@ -2,6 +2,7 @@ package io.lineal.coordinator.leader;
 
 import com.google.common.base.Suppliers;
 import io.lineal.coordinator.history.JobIdentities;
+import io.lineal.coordinator.history.RestoredJobs;
 import io.lineal.core.Digests;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -173,6 +174,13 @@ final class TransactionTasks {
 
   private TransactionRecord createRecord(Command.RunTransaction command, RunningJobs jobs) {
     JobSubmission job = command.job();
+    if (command.isResumed()
+        && new RestoredJobs(context.store(), context.layout())
+            .hasMark(job.jobId(), RestoredJobs.Mark.STALE)) {
+      throw new LinealException(
+          ErrorCode.COMMIT_CONFLICT,
+          "The state was restored without the job's tables, and the job may have been cancelled or have failed since the backup");
+    }
     List<TableScan> scans = PlanScans.listScans(job.plan());
     writeSkewGuard.admitTransaction(getJobStore(job), command, scans);
     if (!transactionsByJobId.containsKey(job.jobId())) {

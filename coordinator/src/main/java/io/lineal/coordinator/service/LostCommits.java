@@ -66,7 +66,7 @@ final class LostCommits {
 
   private Optional<String> findRestoredWarehouse(JobRecord job) {
     return Optional.ofNullable(JobAttachment.decodeText(job.attachment()).viewChanges())
-        .filter(_ -> restoredJobs.containsJob(job.status().jobId()))
+        .filter(_ -> restoredJobs.hasMark(job.status().jobId(), RestoredJobs.Mark.UNDONE))
         .map(_ -> "its warehouse");
   }
 

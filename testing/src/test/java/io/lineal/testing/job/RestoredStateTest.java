@@ -137,6 +137,26 @@ class RestoredStateTest {
   }
 
   @Test
+  void cancelledOverwriteStaysCancelledAfterABackupOfTheStateAlone() throws Exception {
+    String warehouseUri = fixture.roots.remove(Backup.WAREHOUSE);
+    backupListener = (_, _) -> fixture.roots.put(Backup.WAREHOUSE, warehouseUri);
+
+    assertThat(restoreCancelledOverwrite("SELECT 1")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void pendingJobContinuesAfterABackupOfTheStateAlone() throws Exception {
+    JobStatus job = fixture.submitJob(APPEND, null);
+    String warehouseUri = fixture.roots.remove(Backup.WAREHOUSE);
+    String backupUri = fixture.createBackup((_, _) -> {});
+    fixture.roots.put(Backup.WAREHOUSE, warehouseUri);
+
+    restoreState(backupUri);
+
+    fixture.waitForSuccess(job);
+  }
+
+  @Test
   void cleanupOfACancelledJobDeletesItsBackupMarker() throws Exception {
     String jobId = fixture.submitJob("INSERT OVERWRITE t SELECT 0", null).jobId();
     fixture.createBackup((_, _) -> {});
