@@ -61,6 +61,16 @@ class RandomBackupTest {
   }
 
   @Test
+  void restoresAStateOfTwoStores() throws Exception {
+    try (MinioServer minio = MinioServer.startServer(directory.resolve("minio"), "lake")) {
+      fixture =
+          new BackupFixture(
+              directory, minio.getEnvironment(), getUri("state"), "s3://lake/warehouse");
+      checkBackups("s3://lake/warehouse/export", () -> {});
+    }
+  }
+
+  @Test
   void restoresAStateOfARestCatalog() throws Exception {
     try (RestCatalogServer catalog = new RestCatalogServer(getUri("tables"))) {
       String warehouse = catalog.getUrl() + "?namespace=" + RestCatalogServer.NAMESPACE;
