@@ -12,4 +12,4 @@ Left by the fixes of [repeated changes](../commits/catalog-change-applied-again.
 
 - **Rejected.** Reporting success if the object has left its transit name: a revocation or an operator can also have removed it. Refusing each key whose change the catalog lacks: a later job may have undone it, which is ordinary.
 - **Cost.** One PUT per rename, drop or new view in a REST catalog, and one more per change of a namespace. One HEAD per repeated key. A restore of the warehouse reads both logs, and the history of the later jobs. Release 0.4.0 cannot read a namespace that this one has changed.
-- **Limits.** The marks need `lineal restore`, and a backup that has the state. A catalog's own restore [cannot be told](key-reports-undone-commit.md) from another engine's changes.
+- **Limits.** The drop of a directory that another engine has created as a namespace leaves no version, which that engine would list, so it can still be repeated. The marks need `lineal restore`, and a backup that has the state. A catalog's own restore [cannot be told](key-reports-undone-commit.md) from another engine's changes.

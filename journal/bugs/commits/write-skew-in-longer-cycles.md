@@ -15,6 +15,7 @@ The job itself must wait for its input. Readers write nothing to a table, so onl
 | Read the record of every commit to every input | One request per run of a frequent job. A first pass reads one record per set of read tables, and ends the check unless the tables form a cycle |
 | Follow jobs that do not overlap | Such a cycle is real, but a long job would never commit beside a pipeline with feedback. The leader's guard has the same rule |
 | A snapshot's time as the end of its job | Tried. The snapshot is staged before the check, so the test of three runs failed. The time of the outcome object is used |
+| Count every archived announcement from the scanned sequence number on | Tried. Once the input was dropped again, the drop of an earlier table of its name refused the job. A drop or a procedure now counts only if it ended after the reader's submit |
 | Wait for the inputs of other jobs too | A cluster without a route to them could never commit |
 | Keep a procedure's marker in the table | Each commit would carry all earlier ones |
 

@@ -198,6 +198,17 @@ class StandaloneWriteSkewTest {
   }
 
   @Test
+  void dropOfAnEarlierTableWithTheInputsNameIsNoConflict() throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
+      runScript(fixture, "SELECT assert_true(sum(id) = 3) FROM a; DROP TABLE b");
+      runScript(fixture, "CREATE TABLE b AS SELECT 9L id");
+
+      assertThat(runAround(fixture, COPY_TO_A, () -> runScript(fixture, "DROP TABLE b")))
+          .isEqualTo("SUCCEEDED");
+    }
+  }
+
+  @Test
   void hungInputDoesNotBlockLaterCommitsToTheTarget() throws Exception {
     try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
       CountDownLatch hang = new CountDownLatch(1);

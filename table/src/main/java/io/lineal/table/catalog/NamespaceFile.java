@@ -46,12 +46,20 @@ final class NamespaceFile {
         .anyMatch(version -> formatId(context).equals(parseContent(version.text()).changeId()));
   }
 
-  /** Writes a version also if the properties stay the same, as the evidence of the change. */
+  /**
+   * Writes a version also if the properties stay the same, as the evidence of the change. The drop
+   * of another engine's namespace writes none, because its directory must vanish for that engine.
+   */
   void updateProperties(
       ChangeContext context, UnaryOperator<@Nullable Map<String, String>> update) {
     object.updateText(
         context,
-        text -> formatContent(formatId(context), update.apply(parseContent(text).properties())));
+        text -> {
+          Map<String, String> properties = update.apply(parseContent(text).properties());
+          return text == null && properties == null
+              ? null
+              : formatContent(formatId(context), properties);
+        });
   }
 
   void createIfMissing(ChangeContext context) {

@@ -2,6 +2,7 @@ package io.lineal.table.commit;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.FileList;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableScan;
@@ -116,8 +117,24 @@ final class WriterGraph {
         .flatMap(Optional::stream)
         .filter(writer -> !writer.jobId.equals(reader.jobId))
         .filter(writer -> laterJobId == null || writer.jobId.compareTo(laterJobId) < 0)
-        .filter(writer -> !writer.listChangedInputs(reader).isEmpty())
+        .filter(
+            writer -> reader.otherScans.stream().anyMatch(scan -> mayFollow(writer, reader, scan)))
         .toList();
+  }
+
+  /** The table cannot show whether a drop or a procedure has preceded the scan. */
+  private boolean mayFollow(Node writer, Node reader, TableScan scan) {
+    for (TableTarget target : writer.targets) {
+      if (scan.isChangedBy(target)) {
+        DefinitionChange change = target.change();
+        String laterJobId =
+            change != null && change.changesRows(scan.getBranch())
+                ? findFirstLaterJobId(writer)
+                : null;
+        return laterJobId == null || reader.jobId.compareTo(laterJobId) < 0;
+      }
+    }
+    return false;
   }
 
   /**
@@ -127,8 +144,11 @@ final class WriterGraph {
     String outcomeUri = new TransactionDirectory(store, node.uri).getOutcomeUri();
     return tryRead(false, () -> store.findObject(outcomeUri))
         .map(outcome -> Instant.ofEpochMilli(outcome.modifiedTimeMillis()))
-        // S3 truncates the time to seconds.
-        .map(time -> time.getNano() == 0 ? time.plusSeconds(1) : time.plusMillis(1))
+        // Amazon S3 truncates the time to seconds.
+        .map(
+            time ->
+                time.plusMillis(
+                    outcomeUri.startsWith(Uris.S3_PREFIX) && time.getNano() == 0 ? 1000 : 1))
         .map(JobLayout::formatJobIdPrefix)
         .orElse(null);
   }

@@ -33,6 +33,14 @@ class NamespaceFileTest {
   }
 
   @Test
+  void dropOfAnotherEnginesNamespaceLeavesNoFile() {
+    file.updateProperties(
+        new ChangeContext(store, "s3://state/requests", "job", 0, () -> {}), _ -> null);
+
+    assertThat(store.listObjects(URI)).isEmpty();
+  }
+
+  @Test
   void refusesALaterFormat() {
     writeVersion(1, "{\"format_version\":3}");
 
