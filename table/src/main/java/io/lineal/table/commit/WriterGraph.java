@@ -148,7 +148,9 @@ final class WriterGraph {
         .map(
             time ->
                 time.plusMillis(
-                    outcomeUri.startsWith(Uris.S3_PREFIX) && time.toEpochMilli() % 1000 == 0 ? 1000 : 1))
+                    outcomeUri.startsWith(Uris.S3_PREFIX) && time.toEpochMilli() % 1000 == 0
+                        ? 1000
+                        : 1))
         .map(JobLayout::formatJobIdPrefix)
         .orElse(null);
   }
