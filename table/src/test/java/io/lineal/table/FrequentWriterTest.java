@@ -5,6 +5,7 @@ import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.plan.Expression;
 import io.lineal.core.table.CompactionRequest;
 import io.lineal.core.table.DataFile;
 import io.lineal.core.table.JobLayout;
@@ -13,6 +14,7 @@ import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableTarget.WriteMode;
+import io.lineal.core.type.DataType;
 import io.lineal.storage.MemoryStore;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.Manifests;
@@ -74,6 +76,23 @@ class FrequentWriterTest {
     assertThat(warehouse.readIds()).isEqualTo(streamIds(FILE_COUNT).toList());
     assertThat(loadTable().currentSnapshot().summary())
         .containsEntry("deleted-data-files", Integer.toString(FILE_COUNT));
+  }
+
+  @Test
+  void validationOfAScanReadsOnlyTheNewManifests() {
+    stageLargeCommit(APPEND);
+    WarehouseCatalog catalog = warehouse.createCatalog();
+    // A scan that read the large manifest now would cache it for the validation.
+    TableScan empty = catalog.findTable("t", null).planScan(List.of(0), matchRegion("c"));
+    TableScan scan = empty.withSchema(empty.schema(), List.of(0), matchRegion("a"));
+    TableTarget reader = catalog.planWrite("t", APPEND, TestWarehouse.SCHEMA, null, true);
+    appendRow();
+
+    commitBeside(
+        warehouse.createRecord("reader", List.of(scan), warehouse.createUpdate(reader)),
+        this::appendRow);
+
+    assertThat(concurrentIds).hasSize(1);
   }
 
   @Test
@@ -152,6 +171,10 @@ class FrequentWriterTest {
     return streamIds(firstId)
         .map(id -> warehouse.stageFile(table, jobId, id, "a"))
         .toArray(DataFile[]::new);
+  }
+
+  private static Expression matchRegion(String region) {
+    return TestWarehouse.createComparison("=", 1, DataType.STRING, region);
   }
 
   private static Stream<Long> streamIds(long firstId) {

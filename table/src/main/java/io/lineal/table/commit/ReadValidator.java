@@ -23,6 +23,7 @@ import io.lineal.table.iceberg.TableLocations;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -60,6 +61,13 @@ public final class ReadValidator {
           ? new FileState(file.uri(), null, Set.of())
           : new FileState(
               file.uri(), deletes.sequenceNumber(), Set.copyOf(deletes.positionFiles()));
+    }
+  }
+
+  /** The entries of a manifest inherit its sequence number. */
+  private record ManifestKey(String path, long sequenceNumber) {
+    ManifestKey(ManifestFile manifest) {
+      this(manifest.path(), manifest.sequenceNumber());
     }
   }
 
@@ -242,11 +250,19 @@ public final class ReadValidator {
   }
 
   private boolean hasSameFiles(TableScan scan) {
-    FileList read = planFiles(scan, readSnapshot);
-    FileList current = planFiles(scan, latestSnapshot);
+    boolean hasSameDeletes =
+        listDeleteManifests(readSnapshot).equals(listDeleteManifests(latestSnapshot));
+    // Under the same deletes a shared manifest gives the same files, so a long scan is not
+    // repeated.
+    Set<ManifestKey> sharedKeys = new HashSet<>();
+    if (hasSameDeletes) {
+      sharedKeys.addAll(collectDataManifests(readSnapshot));
+      sharedKeys.retainAll(collectDataManifests(latestSnapshot));
+    }
+    FileList read = planFiles(scan, readSnapshot, sharedKeys);
+    FileList current = planFiles(scan, latestSnapshot, sharedKeys);
     // A file that snapshot isolation ignores may be in a further group, although no delete is new.
-    if (!collectSharedDeletes(read).equals(collectSharedDeletes(current))
-        && !listDeleteManifests(readSnapshot).equals(listDeleteManifests(latestSnapshot))) {
+    if (!hasSameDeletes && !collectSharedDeletes(read).equals(collectSharedDeletes(current))) {
       return false;
     }
     Map<FileState, Long> readCounts = countFiles(read);
@@ -287,7 +303,15 @@ public final class ReadValidator {
             .toList();
   }
 
-  private FileList planFiles(TableScan scan, @Nullable Snapshot snapshot) {
+  private Set<ManifestKey> collectDataManifests(@Nullable Snapshot snapshot) {
+    return new Manifests(store, table)
+        .listLiveManifests(snapshot, ManifestContent.DATA).stream()
+            .map(ManifestKey::new)
+            .collect(Collectors.toSet());
+  }
+
+  private FileList planFiles(
+      TableScan scan, @Nullable Snapshot snapshot, Set<ManifestKey> skippedKeys) {
     Set<Integer> excludedIds =
         table.schema().columns().stream()
             .map(Types.NestedField::fieldId)
@@ -306,7 +330,10 @@ public final class ReadValidator {
         predicate != null
             && Collections.indexOfSubList(scan.schema(), version.getSchema()) == 0
             && usesOnlyColumns(predicate, version.getSchema().size());
-    return version.planScan(List.of(), isApplicable ? predicate : null).getFileList();
+    return version.listFiles(
+        isApplicable ? predicate : null,
+        manifest -> !skippedKeys.contains(new ManifestKey(manifest)),
+        (_, _) -> true);
   }
 
   /** The planner appends columns, such as the file's name, to those of the table. */

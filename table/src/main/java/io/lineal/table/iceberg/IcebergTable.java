@@ -183,8 +183,16 @@ public final class IcebergTable implements Catalog.Table {
   /** {@code selector} gets each file that may match, on several threads, and must not keep it. */
   public FileList listFiles(
       @Nullable Expression pruningPredicate, BiPredicate<DataFile, InputFile> selector) {
+    return listFiles(pruningPredicate, _ -> true, selector);
+  }
+
+  /** Reads only the data and delete manifests that pass {@code manifestFilter}. */
+  public FileList listFiles(
+      @Nullable Expression pruningPredicate,
+      Predicate<ManifestFile> manifestFilter,
+      BiPredicate<DataFile, InputFile> selector) {
     if (pruningPredicate == null) {
-      return selectFiles(_ -> true, null, selector);
+      return selectFiles(manifestFilter, null, selector);
     }
     Map<Integer, TransformPruner> prunersBySpec = new ConcurrentHashMap<>();
     IntFunction<TransformPruner> getPruner =
@@ -199,7 +207,8 @@ public final class IcebergTable implements Catalog.Table {
                         pruningPredicate));
     return selectFiles(
         manifest ->
-            pruner.mayMatchManifest(pruningPredicate, manifest)
+            manifestFilter.test(manifest)
+                && pruner.mayMatchManifest(pruningPredicate, manifest)
                 && getPruner.apply(manifest.partitionSpecId()).mayMatchManifest(manifest),
         file ->
             pruner.mayMatchFile(pruningPredicate, file)
