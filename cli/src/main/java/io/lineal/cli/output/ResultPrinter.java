@@ -9,8 +9,6 @@ import io.lineal.client.JobStatus;
 import io.lineal.client.ResultJson;
 import io.lineal.core.Serialization;
 import io.lineal.core.column.JavaValues;
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.task.Cancellation;
@@ -18,6 +16,7 @@ import io.lineal.core.text.ValueFormatter;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.planner.parser.ScriptSettings;
+import java.io.BufferedOutputStream;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
@@ -53,7 +52,10 @@ public final class ResultPrinter {
   private final List<ValueFormatter> formatters;
   private final PrintWriter output =
       new PrintWriter(
-          new BufferedWriter(new OutputStreamWriter(System.out, StandardCharsets.UTF_8), 1 << 16));
+          new BufferedWriter(
+              new OutputStreamWriter(
+                  new BufferedOutputStream(new AbandonableOutput(), 1 << 16),
+                  StandardCharsets.UTF_8)));
 
   private ResultPrinter(JobService service, String jobId, List<Field> schema, ZoneId timeZone) {
     this.service = service;
@@ -100,8 +102,7 @@ public final class ResultPrinter {
         0,
         row -> {
           if (rowCount.incrementAndGet() > UNINTERRUPTED_ROW_COUNT && Termination.isSignalled()) {
-            throw new LinealException(
-                ErrorCode.CANCELLED, "A signal ended the command before it had printed all rows");
+            throw AbandonableOutput.createCancellation();
           }
           if (rowCount.get() % UNINTERRUPTED_ROW_COUNT == 0) {
             TerminalText.checkOutput();
