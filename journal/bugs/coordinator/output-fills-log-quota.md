@@ -35,4 +35,7 @@ A record is now ignored if a later term has a guard, which that term writes only
 **Open.** A coordinator cannot take over a full store, and must not append the record of a leader that may be alive. A job that a leader took over earlier must log its stop before the search for its commits,
 so it is not cleaned either. `StrayFileTest.newLeaderCleansAJobInAFullStore` is an expected failure for the first case.
 
+For row R33 a way around the first case was designed, but not built. A standby would delete the guard and then check that the log has no started commit, and a leader would check its guard after it has logged one, so that one sees the other.
+That costs a request per commit, and does not suffice: the standby cannot tell a restored log from a current one, and only a write of the transaction's decision keeps an unlogged commit from naming the files that it deletes.
+
 `JobLogTest.unmountedStateIsAnOutage` failed once after this fix, because the log's directory existed again after its move. The inferred cause is the reservation at the start of the term, so the test now awaits that write.

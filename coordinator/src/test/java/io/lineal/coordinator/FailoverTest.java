@@ -15,6 +15,7 @@ import io.lineal.client.JobStatus;
 import io.lineal.client.JobSummary;
 import io.lineal.client.LinealClient;
 import io.lineal.coordinator.common.StoredJson;
+import io.lineal.coordinator.history.JobAttachment;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.table.JobLayout;
 import io.lineal.storage.log.FencedLog;
@@ -156,6 +157,20 @@ class FailoverTest {
     leader.close();
     JobService successor = cluster.startLeader(cluster.createStore()).getJobService();
     assertThat(successor.waitForJob(jobId, TIMEOUT).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void nextLeaderRefusesOnceAScriptWhosePlanningEndedInAFullHeap() throws InterruptedException {
+    JobRequest request = createRequest(WRITE_SQL);
+    leader.close();
+    String markerName = "state/planning-markers-v1/" + JobAttachment.digestRequest(request);
+    cluster.createStore().asStore().putObject(cluster.getUri(markerName), List.of());
+    LinealClient client = cluster.createClient(cluster.startLeader(cluster.createStore()));
+
+    assertThat(client.submitJob(createRequest("SELECT 1")).state()).isEqualTo(JobState.RUNNING);
+    assertThatThrownBy(() -> client.submitJob(request)).hasMessageContaining("full heap");
+    assertThat(client.submitJob(request).state()).isEqualTo(JobState.RUNNING);
+    assertThat(cluster.listFiles("state/planning-markers-v1")).isEmpty();
   }
 
   /** The markers are those that {@code HeapExhaustionGuard} leaves when a leader dies. */

@@ -21,7 +21,6 @@ import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
 import io.lineal.storage.log.FencedLog;
 import io.lineal.storage.log.LogPayload;
-import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -42,7 +41,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the state directory holds, and what a coordinator makes of damage to it. */
 @Timeout(120)
@@ -349,14 +347,6 @@ class JobLogTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.FAILURE,
-      trigger =
-          "`--state` is moved without a symbolic link, while a job with a query or jars is pending, or while its workers stay up",
-      effect = "The job fails, in the last case only after its progress timeout")
-  @ExpectedToFail(
-      value = "A worker keeps the first root of a job",
-      withExceptions = AssertionError.class)
   void movedStateResumesAWriteOnLiveWorkers() throws Exception {
     FaultyStore workerStore = cluster.createStore();
     workerStore.blockWritesTo("/warehouse/");
@@ -374,10 +364,6 @@ class JobLogTest {
   }
 
   @Test
-  @KnownIssue.SameAs("movedStateResumesAWriteOnLiveWorkers")
-  @ExpectedToFail(
-      value = "A plan has the absolute URIs of its jars",
-      withExceptions = AssertionError.class)
   void movedStateResumesAWriteWithAJar() throws Exception {
     Path jar = cluster.directory.resolve("library.jar");
     new JarOutputStream(Files.newOutputStream(jar), new Manifest()).close();
@@ -391,6 +377,23 @@ class JobLogTest {
     cluster.startWorker(cluster.createStore(), leader);
 
     assertThat(movedService.waitForJob(jobId, TIMEOUT).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void movedStateKeepsTheAcceptedResultOfAPendingQuery() throws Exception {
+    cluster.startWorker(cluster.createStore(), leader);
+    leaderStore.blockWritesTo("decision.json");
+    String jobId = service.submitJob(createRequest(KEYED_APPEND.sql() + "; SELECT 7L")).jobId();
+    leaderStore.awaitBlockedWrite();
+    leaderStore.crashNow();
+    leaderStore.releaseWrites();
+
+    JobService movedService = moveState();
+
+    assertThat(movedService.waitForJob(jobId, TIMEOUT).state()).isEqualTo(JobState.SUCCEEDED);
+    List<Object> values = new ArrayList<>();
+    movedService.readResult(jobId, 0, values::addAll);
+    assertThat(values).containsExactly(7L);
   }
 
   private JobService moveState() throws Exception {

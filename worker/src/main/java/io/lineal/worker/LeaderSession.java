@@ -12,6 +12,8 @@ import java.io.File;
 import java.lang.System.Logger.Level;
 import java.net.InetAddress;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -44,6 +46,7 @@ final class LeaderSession implements LeaderLink.Handler<CoordinatorMessage>, Aut
   /** The heartbeats while there is a leader, or else the isolation timeout. */
   private Future<?> timerTask = CompletableFuture.completedFuture(null);
 
+  private final Map<String, String> rootUrisByJobId = new HashMap<>();
   private @Nullable WorkerAddress address;
   private long highestEpoch;
 
@@ -83,7 +86,29 @@ final class LeaderSession implements LeaderLink.Handler<CoordinatorMessage>, Aut
               intervalMillis,
               TimeUnit.MILLISECONDS);
     }
+    if (message instanceof CoordinatorMessage.StartJob start) {
+      checkRoot(start);
+    } else if (message instanceof CoordinatorMessage.EndJob end) {
+      rootUrisByJobId.remove(end.jobId());
+    }
     state.applyCommand(message);
+  }
+
+  /**
+   * Forgets a job whose state directory has moved. The exception closes the connection, so that the
+   * next registration tells the leader that the job's batches and segments are gone.
+   */
+  private void checkRoot(CoordinatorMessage.StartJob start) {
+    if (!state.hasJobs()) {
+      rootUrisByJobId.clear();
+    }
+    String previousUri = rootUrisByJobId.put(start.jobId(), start.rootUri());
+    if (previousUri != null && !previousUri.equals(start.rootUri())) {
+      state.applyCommand(new CoordinatorMessage.EndJob(start.jobId()));
+      throw new IllegalStateException(
+          "The root of job %s has moved from %s to %s"
+              .formatted(start.jobId(), previousUri, start.rootUri()));
+    }
   }
 
   @Override

@@ -14,6 +14,7 @@ public record StateLayout(String rootUri) {
         getSplitOwnerDirectory(),
         getCatalogRequestDirectory(),
         getRestoredJobDirectory(),
+        getPlanningMarkerDirectory(),
         getSessionDirectory(),
         getSessionCacheDirectory(),
         getJarDirectory());
@@ -49,6 +50,10 @@ public record StateLayout(String rootUri) {
 
   public String getRestoredJobDirectory() {
     return Uris.resolveUri(rootUri, "restored-jobs-v1");
+  }
+
+  public String getPlanningMarkerDirectory() {
+    return Uris.resolveUri(rootUri, "planning-markers-v1");
   }
 
   public String getSessionDirectory() {

@@ -123,7 +123,7 @@ final class JobUpgrade {
   private void upgradeJob(OutdatedJob job, Map<String, LogRecord> recordsByJobId) {
     JobSubmission outline =
         ((LogRecord.JobSubmitted)
-                MovedState.relocateRecord(job.records().getFirst(), context.layout().rootUri()))
+                new MovedState(context.layout().rootUri()).relocateRecord(job.records().getFirst()))
             .submission();
     String jobId = outline.jobId();
     List<TableTarget> preparedTargets =

@@ -49,6 +49,7 @@ public final class Leader implements AutoCloseable {
   private final CommitExecutor commitExecutor;
   private final CleanupExecutor cleanupExecutor;
   private final JobHistory history;
+  private final PlanningGuard planningGuard;
   private final EventLoop events;
   private final JobQueries jobs;
   private final LogWriter logWriter;
@@ -84,6 +85,7 @@ public final class Leader implements AutoCloseable {
                 .getNanos());
     this.rejectedEntries = context.rejectedEntries();
     this.history = new JobHistory(context.store(), context.layout());
+    this.planningGuard = new PlanningGuard(context.store(), context.layout());
     this.events = new EventLoop(scheduler, context.metrics(), activity);
     this.jobs = new JobQueries(term, events, history);
     this.cleanupTasks = new CleanupTasks(context);
@@ -153,6 +155,10 @@ public final class Leader implements AutoCloseable {
 
   public JobHistory getHistory() {
     return history;
+  }
+
+  public PlanningGuard getPlanningGuard() {
+    return planningGuard;
   }
 
   public JobQueries getJobs() {

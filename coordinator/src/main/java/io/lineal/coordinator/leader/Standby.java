@@ -17,6 +17,7 @@ public final class Standby {
   private final LeaderContext context;
   private final FencedLog log;
   private final JobUpgrade upgrade;
+  private final MovedState movedState;
   private Scheduler scheduler;
 
   public Standby(LeaderContext context) {
@@ -27,6 +28,7 @@ public final class Standby {
   public Standby(LeaderContext context, @Nullable JobPlanner planner) {
     this.upgrade = new JobUpgrade(context, planner);
     this.context = context;
+    this.movedState = new MovedState(context.layout().rootUri());
     // The writer id tells our own retried write from another's, so no two instances share one.
     this.log =
         new FencedLog(
@@ -95,7 +97,7 @@ public final class Standby {
         payload,
         record -> {
           upgrade.observeRecord(record);
-          scheduler.replayRecord(MovedState.relocateRecord(record, context.layout().rootUri()));
+          scheduler.replayRecord(movedState.relocateRecord(record));
         },
         upgrade::addJob);
   }

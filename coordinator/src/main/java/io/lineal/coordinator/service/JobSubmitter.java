@@ -183,24 +183,31 @@ final class JobSubmitter {
             System::currentTimeMillis);
     SharedInputs inputs = planner.getSharedInputs();
     JobPlanner submitPlanner = planner.startSubmit();
+    String requestDigest = JobAttachment.digestRequest(request);
+    Supplier<EarlierTransactions.Verdict> planning =
+        () ->
+            new EarlierTransactions(
+                    transactions,
+                    context.layout().rootUri(),
+                    context.recoveredTransactionUris(),
+                    request,
+                    requestDigest)
+                .planRequest(
+                    inputs,
+                    (preset, listener) ->
+                        submitPlanner.planJob(
+                            request,
+                            session,
+                            jarUris,
+                            slotCountSupplier.getAsInt(),
+                            inputs.shareTime(submitTime),
+                            preset,
+                            listener));
+    Leader leader = leadership.findLeader();
     EarlierTransactions.Verdict verdict =
-        new EarlierTransactions(
-                transactions,
-                context.layout().rootUri(),
-                context.recoveredTransactionUris(),
-                request,
-                JobAttachment.digestRequest(request))
-            .planRequest(
-                inputs,
-                (preset, listener) ->
-                    submitPlanner.planJob(
-                        request,
-                        session,
-                        jarUris,
-                        slotCountSupplier.getAsInt(),
-                        inputs.shareTime(submitTime),
-                        preset,
-                        listener));
+        leader == null
+            ? planning.get()
+            : leader.getPlanningGuard().runPlanning(requestDigest, planning);
     return switch (verdict) {
       case EarlierTransactions.Attach(JobRecord job) -> {
         leadership.recordRecoveredJob(leaderSupplier.get(), job);

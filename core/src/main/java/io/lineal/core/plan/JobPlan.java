@@ -42,6 +42,11 @@ public record JobPlan(
         sql, stages, settings, submitTimeMicros, jarUris, catalogUpdate, newVolumes, fallback);
   }
 
+  public JobPlan withJarUris(List<String> newJarUris) {
+    return new JobPlan(
+        sql, stages, settings, submitTimeMicros, newJarUris, catalogUpdate, volumes, fallback);
+  }
+
   public JobPlan withFallback(@Nullable FallbackPlan newFallback) {
     return new JobPlan(
         sql, stages, settings, submitTimeMicros, jarUris, catalogUpdate, volumes, newFallback);
