@@ -1,5 +1,11 @@
 package io.lineal.storage.s3;
 
+import io.lineal.storage.Store;
+import io.lineal.storage.ObjectChangedException;
+import io.lineal.storage.DelegatedAccess;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchException;
@@ -45,16 +51,61 @@ class HostedStoreTest {
     }
   }
 
-  @Test
-  void expiredTokenOfTheEnvironmentIsDeniedAtOnce() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"ExpiredToken", "TokenRefreshRequired"})
+  void expiredTokenOfTheEnvironmentIsDeniedAtOnce(String errorCode) throws IOException {
     startServer(
-        Map.of("AWS_SESSION_TOKEN", "old"), exchange -> sendError(exchange, 400, "ExpiredToken"));
+        Map.of("AWS_SESSION_TOKEN", "old"), exchange -> sendError(exchange, 400, errorCode));
 
     assertThatThrownBy(() -> store.readObject("s3://bucket/a"))
         .isInstanceOfSatisfying(
             LinealException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.ACCESS_DENIED))
         .hasMessageContaining("AWS_SESSION_TOKEN has expired");
     assertThat(requests).containsExactly("GET /bucket/a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ExpiredToken", "TokenRefreshRequired"})
+  void expiredTokenOfACatalogIsRenewed(String errorCode) throws IOException {
+    startServer(
+        Map.of(),
+        exchange -> {
+          if ("0".equals(exchange.getRequestHeaders().getFirst("x-amz-security-token"))) {
+            sendError(exchange, 400, errorCode);
+          } else {
+            sendReply(exchange, 200, "");
+          }
+        });
+    AtomicInteger renewalCount = new AtomicInteger();
+    DelegatedAccess.setSource(
+        "s3://bucket/vended",
+        new DelegatedAccess.Source() {
+          @Override
+          public DelegatedAccess.Credentials findCredentials(String uri) {
+            return new DelegatedAccess.Credentials("id", "secret", renewalCount.toString());
+          }
+
+          @Override
+          public void discardCredentials(DelegatedAccess.Credentials refused) {
+            renewalCount.incrementAndGet();
+          }
+        });
+
+    store.putObject("s3://bucket/vended/a", List.of(ByteBuffer.allocate(1)));
+
+    assertThat(renewalCount).hasValue(1);
+    assertThat(requests).containsExactly("PUT /bucket/vended/a", "PUT /bucket/vended/a");
+  }
+
+  /** An export's publisher prepares the write again after this exception, and fails on others. */
+  @ParameterizedTest
+  @CsvSource({"400, InvalidPart", "200, InvalidPart", "404, NoSuchUpload"})
+  void writeWhosePartHasChangedCountsAsRevoked(int status, String errorCode) throws IOException {
+    startServer(Map.of(), exchange -> sendError(exchange, status, errorCode));
+
+    assertThatThrownBy(() -> store.completeWrite(new Store.PendingWrite("s3://bucket/a", "e u")))
+        .isInstanceOf(ObjectChangedException.class);
+    assertThat(requests).containsExactly("POST /bucket/a");
   }
 
   @Test

@@ -58,10 +58,11 @@ class S3ResponseTest {
     assertThat(findObject(List.of(truncated, HEAD)).size()).isEqualTo(1234);
   }
 
-  @Test
-  void expiredTokenOfAHeadRequestIsRetried() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"ExpiredToken", "TokenRefreshRequired"})
+  void expiredTokenOfAHeadRequestIsRetried(String errorCode) throws IOException {
     List<String> responses =
-        List.of(formatError("400 Bad", ""), formatError("400 Bad", "ExpiredToken"), HEAD);
+        List.of(formatError("400 Bad", ""), formatError("400 Bad", errorCode), HEAD);
 
     assertThat(findObject(responses).size()).isEqualTo(1234);
   }
