@@ -23,7 +23,7 @@ public record IndexBlock(
     long[] offsets,
     long[] rowStarts) {
   /** A slice has at most about 16 pages, so seven in eight slices lie within one block. */
-  public static final int MAX_PAGE_COUNT = 128;
+  public static final int MAX_PAGE_COUNT = SizeLimits.ARE_MINIMAL ? 3 : 128;
 
   static IndexBlock readBlock(ByteReader input) {
     byte[] header = input.readBytes(input.readVarInt());

@@ -42,7 +42,7 @@ public final class IndexCache {
   private long retainedBytes;
 
   public IndexCache(long limitBytes) {
-    this.limitBytes = limitBytes;
+    this.limitBytes = SizeLimits.ARE_MINIMAL ? Math.min(limitBytes, 2 << 10) : limitBytes;
   }
 
   public synchronized long getRetainedBytes() {

@@ -111,6 +111,12 @@ public final class FaultTestCommand implements Callable<Integer> {
   String workerHeap = "384m";
 
   @Option(
+      names = "--minimal-shuffle-limits",
+      description =
+          "The workers of the local cluster page their indexes and read in passes, as in a large shuffle.")
+  boolean hasMinimalShuffleLimits;
+
+  @Option(
       names = "--faults",
       paramLabel = "NAME",
       split = ",",

@@ -1,5 +1,6 @@
 package io.lineal.testing.faults;
 
+import io.lineal.shuffle.format.SizeLimits;
 import io.lineal.cli.option.SecurityOptions;
 import io.lineal.client.JobService;
 import io.lineal.client.LinealClient;
@@ -170,7 +171,7 @@ final class FaultTestRun {
     String checkpointUri = getCheckpointUri(stateUri);
     try (ProxiedCluster cluster =
         new ProxiedCluster(
-            options.directory, stateUri, minio, options.workerCount, options.workerHeap)) {
+            options.directory, stateUri, minio, options.workerCount, options.workerHeap, "-D%s=%b".formatted(SizeLimits.MINIMAL_PROPERTY, options.hasMinimalShuffleLimits))) {
       cluster.setStoreDelay(options.storeDelay);
       Load load = createLoad(store, rootUri, warehouse, checkpointUri);
       if (!options.permanentFaultKinds.isEmpty()) {

@@ -34,6 +34,26 @@ class FaultHarnessTest {
         .anyMatch(outcome -> !outcome.publishedTables().isEmpty());
   }
 
+  /** The inputs would fit in memory, so only a reader with several passes spills. */
+  @Test
+  void keepsPromisesWithPagedIndexesAndBoundedReaders(@TempDir Path directory) throws IOException {
+    int exitCode =
+        FaultTestCommand.runCommand(
+            "--directory=" + directory,
+            "--minimal-shuffle-limits",
+            "--workloads=ATTRIBUTION,TWO_OUTPUTS,SORTED_QUERY",
+            "--jobs=6",
+            "--clicks=50000",
+            "--workers=3",
+            "--max-outage=PT2S");
+
+    assertThat(exitCode).isZero();
+    History history = new History(HistoryFile.readEvents(directory.resolve("history.jsonl")));
+    assertThat(history.getEvents(HistoryEvent.Fault.class)).isNotEmpty();
+    assertThat(history.getEvents(HistoryEvent.Outcome.class))
+        .anyMatch(outcome -> outcome.recoveryCounts().containsKey("spilled_bytes"));
+  }
+
   @Test
   void keepsPromisesBesideMaintenance(@TempDir Path directory) {
     assertThat(

@@ -1,5 +1,6 @@
 package io.lineal.shuffle.format.read;
 
+import io.lineal.shuffle.format.SizeLimits;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
 import io.lineal.shuffle.format.memory.ByteRange;
@@ -41,7 +42,10 @@ public final class PartitionSources {
       long memoryLimitBytes,
       Function<ByteRange, Extent.OnDisk> spiller) {
     long stateBytes = Slice.estimateStateBytes(slices, types.size());
-    long maxStateBytes = PartitionReader.UNCHARGED_STATE_BYTES + memoryLimitBytes / 2;
+    long maxStateBytes =
+        SizeLimits.ARE_MINIMAL
+            ? 2 << 10
+            : PartitionReader.UNCHARGED_STATE_BYTES + memoryLimitBytes / 2;
     int partitionCount = partitions.getTaskCount();
     if (stateBytes <= maxStateBytes
         && (stateBytes <= MAX_CACHED_STATE_BYTES || partitionCount > MAX_FAST_RESCAN_COUNT)) {

@@ -1,5 +1,6 @@
 package io.lineal.shuffle.format.write;
 
+import io.lineal.shuffle.format.SizeLimits;
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.message.BatchId;
 import io.lineal.shuffle.format.IndexBlock;
@@ -14,7 +15,7 @@ import java.util.List;
  */
 final class IndexWriter {
   /** A store's request costs about as much as the transfer of this many bytes. */
-  private static final int MAX_PENDING_BYTES = 128 << 10;
+  private static final int MAX_PENDING_BYTES = SizeLimits.ARE_MINIMAL ? 500 : 128 << 10;
 
   private final FrameOutput output;
   private final List<SegmentIndex.BlockEntry> entries = new ArrayList<>();

@@ -59,7 +59,8 @@ public final class ProxiedCluster implements AutoCloseable {
       String stateUri,
       @Nullable MinioServer minio,
       int workerCount,
-      String workerHeap)
+      String workerHeap,
+      String... workerJvmOptions)
       throws IOException {
     this.directory = directory;
     this.minio = minio;
@@ -67,7 +68,7 @@ public final class ProxiedCluster implements AutoCloseable {
       addCoordinator("coordinator-" + index, stateUri);
     }
     for (int index = 0; index < workerCount; index++) {
-      addWorker("worker-" + index, workerHeap);
+      addWorker("worker-" + index, "-Xmx" + workerHeap + " " + String.join(" ", workerJvmOptions));
     }
     // A paused process does not notice that its parent has exited.
     Runtime.getRuntime().addShutdownHook(new Thread(() -> getNodes().forEach(Node::killProcess)));
@@ -215,13 +216,13 @@ public final class ProxiedCluster implements AutoCloseable {
     coordinators.add(node);
   }
 
-  private void addWorker(String name, String heap) throws IOException {
+  private void addWorker(String name, String jvmOptions) throws IOException {
     String host = allocateHost();
     Node node =
         createNode(
             name,
             host,
-            "-Xmx" + heap,
+            jvmOptions,
             "worker",
             "--cores=2",
             "--drain-timeout=5s",
@@ -236,7 +237,7 @@ public final class ProxiedCluster implements AutoCloseable {
     workers.add(node);
   }
 
-  private Node createNode(String name, String host, String heapOption, String... arguments)
+  private Node createNode(String name, String host, String jvmOptions, String... arguments)
       throws IOException {
     Node node = new Node(name, directory);
     String advertisedHost = allocateHost();
@@ -263,7 +264,7 @@ public final class ProxiedCluster implements AutoCloseable {
     environment.put(SecurityOptions.WORKER_SECRET_VARIABLE, workerSecret);
     environment.merge(
         "LINEAL_JAVA_OPTIONS",
-        heapOption + " -XX:ActiveProcessorCount=2",
+        jvmOptions + " -XX:ActiveProcessorCount=2",
         (inherited, own) -> own + " " + inherited);
     if (minio != null) {
       URI endpoint = URI.create(minio.getEndpoint());
