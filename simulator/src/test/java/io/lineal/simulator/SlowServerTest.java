@@ -62,11 +62,12 @@ class SlowServerTest {
   }
 
   @Test
-  void throttledJobWritesItsTableInFewerBatches() {
-    assertThat(countWriteBatches(true)).isLessThan(countWriteBatches(false) / 2);
+  void throttledJobWritesItsTableInOneWave() {
+    assertThat(countWriteBatches(true)).isEqualTo(8);
+    assertThat(countWriteBatches(false)).isGreaterThan(2 * 8);
   }
 
-  /** Runs a scan and a write on four slots; one batch of the scan reports a wait. */
+  /** Runs a scan and a write on four workers of two slots; one batch of the scan reports a wait. */
   private static long countWriteBatches(boolean isThrottled) {
     ManualCluster small = new ManualCluster(4);
     PlanBuilder plan = new PlanBuilder(320).setSetting("checkpoint", "never");

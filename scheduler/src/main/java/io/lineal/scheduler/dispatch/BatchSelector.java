@@ -33,8 +33,15 @@ final class BatchSelector {
     // Halving after repeated failures narrows down the task that causes them.
     int halvingCount =
         run.failureCounts.getCount(start) + Math.max(0, run.crashCounts.getCount(start) - 1);
-    TaskRange tasks =
-        pending.selectRange(start, run.attempt.getBatchLimit(start), targetWeight >> halvingCount);
+    int limit = run.attempt.getBatchLimit(start);
+    TaskRange tasks = pending.selectRange(start, limit, targetWeight >> halvingCount);
+    if (halvingCount == 0 && isLimitedByRequests(run)) {
+      // A small remainder would start a second wave, with requests of its own.
+      TaskRange extended = pending.selectRange(start, limit, targetWeight * 3 / 2);
+      if (run.weights.getWeight(extended) == pending.getWeight()) {
+        return extended;
+      }
+    }
     return run.sizer.alignBatch(
         tasks, targetWeight, pending.getWeight(), workers.getPlanningSlotCount());
   }
