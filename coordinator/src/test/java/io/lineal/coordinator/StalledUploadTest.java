@@ -1,5 +1,9 @@
 package io.lineal.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.net.SocketTimeoutException;
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
@@ -55,10 +59,12 @@ class StalledUploadTest {
       long uploadCount = 2 + Runtime.getRuntime().maxMemory() / 64 / JobRequest.MAX_BYTES;
       byte[] bytes = start.getBytes(StandardCharsets.UTF_8);
       CountDownLatch sentUploads = new CountDownLatch((int) (budgetMultiple * uploadCount));
+      List<Socket> uploads = new ArrayList<>();
       long deadlineNanos = System.nanoTime() + STALL_DURATION.toNanos();
       for (long index = 0; index < budgetMultiple * uploadCount; index++) {
-        OutputStream output =
-            sockets.register(new Socket(url.getHost(), url.getPort())).getOutputStream();
+        Socket upload = sockets.register(new Socket(url.getHost(), url.getPort()));
+        uploads.add(upload);
+        OutputStream output = upload.getOutputStream();
         Thread.startVirtualThread(
             new FutureTask<>(
                 () -> {
@@ -80,6 +86,11 @@ class StalledUploadTest {
                     .state())
             .isEqualTo(JobState.RUNNING);
         Thread.sleep(100);
+      }
+      // Every upload is still open and unanswered, so no submit has waited for the end of one.
+      for (Socket upload : uploads) {
+        upload.setSoTimeout(1);
+        assertThatThrownBy(upload.getInputStream()::read).isInstanceOf(SocketTimeoutException.class);
       }
     }
   }

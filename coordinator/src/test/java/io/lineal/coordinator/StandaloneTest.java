@@ -41,6 +41,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class StandaloneTest {
+  private static final int MAX_WRITE_COUNT = 200;
+
   private static final String TWO_APPENDS_SQL =
       "INSERT INTO u SELECT 1 a; INSERT INTO t SELECT 1 a";
 
@@ -97,6 +99,7 @@ class StandaloneTest {
 
   /** Returns whether the store has crashed. {@code @Timeout} does not apply to a dynamic test. */
   private boolean runCrashTest(int writeCount, BiConsumer<TestCluster, FaultyStore> testBody) {
+    assertThat(writeCount).as("writes of one run").isLessThan(MAX_WRITE_COUNT);
     return assertTimeoutPreemptively(
         TIMEOUT,
         () -> {

@@ -1,5 +1,7 @@
 package io.lineal.testing.faults;
 
+import io.lineal.testing.faults.history.HistoryEvent.RecoveryRefusal;
+import org.jspecify.annotations.Nullable;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
@@ -22,10 +24,14 @@ final class ClusterClient implements JobClient {
   private static final int RESUBMITTED_PERCENT = 20;
   private static final int MAX_CANCEL_DELAY_MILLIS = 4000;
 
+  /** The key of the previous job, which stays free unless a restored log resumes that job. */
+  private record ReleasedKey(@Nullable String key, int restoreCount) {}
+
   private final JobService service;
   private final ResultFetcher resultFetcher;
   private final HistoryFile history;
   private final LoadGate gate;
+  private @Nullable ReleasedKey releasedKey;
 
   ClusterClient(
       JobService service, ResultFetcher resultFetcher, HistoryFile history, LoadGate gate) {
@@ -39,7 +45,13 @@ final class ClusterClient implements JobClient {
   public void runJob(Submission job, JobRequest request, SplittableRandom random) throws Exception {
     long marker = job.marker();
     long deadlineMillis = job.timeMillis() + JOB_TIMEOUT.toMillis();
-    String jobId = submitJob(marker, request, deadlineMillis);
+    String jobId;
+    try (var _ = gate.startRequest()) {
+      if (releasedKey != null && releasedKey.restoreCount() == gate.getRestoreCount()) {
+        request = request.withSubmissionKey(releasedKey.key());
+      }
+      jobId = submitJob(marker, request, deadlineMillis);
+    }
     if (random.nextInt(100) < CANCELLED_PERCENT) {
       Thread.sleep(random.nextInt(MAX_CANCEL_DELAY_MILLIS));
       history.recordEvent(new CancelRequest(history.getTimeMillis(), marker));
@@ -47,7 +59,6 @@ final class ClusterClient implements JobClient {
         callUntilAnswered(() -> service.cancelJob(jobId), deadlineMillis);
       }
     }
-    boolean isKeyReleased;
     while (true) {
       int restoreCount = gate.getRestoreCount();
       JobStatus status =
@@ -59,36 +70,40 @@ final class ClusterClient implements JobClient {
             boolean sorted = job.workload().equals(Workload.SORTED_QUERY.name());
             resultFetcher.recordRead(service, status, marker, sorted, random);
           }
-          isKeyReleased =
+          boolean isKeyReleased =
               status.state() != JobState.SUCCEEDED
                   && status.outputs().isEmpty()
-                  && SubmissionKeys.findUserKey(request.submissionKey()) != null;
+                  && status.releasesKey();
+          releasedKey =
+              isKeyReleased ? new ReleasedKey(request.submissionKey(), restoreCount) : null;
           break;
         }
       }
     }
-    if (random.nextInt(100) < RESUBMITTED_PERCENT && !isKeyReleased) {
-      submitJob(marker, request, deadlineMillis);
+    if (random.nextInt(100) < RESUBMITTED_PERCENT && releasedKey == null) {
+      try (var _ = gate.startRequest()) {
+        submitJob(marker, request, deadlineMillis);
+      }
     }
   }
 
   private String submitJob(long marker, JobRequest request, long deadlineMillis)
       throws InterruptedException, TimeoutException {
-    try (var _ = gate.startRequest()) {
-      String jobId = callUntilAnswered(() -> submitAfterRecovery(request), deadlineMillis).jobId();
-      history.recordEvent(new Acknowledgement(history.getTimeMillis(), marker, jobId));
-      return jobId;
-    }
+    String jobId =
+        callUntilAnswered(() -> submitAfterRecovery(marker, request), deadlineMillis).jobId();
+    history.recordEvent(new Acknowledgement(history.getTimeMillis(), marker, jobId));
+    return jobId;
   }
 
   /** A request that has finished another job's transaction has run nothing, so it is sent again. */
-  private JobStatus submitAfterRecovery(JobRequest request) {
+  private JobStatus submitAfterRecovery(long marker, JobRequest request) {
     try {
       return service.submitJob(request);
     } catch (LinealException e) {
       if (e.getCode() != ErrorCode.TRANSACTION_RECOVERED) {
         throw e;
       }
+      history.recordEvent(new RecoveryRefusal(marker, String.valueOf(e.getMessage())));
       return service.submitJob(request);
     }
   }

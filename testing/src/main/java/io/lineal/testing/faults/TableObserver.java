@@ -114,7 +114,7 @@ final class TableObserver {
         file ->
             Warehouse.VERSION_FILE.matcher(file).matches()
                 || file.endsWith("/metadata/version-hint.text")
-                || file.endsWith("/" + Volume.IDENTITY_FILE_NAME)
+                || isIdentityFile(file)
                 || isOfDecidedTransaction(file));
     for (String tableUri : store.listDirectory(warehouse.directoryUri()).directoryUris()) {
       Table table = warehouse.loadTable(store, Uris.getFileName(tableUri));
@@ -192,9 +192,25 @@ final class TableObserver {
     }
   }
 
-  /** The record, decision and outcome of a transaction are permanent once it is decided. */
+  /** A warehouse directory has one identity, and each table of a REST catalog has its own. */
+  private boolean isIdentityFile(String uri) {
+    String directoryUri = uri.substring(0, uri.lastIndexOf('/'));
+    return Uris.getFileName(uri).equals(Volume.IDENTITY_FILE_NAME)
+        && (directoryUri.equals(warehouse.directoryUri())
+            || directoryUri.equals(
+                Uris.resolveUri(warehouse.directoryUri(), Uris.getFileName(directoryUri))));
+  }
+
+  /**
+   * The objects of a transaction are permanent once it is decided. A decision without a record only
+   * prevents the start while cleanup runs, and must be deleted.
+   */
   private boolean isOfDecidedTransaction(String uri) {
-    return JobLayout.isTransactionObject(uri)
-        && new TransactionDirectory(store, uri.substring(0, uri.lastIndexOf('/'))).isDecided();
+    if (!JobLayout.isTransactionObject(uri)) {
+      return false;
+    }
+    TransactionDirectory directory =
+        new TransactionDirectory(store, uri.substring(0, uri.lastIndexOf('/')));
+    return directory.hasRecord() && directory.isDecided();
   }
 }

@@ -226,31 +226,56 @@ class BackupTest {
   }
 
   @Test
-  void backsUpAndRestoresAWarehouseInS3() throws Exception {
-    try (MinioServer minio = MinioServer.startServer(directory.resolve("minio"), "lake", "copy")) {
+  void commandsOfTheManualBackUpAndRestoreAClusterInS3() throws Exception {
+    String manual = Files.readString(LinealCommand.HOME.resolve("docs/reference/operations.md"));
+    List<String> lines =
+        manual
+            .lines()
+            .dropWhile(line -> !line.equals("## Backup and restore"))
+            .dropWhile(line -> !line.startsWith("lineal "))
+            .takeWhile(line -> line.startsWith("lineal "))
+            .toList();
+    assertThat(lines).hasSizeGreaterThan(1);
+    try (MinioServer minio =
+            MinioServer.startServer(directory.resolve("minio"), "bucket", "backups");
+        Stores store = Stores.create(minio.getEnvironment())) {
       LinealCommand s3 = new LinealCommand(minio.getEnvironment());
-      Path script = writeFile(directory.resolve("a.sql"), "INSERT INTO t SELECT id FROM range(9)");
-      s3.runCommand(List.of("run", script.toString(), "--warehouse=s3://lake/w"))
-          .getCheckedOutput();
-
-      s3.runCommand(List.of("backup", "--warehouse=s3://lake/w", "--output=s3://copy/1"))
-          .getCheckedOutput();
-      try (Stores store = Stores.create(minio.getEnvironment())) {
-        store.deleteObjects(
-            store.listObjects("s3://lake/w").stream().map(Store.ObjectInfo::uri).toList());
+      JobRequest request =
+          new JobRequest("INSERT INTO t SELECT id FROM range(9)", Map.of(), "s3://bucket/warehouse");
+      try (ProcessCluster cluster =
+          new ProcessCluster(
+              s3,
+              directory.resolve("cluster"),
+              "--state=s3://bucket/lineal-state",
+              "--workers=1",
+              "--worker-cores=1",
+              "--worker-memory=512m")) {
+        JobService service = cluster.createClient();
+        waitForSuccess(service, service.submitJob(request).jobId());
+        runShellLine(s3, lines.getFirst());
       }
-      s3.runCommand(List.of("restore", "s3://copy/1")).getCheckedOutput();
+      store.deleteObjects(
+          store.listObjects("s3://bucket").stream().map(Store.ObjectInfo::uri).toList());
 
+      lines.stream().skip(1).forEach(line -> runShellLine(s3, line));
+
+      assertThat(store.listObjects("s3://bucket/lineal-state/log")).isNotEmpty();
       assertThat(
               s3.runCommand(
-                      List.of(
-                          "query",
-                          "SELECT sum(id) FROM t",
-                          "--warehouse=s3://lake/w",
-                          "--format=csv"))
+                      "query",
+                      "SELECT sum(id) FROM t",
+                      "--warehouse=" + request.warehouse(),
+                      "--format=csv")
                   .getCheckedOutput())
           .endsWith("36\n");
     }
+  }
+
+  private static void runShellLine(LinealCommand environment, String line) {
+    environment
+        .startProgram("bash", List.of("-c", "\"$0\"/" + line, LinealCommand.HOME + "/bin"))
+        .waitForExit()
+        .getCheckedOutput();
   }
 
   private Path createVersionFile() throws IOException {

@@ -1,5 +1,6 @@
 package io.lineal.testing.job;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.MoreCollectors;
@@ -44,8 +45,6 @@ class RealisticWorkerLossTest {
     }
   }
 
-  private static final int MAX_RUN_COUNT = 5;
-
   @TempDir static Path directory;
   private static AttributionData data;
   private static ProcessCluster cluster;
@@ -88,10 +87,25 @@ class RealisticWorkerLossTest {
 
     JobStatus status =
         checkpoint.equals("never")
-            ? runUntilSaltsAreLost(request, killedStage)
-            : runAndCheckOutput(request, killedStage);
+            ? runWithLossOfSalts(request, killedStage)
+            : runAndCheckOutput(request, killedStage, KilledRun.OLDEST);
 
     assertThat(status.rollbackCount()).isEqualTo(expectedRollbackCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"always", "exceptions"})
+  void survivesAKillInALastStageWithPrefetchedInput(String lateMode) throws Exception {
+    Map<String, String> settings = new HashMap<>(createSettings("never"));
+    settings.putAll(Map.of("scan.late_materialization", lateMode, "shuffle.prefetch", "always"));
+
+    JobStatus status =
+        runAndCheckOutput(
+            data.createRequest(warehouse, settings), KilledStage.LOOKUP, KilledRun.OLDEST);
+
+    assertThat(status.rollbackCount()).isLessThanOrEqualTo(1);
+    assertThat(getSaltStage(status).attemptCount()).isEqualTo(1 + status.rollbackCount());
+    assertThat(getSaltStage(status).recomputedTaskCount()).isZero();
   }
 
   @Test
@@ -103,7 +117,7 @@ class RealisticWorkerLossTest {
     assertThat(client.followJob(intactJobId, Duration.ofSeconds(1), _ -> {}).state())
         .isEqualTo(JobState.SUCCEEDED);
 
-    JobStatus status = runUntilSaltsAreLost(createSeededRequest(warehouse), KilledStage.LOOKUP);
+    JobStatus status = runWithLossOfSalts(createSeededRequest(warehouse), KilledStage.LOOKUP);
 
     assertThat(status.stages())
         .extracting(StageStatus::determinism)
@@ -113,28 +127,22 @@ class RealisticWorkerLossTest {
     assertThat(hashSalts(warehouse)).isEqualTo(hashSalts(intactWarehouse));
   }
 
-  /**
-   * A kill loses no needed salts if the other workers have drawn the first half, or have prefetched
-   * the input of all remaining tasks. A partial rerun ends the loop, and so reaches the assertions.
-   */
-  private JobStatus runUntilSaltsAreLost(JobRequest request, KilledStage killedStage)
+  /** With prefetching, the survivors may have the input of all remaining tasks of the last stage. */
+  private JobStatus runWithLossOfSalts(JobRequest request, KilledStage killedStage)
       throws Exception {
-    for (int run = 0; run < MAX_RUN_COUNT; run++) {
-      JobStatus status = runAndCheckOutput(request, killedStage);
-      StageStatus salts = getSaltStage(status);
-      if (status.rollbackCount() > 0
-          || salts.attemptCount() > 1
-          || salts.recomputedTaskCount() > 0) {
-        return status;
-      }
-    }
-    throw new AssertionError("No kill lost needed salts in " + MAX_RUN_COUNT + " runs");
+    boolean isLastStage = killedStage == KilledStage.LOOKUP;
+    Map<String, String> settings = new HashMap<>(request.settings());
+    settings.put("shuffle.prefetch", isLastStage ? "never" : "auto");
+    return runAndCheckOutput(
+        request.withSettings(settings),
+        killedStage,
+        new LargestHolder(RealisticWorkerLossTest::getSaltStage, isLastStage));
   }
 
-  private JobStatus runAndCheckOutput(JobRequest request, KilledStage killedStage)
-      throws Exception {
+  private JobStatus runAndCheckOutput(
+      JobRequest request, KilledStage killedStage, KilledRun.Victim victim) throws Exception {
     JobStatus status =
-        KilledRun.runWithKill(cluster, request, killedStage::selectStage).finalStatus();
+        KilledRun.runWithKill(cluster, request, killedStage::selectStage, victim).finalStatus();
     assertThat(status.state()).as(status.errorMessage()).isEqualTo(JobState.SUCCEEDED);
     assertThat(status.stages().getLast().description()).contains("look up clicks");
     // The check includes that all rows have one attempt tag.

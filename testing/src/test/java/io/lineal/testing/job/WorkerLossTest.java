@@ -1,5 +1,6 @@
 package io.lineal.testing.job;
 
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.JobRequest;
@@ -55,14 +56,30 @@ class WorkerLossTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void recomputesOrRollsBackWithoutCheckpoints(int stageNumber) throws Exception {
-    KilledRun run = runAndCheckOutput(stageNumber, "never");
-    // The other workers may have drawn the first half of the salts, so that the kill loses none.
-    // In the last stage, only tasks whose owners have prefetched their input may remain.
-    boolean mayLoseNothing = stageNumber == SALT || stageNumber == WRITE;
-    for (int count = 1; count < 3 && mayLoseNothing && !hasRepeatedSaltTasks(run); count++) {
-      run = runAndCheckOutput(stageNumber, "never");
-    }
+    // With prefetching, the survivors may have the input of all remaining tasks of the last stage.
+    Map<String, String> settings =
+        Map.of("checkpoint", "never", "shuffle.prefetch", stageNumber == WRITE ? "never" : "auto");
+    KilledRun.Victim victim =
+        stageNumber == SALT || stageNumber == WRITE
+            ? new LargestHolder(status -> getMainStages(status).get(SALT - 1), stageNumber == WRITE)
+            : KilledRun.OLDEST;
 
+    assertRecovery(checkOutput(runWithKill(cluster, stageNumber, settings, victim)), stageNumber);
+  }
+
+  @Test
+  void rollsBackALastStageWithPrefetchedInputWholeOrNotAtAll() throws Exception {
+    KilledRun run = runAndCheckOutput(WRITE, "never");
+
+    StageStatus salts = getMainStages(run.finalStatus()).get(SALT - 1);
+    if (salts.attemptCount() > 1 || salts.recomputedTaskCount() > 0) {
+      assertRecovery(run, WRITE);
+    } else {
+      assertThat(run.finalStatus().rollbackCount()).isZero();
+    }
+  }
+
+  private static void assertRecovery(KilledRun run, int stageNumber) {
     List<StageStatus> stages = getMainStages(run.finalStatus());
     List<Integer> attemptCounts = stages.stream().map(StageStatus::attemptCount).toList();
     if (stageNumber == SALT || stageNumber >= JOIN) {
@@ -101,7 +118,7 @@ class WorkerLossTest {
   @CsvSource({"never, 1", "always, 0"})
   void survivesTheLossOfTheNewestWorker(String checkpoint, int maxRollbackCount) throws Exception {
     KilledRun run =
-        checkOutput(runWithKill(cluster, JOIN, checkpoint, KilledRun.OLDEST_FIRST.reversed()));
+        checkOutput(runWithKill(cluster, JOIN, Map.of("checkpoint", checkpoint), KilledRun.NEWEST));
 
     assertThat(run.finalStatus().rollbackCount()).isLessThanOrEqualTo(maxRollbackCount);
   }
@@ -119,7 +136,7 @@ class WorkerLossTest {
     try (ProcessCluster unsafeCluster =
         new ProcessCluster(command, directory.resolve("unsafe-cluster"), CLUSTER_OPTIONS)) {
       assertThat(
-              runWithKill(unsafeCluster, WRITE, "never", KilledRun.OLDEST_FIRST)
+              runWithKill(unsafeCluster, WRITE, Map.of("checkpoint", "never"), KilledRun.OLDEST)
                   .finalStatus()
                   .state())
           .isEqualTo(JobState.SUCCEEDED);
@@ -129,14 +146,8 @@ class WorkerLossTest {
     }
   }
 
-  /** Also true after a partial rerun, which must reach the assertions. */
-  private static boolean hasRepeatedSaltTasks(KilledRun run) {
-    StageStatus stage = getMainStages(run.finalStatus()).get(SALT - 1);
-    return stage.attemptCount() > 1 || stage.recomputedTaskCount() > 0;
-  }
-
   private KilledRun runAndCheckOutput(int stageNumber, String checkpoint) throws Exception {
-    return checkOutput(runWithKill(cluster, stageNumber, checkpoint, KilledRun.OLDEST_FIRST));
+    return checkOutput(runWithKill(cluster, stageNumber, Map.of("checkpoint", checkpoint), KilledRun.OLDEST));
   }
 
   private KilledRun checkOutput(KilledRun run) {
@@ -149,13 +160,15 @@ class WorkerLossTest {
   }
 
   private KilledRun runWithKill(
-      ProcessCluster target, int stageNumber, String checkpoint, Comparator<Long> workerOrder)
+      ProcessCluster target, int stageNumber, Map<String, String> settings, KilledRun.Victim victim)
       throws Exception {
-    JobRequest request =
-        data.createRequest(
-            warehouse, Map.of("checkpoint", checkpoint, "join.broadcast_threshold", "4m"));
+    Map<String, String> allSettings = new HashMap<>(settings);
+    allSettings.put("join.broadcast_threshold", "4m");
     return KilledRun.runWithKill(
-        target, request, status -> getMainStages(status).get(stageNumber - 1), workerOrder);
+        target,
+        data.createRequest(warehouse, allSettings),
+        status -> getMainStages(status).get(stageNumber - 1),
+        victim);
   }
 
   /** Returns the six stages, without the single-task broadcasts. */

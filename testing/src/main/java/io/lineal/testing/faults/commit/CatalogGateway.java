@@ -1,5 +1,7 @@
 package io.lineal.testing.faults.commit;
 
+import java.io.UncheckedIOException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.lineal.fixtures.FaultyProxy;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -21,7 +23,11 @@ final class CatalogGateway {
   private static final Pattern JOB_ID = Pattern.compile("/lineal-([^/]+)/_transaction-");
   private static final Pattern TRANSIT_NAME = Pattern.compile("_lineal_new_\\w+");
 
-  /** A request whose sender waits for {@link #sendReply}. */
+  /**
+   * A request whose sender waits for {@link #sendReply}.
+   *
+   * @param table the table that it publishes; "" if it changes only a marker
+   */
   record CommitRequest(
       String jobId,
       String table,
@@ -40,7 +46,7 @@ final class CatalogGateway {
 
   private final BlockingQueue<CommitRequest> requests = new SynchronousQueue<>();
   private final Map<String, String> jobIdsByTransitName = new ConcurrentHashMap<>();
-  private final Set<String> releasedJobIds = ConcurrentHashMap.newKeySet();
+  private final Map<String, AtomicBoolean> releasedJobs = new ConcurrentHashMap<>();
   private volatile Predicate<CommitRequest> filter = _ -> false;
   private volatile String rejectedJobId = "";
   private volatile int rejectionStatus;
@@ -62,9 +68,21 @@ final class CatalogGateway {
     rejectedJobId = jobId;
   }
 
-  /** Passes all further requests for the job's transactions, which other jobs may send. */
+  /**
+   * Applies all further requests for the job's transactions, which other jobs may send. The reply
+   * to the first is lost.
+   */
   void releaseJob(String jobId) {
-    releasedJobIds.add(jobId);
+    releasedJobs.put(jobId, new AtomicBoolean());
+  }
+
+  private static byte[] applyWithoutReply(FaultyProxy.Forwarder forwarder) {
+    try {
+      var _ = forwarder.forwardRequest();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return FaultyProxy.createErrorReply(504, "");
   }
 
   private byte @Nullable [] interceptRequest(
@@ -76,8 +94,12 @@ final class CatalogGateway {
     String transitName = transit.find() ? transit.group() : "";
     boolean hasMarker = marker.find();
     String jobId = hasMarker ? marker.group(1) : jobIdsByTransitName.get(transitName);
-    if (jobId == null || releasedJobIds.contains(jobId) || header.startsWith("GET ")) {
+    if (jobId == null || header.startsWith("GET ")) {
       return null;
+    }
+    AtomicBoolean hasLostReply = releasedJobs.get(jobId);
+    if (hasLostReply != null) {
+      return hasLostReply.getAndSet(true) ? null : applyWithoutReply(forwarder);
     }
     if (jobId.equals(rejectedJobId)) {
       return FaultyProxy.createErrorReply(rejectionStatus, "");
@@ -90,8 +112,7 @@ final class CatalogGateway {
       jobIdsByTransitName.put(transitName, jobId);
       return null;
     } else if (!json.contains("/lineal-" + jobId + "/snap-")) {
-      // The request changes only a marker.
-      return null;
+      table = "";
     }
     CommitRequest request = new CommitRequest(jobId, table, forwarder, new CompletableFuture<>());
     return filter.test(request) && requests.offer(request) ? request.reply().join() : null;

@@ -61,6 +61,7 @@ public final class HistoryChecker {
             failure ->
                 checker.addViolation(
                     "P3: table %s was unreadable: %s", failure.table(), failure.message()));
+    checker.violations.addAll(SubmitChecker.findViolations(history));
     checker.checkPartitionedTables();
     checker.checkCleanup();
     checker.violations.addAll(SlowdownChecker.findViolations(history));
@@ -70,9 +71,6 @@ public final class HistoryChecker {
   private void checkOutcome(Submission submission) {
     long marker = submission.marker();
     List<String> jobIds = history.getJobIds(marker);
-    if (jobIds.size() > 1) {
-      addViolation("P2: the submission key of job %d started several jobs: %s", marker, jobIds);
-    }
     Outcome outcome = history.findOutcome(marker);
     RunExit exit = history.findRunExit(marker);
     if (exit != null && !isValidExitCode(exit, outcome)) {

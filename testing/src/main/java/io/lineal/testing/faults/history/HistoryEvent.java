@@ -30,6 +30,9 @@ public sealed interface HistoryEvent {
   /** The reply to a submit. A submit that is repeated with the same key has several. */
   record Acknowledgement(long timeMillis, long marker, String jobId) implements HistoryEvent {}
 
+  /** A submit failed with TRANSACTION_RECOVERED, and is sent again. */
+  record RecoveryRefusal(long marker, String message) implements HistoryEvent {}
+
   record CancelRequest(long timeMillis, long marker) implements HistoryEvent {}
 
   /**

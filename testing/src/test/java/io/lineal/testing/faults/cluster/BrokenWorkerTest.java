@@ -1,5 +1,6 @@
 package io.lineal.testing.faults.cluster;
 
+import io.lineal.fixtures.TcpProxy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.JobRequest;
@@ -94,11 +95,21 @@ class BrokenWorkerTest {
         INSERT OVERWRITE first_output SELECT * FROM drawn; COMMIT;
         INSERT OVERWRITE second_output SELECT * FROM drawn""";
     String jobId = submitJob(script.formatted(createGatedRange("scan")), "auto", 24);
-    waitUntil(() -> isFirstWorkerAtGate("scan"));
+    Node holder = waitForWorkerAtGate("scan");
+    String holderId = getWorkerId(holder);
 
-    try (var _ = BrokenWorker.breakWorker(FaultKind.UNREACHABLE_STORE, getFirstWorker())) {
+    try (var _ = BrokenWorker.breakWorker(FaultKind.UNREACHABLE_STORE, holder)) {
       openGate("scan");
-      assertThat(waitForSuccess(jobId).rollbackCount()).isZero();
+      JobStatus status = waitForSuccess(jobId);
+
+      assertThat(status.rollbackCount()).isZero();
+      assertThat(status.stages().getFirst().checkpointed()).isTrue();
+      assertThat(holder.getProxies(Node.Link.STORE)).anyMatch(TcpProxy::hasHeldTraffic);
+      // The holder's batches wait for their checkpoints, so others must have replaced them.
+      assertThat(status.timeline())
+          .filteredOn(event -> status.stages().getFirst().id() == Objects.requireNonNullElse(event.stageId(), -1))
+          .extracting(TimelineEvent::message)
+          .anyMatch(message -> message.contains("because worker " + holderId));
     }
     assertThat(readSum(submitJob("SELECT SUM(id) FROM second_output", "auto", 24)))
         .isEqualTo(EXPECTED_SUM);
@@ -116,9 +127,7 @@ class BrokenWorkerTest {
             script.formatted(createGatedRange("subquery", 1), createGatedRange("scan")),
             "never",
             24);
-    // A worker that an earlier test has made slow gets only duplicates, and may keep no segment.
-    waitUntil(() -> !listWorkersAtGate("scan").isEmpty());
-    Node holder = listWorkersAtGate("scan").getFirst();
+    Node holder = waitForWorkerAtGate("scan");
     openGate("scan");
     waitUntil(
         () ->
@@ -169,8 +178,13 @@ class BrokenWorkerTest {
     return createGatedRange(gate, 100_000);
   }
 
-  private boolean isFirstWorkerAtGate(String gate) {
-    return listWorkersAtGate(gate).contains(getFirstWorker());
+  /**
+   * Returns a worker that arrives first, and so has an original batch. One that an earlier test has
+   * made slow gets only duplicates, and may keep no segment.
+   */
+  private Node waitForWorkerAtGate(String gate) throws Exception {
+    waitUntil(() -> !listWorkersAtGate(gate).isEmpty());
+    return listWorkersAtGate(gate).getFirst();
   }
 
   private List<Node> listWorkersAtGate(String gate) {
@@ -236,13 +250,16 @@ class BrokenWorkerTest {
     return Objects.requireNonNull(rows.getFirst().getFirst());
   }
 
+  private static String getWorkerId(Node node) {
+    return client.getClusterStatus().workers().stream()
+        .filter(worker -> worker.pid() == node.getProcess().pid())
+        .findFirst()
+        .orElseThrow()
+        .workerId();
+  }
+
   private long countSlowReports(String jobId, Node node) {
-    String workerId =
-        client.getClusterStatus().workers().stream()
-            .filter(worker -> worker.pid() == node.getProcess().pid())
-            .findFirst()
-            .orElseThrow()
-            .workerId();
+    String workerId = getWorkerId(node);
     return listMessages(client.getJobStatus(jobId), "WORKER_SLOW").stream()
         .filter(message -> message.startsWith("Worker " + workerId + " "))
         .count();

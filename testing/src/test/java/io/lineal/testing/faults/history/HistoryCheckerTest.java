@@ -1,5 +1,6 @@
 package io.lineal.testing.faults.history;
 
+import io.lineal.testing.faults.history.HistoryEvent.RecoveryRefusal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.JobState;
@@ -178,6 +179,25 @@ class HistoryCheckerTest {
     assertViolation(null);
     events.add(new FileScan(950, true, List.of("log/job-3/0")));
     assertViolation("P3: stray file log/job-3/0");
+  }
+
+  @Test
+  void acceptsARecoveryOnlyOfAnInterruptedTransaction() {
+    addJob(3, JobState.FAILED, ErrorCode.TRANSACTION_BLOCKED, "t");
+    addRead("t", createRows(3));
+    addRead("log", createRows(1), createRows(2), createRows(3));
+    events.add(new CommitFault(305, 306, CommitFaultKind.DELAY_COMMIT, "log"));
+    events.add(new RecoveryRefusal(4, "Job job-3 was interrupted"));
+    assertViolation(null);
+    events.add(new RecoveryRefusal(4, "Job job-2 was interrupted"));
+    assertViolation("P4: job 4 was refused without an interrupted transaction");
+  }
+
+  @Test
+  void rejectsAnAttachmentToAnotherSubmissionsJob() {
+    events.add(new Submission(300, 3, "test", Map.of(), List.of(), null));
+    events.add(new Acknowledgement(301, 3, "job-2"));
+    assertViolation("P2: job 3 attached to [job-2]");
   }
 
   @Test
