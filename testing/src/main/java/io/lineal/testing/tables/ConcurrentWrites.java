@@ -1,5 +1,6 @@
 package io.lineal.testing.tables;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.fixtures.RestCatalogServer;
@@ -33,14 +34,18 @@ record ConcurrentWrites(
             ? statements.createSparkRowChange(table)
             : statements.createSparkStatement(table);
     // The first POST is Lineal's permission check at submit, which follows its choice of a
-    // snapshot. A row change can therefore fail on a row that sparkSql deletes or updates.
+    // snapshot, and the second its commit. A row change can therefore fail on a row that sparkSql
+    // deletes or updates.
+    int racedPostNumber = 1 + Math.floorMod(sql.hashCode(), 2);
+    AtomicInteger postCount = new AtomicInteger();
     boolean hasCopy = writeKind == 0 && tryCopyExpectedTable();
     // The task runs at most once, so Spark's own request passes the gate.
     FutureTask<Boolean> sparkCommit = new FutureTask<>(() -> writer.runInSpark(sparkSql), true);
     server.setGate(
         request -> {
           if (request.method().equals("POST")
-              && request.path().endsWith(tables.actualName().replace(".", "/tables/"))) {
+              && request.path().endsWith(tables.actualName().replace(".", "/tables/"))
+              && postCount.incrementAndGet() == racedPostNumber) {
             sparkCommit.run();
           }
           return 0;
