@@ -78,6 +78,16 @@ final class PlannedNames implements Metastore.Names {
         && hasRelation.test(resolveName(appendPart(namespace, tableName), null))) {
       return resolveName(appendPart(namespace, givenName), null);
     }
+    if (namespace != null
+        && namespace.isEmpty()
+        && !getDefaultNamespace().isEmpty()
+        && !tableName.contains(".")
+        && !resolver.isDeclared(tableName)) {
+      throw new LinealException(
+          ErrorCode.TABLE_NOT_FOUND,
+          "The view has no default namespace for the table '%s'; define the view again"
+              .formatted(tableName));
+    }
     return resolveName(parts, namespace);
   }
 

@@ -54,8 +54,12 @@ public interface CatalogClient {
 
   MetadataCatalog openTable(TableIdentifier identifier);
 
-  /** Removes the table at {@code address} if it is {@linkplain DroppedTables marked as dropped}. */
-  void removeTable(String address, boolean purges, ChangeContext context);
+  /**
+   * Removes the table at {@code address} if it is {@linkplain DroppedTables marked as dropped}.
+   *
+   * @param uuid of the table that the job has dropped, if known. No later table is purged
+   */
+  void removeTable(String address, @Nullable String uuid, boolean purges, ChangeContext context);
 
   /** Returns false unless {@code source} is a table that {@code isExpected} accepts. */
   boolean renameTable(

@@ -119,7 +119,7 @@ public final class CatalogUpdater {
       case CatalogChange.DropNamespace drop ->
           client.dropNamespace(CatalogNames.createNamespace(drop.levels()), context);
       case CatalogChange.RemoveTable removal ->
-          client.removeTable(removal.address(), removal.purges(), context);
+          client.removeTable(removal.address(), findUuid(removal.name()), removal.purges(), context);
       case CatalogChange.RenameTable rename ->
           renameTable(rename, laterChanges, isFirstAttempt, context);
       case CatalogChange.SetView view -> setView(view, isFirstAttempt, context);
@@ -141,14 +141,7 @@ public final class CatalogUpdater {
       List<CatalogChange> laterChanges,
       boolean isFirstAttempt,
       ChangeContext context) {
-    String uuid =
-        rename.uuid() != null
-            ? rename.uuid()
-            : commits.stream()
-                .filter(commit -> commit.tableName().equalsIgnoreCase(rename.name()))
-                .findFirst()
-                .map(TableCommit::tableUuid)
-                .orElse(null);
+    String uuid = rename.uuid() != null ? rename.uuid() : findUuid(rename.name());
     if (!client.renameTable(
             CatalogNames.createIdentifier(rename.source()),
             table -> table.uuid().equals(uuid) && isUnchanged(table, rename),
@@ -179,6 +172,14 @@ public final class CatalogUpdater {
     return !DefinitionChanges.isRecreatedAfter(table, sequenceNumber)
         && snapshotIds.entrySet().stream()
             .allMatch(ref -> TableChanges.getSnapshotId(table, ref.getKey()) == ref.getValue());
+  }
+
+  private @Nullable String findUuid(String tableName) {
+    return commits.stream()
+        .filter(commit -> commit.tableName().equalsIgnoreCase(tableName))
+        .findFirst()
+        .map(TableCommit::tableUuid)
+        .orElse(null);
   }
 
   private static boolean movesTable(CatalogChange change, String name) {

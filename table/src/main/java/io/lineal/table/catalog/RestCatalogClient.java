@@ -179,13 +179,15 @@ public final class RestCatalogClient implements CatalogClient {
   }
 
   @Override
-  public void removeTable(String address, boolean purges, ChangeContext context) {
+  public void removeTable(String address, @Nullable String uuid, boolean purges, ChangeContext context) {
     TableIdentifier source = new RestCatalog(address).parseIdentifier(levelSeparator);
-    checkNameIsUnreserved(source, DroppedTables::isDropped, context);
+    Predicate<TableMetadata> isExpected =
+        table -> DroppedTables.isDropped(table) && (uuid == null || uuid.equals(table.uuid()));
+    checkNameIsUnreserved(source, isExpected, context);
     var _ =
         new TransitName(this, context, source)
             .moveTable(
-                DroppedTables::isDropped,
+                isExpected,
                 name -> deleteResource(formatUrl(name, "tables") + "?purgeRequested=" + purges));
   }
 

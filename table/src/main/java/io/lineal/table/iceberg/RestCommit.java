@@ -148,11 +148,22 @@ record RestCommit(List<UpdateRequirement> requirements, List<MetadataUpdate> upd
     return new MetadataUpdate.AddSnapshot(SnapshotParser.fromJson(json.toString()));
   }
 
-  /** Iceberg's own requirements would let an expiry race with a rollback to an expired snapshot. */
+  /**
+   * Iceberg's own requirements would let an expiry race with a rollback to an expired snapshot, and
+   * would add a snapshot to a table whose columns or partitioning another engine has just replaced.
+   */
   private static List<UpdateRequirement> createRequirements(
       TableMetadata base, TableMetadata updated) {
     List<UpdateRequirement> requirements =
         new ArrayList<>(UpdateRequirements.forUpdateTable(base, updated.changes()));
+    if (updated.changes().stream().anyMatch(MetadataUpdate.AddSnapshot.class::isInstance)) {
+      requirements.removeIf(
+          requirement ->
+              requirement instanceof UpdateRequirement.AssertCurrentSchemaID
+                  || requirement instanceof UpdateRequirement.AssertDefaultSpecID);
+      requirements.add(new UpdateRequirement.AssertCurrentSchemaID(base.currentSchemaId()));
+      requirements.add(new UpdateRequirement.AssertDefaultSpecID(base.defaultSpecId()));
+    }
     if (base.snapshots().stream().anyMatch(old -> updated.snapshot(old.snapshotId()) == null)) {
       base.refs()
           .forEach(

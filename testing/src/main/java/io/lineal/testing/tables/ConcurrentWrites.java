@@ -1,5 +1,7 @@
 package io.lineal.testing.tables;
 
+import io.lineal.table.iceberg.RestClient;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.atomic.AtomicInteger;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -54,7 +56,8 @@ record ConcurrentWrites(
       writer.runWrite(
           random.nextBoolean() ? "static" : "dynamic",
           sql,
-          () -> hasCopy && sparkCommit.isDone() && failsOnCopy(sql));
+          () -> hasCopy && sparkCommit.isDone() && failsOnCopy(sql),
+this::skipFencedNumber);
       tables.addCount(
           sparkCommit.isDone()
               ? "concurrent writes that commit"
@@ -66,6 +69,7 @@ record ConcurrentWrites(
               table, tables.lineal().loadMetadata(tables.expectedName()), writeKind == 0)) {
         throw e;
       }
+      skipFencedNumber();
       tables.addCount("concurrent writes that conflict");
       tables.compareRows("", "");
     } finally {
@@ -77,6 +81,33 @@ record ConcurrentWrites(
     if (sparkCommit.state() == Future.State.FAILED) {
       throw new AssertionError(sparkCommit.exceptionNow());
     }
+  }
+
+  /**
+   * Lineal revokes a refused request by taking its sequence number without a snapshot. The expected
+   * table then skips that number too, so that the numbers still identify the snapshots of both.
+   */
+  private void skipFencedNumber() {
+    TableMetadata expected = tables.lineal().loadMetadata(tables.expectedName());
+    TableMetadata actual = tables.lineal().loadMetadata(tables.actualName());
+    long number = expected.nextSequenceNumber();
+    if (actual.lastSequenceNumber() < number
+        || actual.snapshots().stream().anyMatch(snapshot -> snapshot.sequenceNumber() == number)) {
+      return;
+    }
+    String request =
+        """
+        {"requirements": [], "updates": [
+          {"action": "add-snapshot", "snapshot": {"snapshot-id": 1, "sequence-number": %d,
+            "timestamp-ms": %d, "manifest-list": "none", "summary": {"operation": "append"}}},
+          {"action": "remove-snapshots", "snapshot-ids": [1]}]}"""
+            .formatted(number, System.currentTimeMillis());
+    var _ =
+        RestClient.postRequest(
+                tables.lineal().openCatalog(tables.expectedName()).getAddress(),
+                request.getBytes(StandardCharsets.UTF_8))
+            .getSuccessBody();
+    tables.addCount("requests that Lineal has revoked");
   }
 
   /** Returns false if Spark cannot read the expected table. */

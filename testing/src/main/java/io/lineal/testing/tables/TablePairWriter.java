@@ -46,14 +46,14 @@ final class TablePairWriter {
   }
 
   void runWrite(String mode, String sql) {
-    runWrite(mode, sql, () -> false);
+    runWrite(mode, sql, () -> false, () -> {});
   }
 
   /**
    * If Lineal fails and {@code failsBeforeConcurrentWrite} returns true, the expected table does
    * not receive {@code sql}, and the rows of both tables must still be equal.
    */
-  void runWrite(String mode, String sql, BooleanSupplier failsBeforeConcurrentWrite) {
+  void runWrite(String mode, String sql, BooleanSupplier failsBeforeConcurrentWrite, Runnable beforeExpectedWrite) {
     String setting = SET_MODE + mode;
     log.add("Lineal, %s: %s".formatted(mode, sql));
     String error = null;
@@ -73,6 +73,7 @@ final class TablePairWriter {
         return;
       }
     }
+    beforeExpectedWrite.run();
     spark.readRows(setting);
     String expectedError = writeExpectedTable(sql);
     if ((error == null) != (expectedError == null)) {

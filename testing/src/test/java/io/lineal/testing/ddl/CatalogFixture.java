@@ -1,5 +1,13 @@
 package io.lineal.testing.ddl;
 
+import java.util.UUID;
+import io.lineal.table.catalog.CatalogUpdater;
+import io.lineal.table.Warehouse;
+import io.lineal.storage.file.FileStore;
+import io.lineal.storage.StoreMetrics;
+import io.lineal.storage.Store;
+import io.lineal.core.table.CatalogChange;
+import io.lineal.core.table.TableCommit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -91,6 +99,23 @@ abstract class CatalogFixture {
     TableMetadata dropped =
         TableMetadata.buildFrom(base).setProperties(Map.of(DroppedTables.PROPERTY, "true")).build();
     assertThat(catalog.tryCommit(base, dropped, DroppedTables::isDropped)).isTrue();
+  }
+
+  /** Applies one change as the leader of a job with these commits does. */
+  void applyChange(CatalogChange change, List<TableCommit> commits) {
+    Store store = new FileStore(new StoreMetrics());
+    new CatalogUpdater(
+            Warehouse.open(store, warehouse.getUri()).getClient(),
+            store,
+            Uris.convertToUri(directory.resolve("requests")),
+            namespace,
+            commits,
+            () -> {})
+        .applyChanges(
+            List.of(change),
+            Uris.convertToUri(directory.resolve("progress-" + UUID.randomUUID())),
+            true,
+            () -> {});
   }
 
   void assertFailure(String sql, ErrorCode code, String message) {

@@ -1,5 +1,7 @@
 package io.lineal.testing.ddl;
 
+import io.lineal.fixtures.RestCatalogServer;
+import io.lineal.core.error.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -52,6 +54,22 @@ class RestCatalogViewTest extends CatalogViewTest {
     assertThatThrownBy(() -> readRows("TABLE w")).hasMessageContaining("default catalog legacy");
   }
 
+  @Test
+  void viewWithoutADefaultNamespaceDoesNotReadTheTableOfTheJobsNamespace() {
+    String table = namespace + "_unrelated";
+    runJob("CREATE TABLE %s.%s AS SELECT 2 a".formatted(RestCatalogServer.NAMESPACE, table));
+    storeView("SELECT a FROM " + table, "a", DataType.INT, null, List.of());
+
+    assertFailure("TABLE w", ErrorCode.TABLE_NOT_FOUND, "no default namespace");
+  }
+
+  @Test
+  void viewWithoutADefaultNamespaceReadsQualifiedNames() {
+    storeView("WITH c AS (SELECT a FROM $N.t) SELECT a FROM c", "a", DataType.INT, null, List.of());
+
+    assertThat(readRows("TABLE w")).containsExactly("1");
+  }
+
   /** The column names are those of Spark 4.1. */
   @ParameterizedTest
   @CsvSource(
@@ -74,26 +92,23 @@ class RestCatalogViewTest extends CatalogViewTest {
   /** Creates the view w, which has one column. */
   private void storeView(
       String sql, String columnName, DataType type, @Nullable String defaultCatalog) {
+    storeView(sql, columnName, type, defaultCatalog, List.of(namespace));
+  }
+
+  private void storeView(
+      String sql,
+      String columnName,
+      DataType type,
+      @Nullable String defaultCatalog,
+      List<String> defaultNamespace) {
     ViewDefinition view =
         new ViewDefinition(
             sql.replace("$N", namespace),
             List.of(new ColumnDescription(columnName, type, false, null)),
             List.of(columnName),
             defaultCatalog,
-            List.of(namespace),
+            defaultNamespace,
             Map.of());
-    Store store = new FileStore(new StoreMetrics());
-    new CatalogUpdater(
-            Warehouse.open(store, warehouse.getUri()).getClient(),
-            store,
-            Uris.convertToUri(directory.resolve("requests")),
-            namespace,
-            List.of(),
-            () -> {})
-        .applyChanges(
-            List.of(new CatalogChange.SetView(List.of(namespace, "w"), null, view)),
-            Uris.convertToUri(directory.resolve("progress-" + UUID.randomUUID())),
-            true,
-            () -> {});
+    applyChange(new CatalogChange.SetView(List.of(namespace, "w"), null, view), List.of());
   }
 }

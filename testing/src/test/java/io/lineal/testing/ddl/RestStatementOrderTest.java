@@ -1,5 +1,11 @@
 package io.lineal.testing.ddl;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.core.table.CatalogChange;
+import io.lineal.core.table.TableCommit;
+import java.util.List;
+import java.util.function.LongSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.error.ErrorCode;
@@ -124,37 +130,111 @@ class RestStatementOrderTest extends StatementOrderTest {
       withExceptions = AssertionError.class)
   void retypingConflictsWithABranchThatPrecedesItsRequest() {
     runJob("CREATE TABLE u AS SELECT 'paid' status");
-    AtomicBoolean isCreated = new AtomicBoolean();
+    String update =
+        """
+        {"action": "set-snapshot-ref", "ref-name": "b", "type": "branch", "snapshot-id": %d}"""
+            .formatted(loadMetadata("u").currentSnapshot().snapshotId());
+    updateBeforeCommitRequest(update);
+
+    assertFailure(
+        "CREATE OR REPLACE TABLE u AS SELECT 200 status", ErrorCode.COMMIT_CONFLICT, "branch");
+  }
+
+  /** Spark's REPLACE TABLE leaves an empty table without a snapshot, so no reference changes. */
+  @Test
+  void writeConflictsWithAReplacementThatPrecedesItsRequest() {
+    runJob("CREATE TABLE u (a INT)");
+    removeMainBranch();
+    updateBeforeCommitRequest(
+        formatSchemaUpdate("{\"id\": 2, \"name\": \"b\", \"type\": \"int\", \"required\": false}"));
+
+    var failure = catchThrowable(() -> runJob("INSERT INTO u SELECT 1"));
+
+    assertThat(readRows("TABLE u")).isEmpty();
+    assertThat(failure).hasFieldOrPropertyWithValue("code", ErrorCode.COMMIT_CONFLICT);
+  }
+
+  @Test
+  void writeConflictsWithAPartitioningThatPrecedesItsRequest() {
+    runJob("CREATE TABLE u AS SELECT 1 a");
+    updateBeforeCommitRequest(
+        """
+        {"action": "add-spec", "spec": {"spec-id": 1, "fields":
+          [{"name": "a", "transform": "identity", "source-id": 1, "field-id": 1000}]}},
+        {"action": "set-default-spec", "spec-id": -1}""");
+
+    assertFailure("INSERT INTO u SELECT 2", ErrorCode.COMMIT_CONFLICT, "partition");
+  }
+
+  @Test
+  void writeFollowsACommentThatPrecedesItsRequest() {
+    runJob("CREATE TABLE u AS SELECT 1 a");
+    updateBeforeCommitRequest(
+        formatSchemaUpdate(
+            "{\"id\": 1, \"name\": \"a\", \"type\": \"int\", \"required\": false, \"doc\": \"new\"}"));
+
+    runJob("INSERT INTO u SELECT 2");
+
+    assertThat(readRows("TABLE u")).containsExactlyInAnyOrder("1", "2");
+    assertThat(loadMetadata("u").schema().findField("a").doc()).isEqualTo("new");
+  }
+
+  /** The drop of a later table with that name has committed, and its job may not want a purge. */
+  @Test
+  void lateRemovalDoesNotPurgeALaterTable() {
+    runJob("CREATE TABLE u AS SELECT 1 a");
+    TableCommit drop = new TableCommit("u", 0, 0, "", false, loadMetadata("u").uuid(), 2, false);
+    runJob("DROP TABLE u PURGE");
+    runJob("CREATE TABLE u AS SELECT 2 a");
+    commitDrop("u");
+    MetadataCatalog catalog = warehouse.openCatalog(namespace + ".u");
+
+    applyChange(new CatalogChange.RemoveTable("u", catalog.getAddress(), true), List.of(drop));
+
+    assertThat(catalog.loadMetadata()).isNotNull();
+  }
+
+  private static String formatSchemaUpdate(String field) {
+    return """
+    {"action": "add-schema", "schema": {"type": "struct", "schema-id": 1, "fields": [%s]}},
+    {"action": "set-current-schema", "schema-id": -1}"""
+        .formatted(field);
+  }
+
+  private void removeMainBranch() {
+    sendUpdates("{\"action\": \"remove-snapshot-ref\", \"ref-name\": \"main\"}");
+  }
+
+  /** Another engine changes table u after the next job's checks, and before its request. */
+  private void updateBeforeCommitRequest(String updates) {
     Store store = new FileStore(new StoreMetrics());
-    String location = loadMetadata("u").location();
-    // The second job writes its manifest list after its checks, and before its request.
-    BooleanSupplier isStaged =
+    String location = Uris.normalizeUri(loadMetadata("u").location());
+    LongSupplier manifestListCount =
         () ->
-            store.listObjects(Uris.normalizeUri(location)).stream()
-                    .filter(object -> object.uri().contains("/snap-"))
-                    .count()
-                > 1;
+            store.listObjects(location).stream()
+                .filter(object -> object.uri().contains("/snap-"))
+                .count();
+    long earlierCount = manifestListCount.getAsLong();
+    AtomicBoolean isSent = new AtomicBoolean();
     server.setGate(
         request -> {
           if (request.method().equals("POST")
               && request.path().endsWith("/tables/u")
-              && isStaged.getAsBoolean()
-              && isCreated.compareAndSet(false, true)) {
-            // Unlike Lineal's own creation of a branch, this request takes no sequence number.
-            String body =
-                """
-                {"requirements": [], "updates": [{"action": "set-snapshot-ref", "ref-name": "b", "type": "branch", "snapshot-id": %d}]}"""
-                    .formatted(loadMetadata("u").currentSnapshot().snapshotId());
-            var _ =
-                RestClient.postRequest(
-                        warehouse.openCatalog(namespace + ".u").getAddress(),
-                        body.getBytes(StandardCharsets.UTF_8))
-                    .getSuccessBody();
+              && manifestListCount.getAsLong() > earlierCount
+              && isSent.compareAndSet(false, true)) {
+            sendUpdates(updates);
           }
           return 0;
         });
+  }
 
-    assertFailure(
-        "CREATE OR REPLACE TABLE u AS SELECT 200 status", ErrorCode.COMMIT_CONFLICT, "branch");
+  /** Unlike Lineal's own requests, this one takes no sequence number. */
+  private void sendUpdates(String updates) {
+    String body = "{\"requirements\": [], \"updates\": [%s]}".formatted(updates);
+    var _ =
+        RestClient.postRequest(
+                warehouse.openCatalog(namespace + ".u").getAddress(),
+                body.getBytes(StandardCharsets.UTF_8))
+            .getSuccessBody();
   }
 }
