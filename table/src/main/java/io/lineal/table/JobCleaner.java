@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import io.lineal.table.iceberg.DeletionList;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
@@ -416,6 +417,7 @@ public final class JobCleaner {
     DirectoryCatalog catalog = new DirectoryCatalog(store, location);
     catalog.updateVersionHint();
     VersionListing listing = VersionListing.listVersions(store, catalog.getMetadataDirectory());
+    DeletionList.deleteFinishedLists(store, listing);
     for (String uri : listing.staleUris()) {
       // The job's request has arrived after DROP TABLE, and other engines would read this version.
       byte[] content = store.readObject(uri);

@@ -1,5 +1,10 @@
 package io.lineal.table;
 
+import io.lineal.core.table.DataFile;
+import io.lineal.storage.Store;
+import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Callable;
 import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
 import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -127,6 +132,51 @@ class DroppedDirectoryTest {
     paused.resolve();
 
     assertThat(warehouse.readIds()).containsExactly(2L);
+  }
+
+  /** The faster removal has listed the directory before job b staged its file, the slower after. */
+  @Test
+  void slowRemovalKeepsTheFilesOfACreationThatWasPlannedBeforeTheTable() throws Exception {
+    TableTarget target = warehouse.planWrite(CREATE);
+    warehouse.commitRow(CREATE, "a", 1);
+    warehouse.changeMetadata(table -> table.setProperties(Map.of(DroppedTables.PROPERTY, "true")));
+
+    Callable<?> faster = startRemovalAndPause();
+    DataFile file = warehouse.stageFile(target, "b", 2);
+    Callable<?> slower = startRemovalAndPause();
+    faster.call();
+    warehouse.commitFiles(target, "b", file);
+    slower.call();
+
+    assertThat(Uris.convertToPath(file.uri())).exists();
+    assertThat(warehouse.readIds()).containsExactly(2L);
+    try (Stream<Path> files = Files.walk(directory)) {
+      assertThat(files.map(Path::toString)).noneMatch(path -> path.matches(".*(lineal-a/.*parquet|_deleting.*)"));
+    }
+  }
+
+  /** Returns an action that resumes the removal at its deletion of data files, and awaits it. */
+  private Callable<?> startRemovalAndPause() {
+    CompletableFuture<Void> paused = new CompletableFuture<>();
+    CompletableFuture<Void> resumed = new CompletableFuture<>();
+    Store store =
+        warehouse.interceptRequests(
+                argument -> {
+                  if (argument.startsWith("[") && argument.contains(".parquet")) {
+                    paused.complete(null);
+                    resumed.join();
+                  }
+                })
+            .store;
+    CompletableFuture<Void> removal =
+        CompletableFuture.runAsync(
+            () -> DroppedTables.deleteDirectory(store, location), Thread::startVirtualThread);
+    CompletableFuture.anyOf(paused, removal).join();
+    assertThat(paused).isDone();
+    return () -> {
+      resumed.complete(null);
+      return removal.get();
+    };
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.lineal.table.iceberg;
 
+import java.util.function.Predicate;
 import io.lineal.core.table.DefinitionChange;
 import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.Store;
@@ -38,24 +39,36 @@ public final class DroppedTables {
    */
   public static void deleteDirectory(Store store, String location) {
     String realLocation = TableLocations.resolveLinks(location);
+    Predicate<String> isDeletable =
+        uri ->
+            !RETAINED_PATH.matcher(uri.substring(location.length())).matches()
+                && TableLocations.resolveLinks(uri).startsWith(realLocation + "/");
     List<String> uris =
         Stream.of("/data", "/metadata")
             .flatMap(directory -> store.listObjects(location + directory).stream())
             .map(Store.ObjectInfo::uri)
-            .filter(uri -> !RETAINED_PATH.matcher(uri.substring(location.length())).matches())
-            .filter(uri -> TableLocations.resolveLinks(uri).startsWith(realLocation + "/"))
+            .filter(isDeletable)
             .toList();
-    // Loaded after the listing, which therefore has no file of a later table.
+    // Loaded after the listing, which therefore has no file that a later table has committed.
     DirectoryCatalog catalog = new DirectoryCatalog(store, location);
     TableMetadata table = catalog.loadMetadata();
     if (table == null) {
       // An interrupted call has written the marker.
-      store.deleteObjects(
-          VersionListing.listVersions(store, catalog.getMetadataDirectory()).staleUris());
+      VersionListing listing = VersionListing.listVersions(store, catalog.getMetadataDirectory());
+      store.deleteObjects(listing.staleUris());
+      DeletionList.deleteFinishedLists(store, listing);
     } else if (isDropped(table)) {
       String currentUri = table.metadataFileLocation();
-      store.deleteObjects(uris.stream().filter(uri -> !uri.equals(currentUri)).toList());
-      replaceByMarker(store, location, currentUri);
+      DeletionList list = new DeletionList(store, location, parseVersion(currentUri));
+      List<String> claimedUris = list.claimUris(uris);
+      // Another call may have finished, and deleted its list, before this claim.
+      TableMetadata reloaded = catalog.loadMetadata();
+      if (reloaded != null && currentUri.equals(reloaded.metadataFileLocation())) {
+        store.deleteObjects(
+            claimedUris.stream().filter(isDeletable).filter(uri -> !uri.equals(currentUri)).toList());
+        replaceByMarker(store, location, currentUri);
+      }
+      list.deleteList();
     }
   }
 
@@ -78,10 +91,13 @@ public final class DroppedTables {
   }
 
   private static void replaceByMarker(Store store, String location, String versionUri) {
-    long version = Long.parseLong(Uris.getFileName(versionUri).replaceAll("\\D", ""));
-    store.putObject(formatMarkerUri(location, version), List.of());
+    store.putObject(formatMarkerUri(location, parseVersion(versionUri)), List.of());
     store.deleteEmptyDirectories(location);
     store.deleteObjects(List.of(versionUri));
+  }
+
+  private static long parseVersion(String versionUri) {
+    return Long.parseLong(Uris.getFileName(versionUri).replaceAll("\\D", ""));
   }
 
   static String formatMarkerUri(String location, long version) {

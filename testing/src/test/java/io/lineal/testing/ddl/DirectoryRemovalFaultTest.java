@@ -16,7 +16,7 @@ class DirectoryRemovalFaultTest extends CatalogFixture {
   private final Store store = new FileStore(new StoreMetrics());
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void removalThatIsPausedBeforeAnyWriteDoesNotHarmTheNextTable(int pausedWrite) {
     runJob("CREATE TABLE t AS SELECT 1 a");
     String location = loadMetadata("t").location();
@@ -40,7 +40,8 @@ class DirectoryRemovalFaultTest extends CatalogFixture {
 
     DroppedTables.deleteDirectory(pausingStore, location);
 
-    assertThat(writeCount).hasValue(4);
+    // A removal that is overtaken before its claim only deletes its list again.
+    assertThat(writeCount).hasValue(pausedWrite == 1 ? 2 : 6);
     assertThat(readRows("TABLE t")).containsExactlyInAnyOrder("2", "3");
   }
 }
