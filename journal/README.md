@@ -175,3 +175,4 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [promises-stated-more-narrowly](promises-stated-more-narrowly.md) | Five statements about tables that changed in release 0.3.0 |
 | [independent-check](independent-check.md) | Client histories, random scripts and changed fault tests, checked by a model that wrote none of the code |
 | [final-check](final-check.md) | The promises of release 0.4.0, checked against client histories |
+| [loosened-checks](loosened-checks.md), [leads-0.4.0](leads-0.4.0.md) | The checks that 0.4.0 had loosened, and its testers' unconfirmed suspicions |

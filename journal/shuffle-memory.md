@@ -77,7 +77,7 @@ On real workers with 128 MiB, the `GROUP BY` of `limits-2` had a whole live heap
 
 The difference is within the noise. On 100 machines the index's code had 0.07% of a worker's samples before, and 0.27% after. In a local profile, a fifth of it was the generated `hashCode` of the cache's key, which is now written out.
 
-`bin/fault-test` passed 27 jobs with 18 faults on a build that forced all of this: blocks of 3 pages, a tail of 500 bytes, no cache, and passes of one or two slices. No setting forces it, and the differential tests do not use the shuffle's files.
+`bin/fault-test` passed 27 jobs with 18 faults on a build that forced all of this: blocks of 3 pages, a tail of 500 bytes, no cache, and passes of one or two slices. `bin/fault-test --minimal-shuffle-limits` now forces nearly the same limits, through a system property of the workers, and `FaultHarnessTest` runs it. The differential tests do not use the shuffle's files.
 
 ## What remains
 

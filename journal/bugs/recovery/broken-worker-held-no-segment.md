@@ -6,4 +6,4 @@ Found by CI. `BrokenWorkerTest.keepsTheSegmentsOfAWorkerThatCannotOpenThemForAWh
 
 **Fix.** The test breaks a worker that is at the gate first, and so has an original batch. Its fault, timeouts and assertions are unchanged. It passed 60 of 60 runs, six on each cluster.
 
-**Review.** Another model read the change and the timelines, and found the old test wrong and the new one as strict. The penalty that keeps the worker idle is that of 0.4.0; the new duplicates on idle slots probably exposed the flaw. The old test was not repeated on 0.4.0. `commitsAViewWhoseHolderCannotReachTheStore` has the same assumption, and could pass without its fault.
+**Review.** Another model read the change and the timelines, and found the old test wrong and the new one as strict. The penalty that keeps the worker idle is that of 0.4.0; the new duplicates on idle slots probably exposed the flaw. The old test was not repeated on 0.4.0. `commitsAViewWhoseHolderCannotReachTheStore` had the same assumption, and could pass without its fault. It now chooses its worker in the same way, and asserts that the proxy held that worker's requests, and that its batches were replaced.
