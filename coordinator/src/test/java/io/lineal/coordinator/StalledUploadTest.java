@@ -1,20 +1,20 @@
 package io.lineal.coordinator;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.net.SocketTimeoutException;
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Closer;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobState;
 import java.io.OutputStream;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
@@ -90,7 +90,8 @@ class StalledUploadTest {
       // Every upload is still open and unanswered, so no submit has waited for the end of one.
       for (Socket upload : uploads) {
         upload.setSoTimeout(1);
-        assertThatThrownBy(upload.getInputStream()::read).isInstanceOf(SocketTimeoutException.class);
+        assertThatThrownBy(upload.getInputStream()::read)
+            .isInstanceOf(SocketTimeoutException.class);
       }
     }
   }

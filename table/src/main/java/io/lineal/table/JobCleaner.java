@@ -1,6 +1,5 @@
 package io.lineal.table;
 
-import io.lineal.table.iceberg.DeletionList;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
@@ -20,6 +19,7 @@ import io.lineal.table.commit.MarkerProperties;
 import io.lineal.table.commit.PendingCreations;
 import io.lineal.table.commit.RecordCopies;
 import io.lineal.table.iceberg.CreationRecords;
+import io.lineal.table.iceberg.DeletionList;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.RestCatalog;

@@ -1,16 +1,13 @@
 package io.lineal.table;
 
-import io.lineal.core.table.DataFile;
-import io.lineal.storage.Store;
-import java.util.stream.Stream;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Callable;
 import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
 import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.core.table.DataFile;
 import io.lineal.core.table.TableTarget;
+import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import io.lineal.table.catalog.DirectoryCatalogClient;
@@ -26,7 +23,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -151,7 +151,8 @@ class DroppedDirectoryTest {
     assertThat(Uris.convertToPath(file.uri())).exists();
     assertThat(warehouse.readIds()).containsExactly(2L);
     try (Stream<Path> files = Files.walk(directory)) {
-      assertThat(files.map(Path::toString)).noneMatch(path -> path.matches(".*(lineal-a/.*parquet|_deleting.*)"));
+      assertThat(files.map(Path::toString))
+          .noneMatch(path -> path.matches(".*(lineal-a/.*parquet|_deleting.*)"));
     }
   }
 

@@ -119,7 +119,8 @@ public final class CatalogUpdater {
       case CatalogChange.DropNamespace drop ->
           client.dropNamespace(CatalogNames.createNamespace(drop.levels()), context);
       case CatalogChange.RemoveTable removal ->
-          client.removeTable(removal.address(), findUuid(removal.name()), removal.purges(), context);
+          client.removeTable(
+              removal.address(), findUuid(removal.name()), removal.purges(), context);
       case CatalogChange.RenameTable rename ->
           renameTable(rename, laterChanges, isFirstAttempt, context);
       case CatalogChange.SetView view -> setView(view, isFirstAttempt, context);

@@ -115,7 +115,8 @@ public final class DirectoryCatalogClient implements CatalogClient {
 
   /** Like the hadoop catalog, deletes the table's files also without {@code purges}. */
   @Override
-  public void removeTable(String address, @Nullable String uuid, boolean purges, ChangeContext context) {
+  public void removeTable(
+      String address, @Nullable String uuid, boolean purges, ChangeContext context) {
     String parentUri = address.substring(0, address.lastIndexOf('/'));
     if (!parentUri.equals(rootUri)) {
       // A namespace that its first table has created outlasts its last table.

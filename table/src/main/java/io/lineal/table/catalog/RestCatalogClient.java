@@ -179,7 +179,8 @@ public final class RestCatalogClient implements CatalogClient {
   }
 
   @Override
-  public void removeTable(String address, @Nullable String uuid, boolean purges, ChangeContext context) {
+  public void removeTable(
+      String address, @Nullable String uuid, boolean purges, ChangeContext context) {
     TableIdentifier source = new RestCatalog(address).parseIdentifier(levelSeparator);
     Predicate<TableMetadata> isExpected =
         table -> DroppedTables.isDropped(table) && (uuid == null || uuid.equals(table.uuid()));

@@ -70,7 +70,9 @@ public final class DeletionList {
 
   private boolean isInJobDirectory(String fileUri) {
     return Stream.of("/data/", "/metadata/")
-            .anyMatch(name -> fileUri.startsWith(name + JobLayout.JOB_DIRECTORY_PREFIX, location.length()))
+            .anyMatch(
+                name ->
+                    fileUri.startsWith(name + JobLayout.JOB_DIRECTORY_PREFIX, location.length()))
         && !fileUri.contains("/../");
   }
 }

@@ -1,12 +1,12 @@
 package io.lineal.table.iceberg;
 
-import java.util.function.Predicate;
 import io.lineal.core.table.DefinitionChange;
 import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -65,7 +65,10 @@ public final class DroppedTables {
       TableMetadata reloaded = catalog.loadMetadata();
       if (reloaded != null && currentUri.equals(reloaded.metadataFileLocation())) {
         store.deleteObjects(
-            claimedUris.stream().filter(isDeletable).filter(uri -> !uri.equals(currentUri)).toList());
+            claimedUris.stream()
+                .filter(isDeletable)
+                .filter(uri -> !uri.equals(currentUri))
+                .toList());
         replaceByMarker(store, location, currentUri);
       }
       list.deleteList();

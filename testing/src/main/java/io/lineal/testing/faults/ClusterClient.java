@@ -1,22 +1,21 @@
 package io.lineal.testing.faults;
 
-import io.lineal.testing.faults.history.HistoryEvent.RecoveryRefusal;
-import org.jspecify.annotations.Nullable;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
-import io.lineal.client.SubmissionKeys;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.testing.faults.commit.LoadGate;
 import io.lineal.testing.faults.history.HistoryEvent.*;
+import io.lineal.testing.faults.history.HistoryEvent.RecoveryRefusal;
 import io.lineal.testing.faults.history.HistoryFile;
 import io.lineal.testing.faults.workload.Workload;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Submits jobs to a cluster, and cancels or resubmits some. */
 final class ClusterClient implements JobClient {

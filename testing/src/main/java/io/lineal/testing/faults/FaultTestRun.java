@@ -1,6 +1,5 @@
 package io.lineal.testing.faults;
 
-import io.lineal.shuffle.format.SizeLimits;
 import io.lineal.cli.option.SecurityOptions;
 import io.lineal.client.JobService;
 import io.lineal.client.LinealClient;
@@ -9,6 +8,7 @@ import io.lineal.fixtures.MinioServer;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.fixtures.TcpProxy;
 import io.lineal.protocol.Addresses;
+import io.lineal.shuffle.format.SizeLimits;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
@@ -171,7 +171,12 @@ final class FaultTestRun {
     String checkpointUri = getCheckpointUri(stateUri);
     try (ProxiedCluster cluster =
         new ProxiedCluster(
-            options.directory, stateUri, minio, options.workerCount, options.workerHeap, "-D%s=%b".formatted(SizeLimits.MINIMAL_PROPERTY, options.hasMinimalShuffleLimits))) {
+            options.directory,
+            stateUri,
+            minio,
+            options.workerCount,
+            options.workerHeap,
+            "-D%s=%b".formatted(SizeLimits.MINIMAL_PROPERTY, options.hasMinimalShuffleLimits))) {
       cluster.setStoreDelay(options.storeDelay);
       Load load = createLoad(store, rootUri, warehouse, checkpointUri);
       if (!options.permanentFaultKinds.isEmpty()) {

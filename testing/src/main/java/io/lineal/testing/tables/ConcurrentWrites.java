@@ -1,16 +1,16 @@
 package io.lineal.testing.tables;
 
-import io.lineal.table.iceberg.RestClient;
-import java.nio.charset.StandardCharsets;
-import java.util.concurrent.atomic.AtomicInteger;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.fixtures.RestCatalogServer;
+import io.lineal.table.iceberg.RestClient;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.TableMetadata;
 
 /** Lets Spark commit during a commit of Lineal. */
@@ -57,7 +57,7 @@ record ConcurrentWrites(
           random.nextBoolean() ? "static" : "dynamic",
           sql,
           () -> hasCopy && sparkCommit.isDone() && failsOnCopy(sql),
-this::skipFencedNumber);
+          this::skipFencedNumber);
       tables.addCount(
           sparkCommit.isDone()
               ? "concurrent writes that commit"

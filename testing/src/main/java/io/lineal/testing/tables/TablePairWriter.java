@@ -53,7 +53,11 @@ final class TablePairWriter {
    * If Lineal fails and {@code failsBeforeConcurrentWrite} returns true, the expected table does
    * not receive {@code sql}, and the rows of both tables must still be equal.
    */
-  void runWrite(String mode, String sql, BooleanSupplier failsBeforeConcurrentWrite, Runnable beforeExpectedWrite) {
+  void runWrite(
+      String mode,
+      String sql,
+      BooleanSupplier failsBeforeConcurrentWrite,
+      Runnable beforeExpectedWrite) {
     String setting = SET_MODE + mode;
     log.add("Lineal, %s: %s".formatted(mode, sql));
     String error = null;

@@ -1,21 +1,20 @@
 package io.lineal.testing.ddl;
 
-import java.util.UUID;
-import io.lineal.table.catalog.CatalogUpdater;
-import io.lineal.table.Warehouse;
-import io.lineal.storage.file.FileStore;
-import io.lineal.storage.StoreMetrics;
-import io.lineal.storage.Store;
-import io.lineal.core.table.CatalogChange;
-import io.lineal.core.table.TableCommit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.CatalogChange;
+import io.lineal.core.table.TableCommit;
 import io.lineal.core.task.Cancellation;
 import io.lineal.fixtures.RestCatalogServer;
+import io.lineal.storage.Store;
+import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.Uris;
+import io.lineal.storage.file.FileStore;
+import io.lineal.table.Warehouse;
+import io.lineal.table.catalog.CatalogUpdater;
 import io.lineal.table.iceberg.DroppedTables;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.maintenance.SnapshotInfo;
@@ -24,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.regex.Pattern;
 import org.apache.iceberg.TableMetadata;

@@ -1,24 +1,17 @@
 package io.lineal.testing.ddl;
 
-import io.lineal.fixtures.RestCatalogServer;
-import io.lineal.core.error.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.client.JobRequest;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.ColumnDescription;
 import io.lineal.core.table.ViewDefinition;
 import io.lineal.core.type.DataType;
-import io.lineal.storage.Store;
-import io.lineal.storage.StoreMetrics;
-import io.lineal.storage.Uris;
-import io.lineal.storage.file.FileStore;
-import io.lineal.table.Warehouse;
-import io.lineal.table.catalog.CatalogUpdater;
+import io.lineal.fixtures.RestCatalogServer;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,25 +1,24 @@
 package io.lineal.testing.ddl;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import io.lineal.table.iceberg.MetadataCatalog;
-import io.lineal.core.table.CatalogChange;
-import io.lineal.core.table.TableCommit;
-import java.util.List;
-import java.util.function.LongSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.table.CatalogChange;
+import io.lineal.core.table.TableCommit;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.FileStore;
+import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.RestClient;
 import io.lineal.testing.tables.LinealWarehouse;
 import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -241,7 +241,8 @@ class BackupTest {
         Stores store = Stores.create(minio.getEnvironment())) {
       LinealCommand s3 = new LinealCommand(minio.getEnvironment());
       JobRequest request =
-          new JobRequest("INSERT INTO t SELECT id FROM range(9)", Map.of(), "s3://bucket/warehouse");
+          new JobRequest(
+              "INSERT INTO t SELECT id FROM range(9)", Map.of(), "s3://bucket/warehouse");
       try (ProcessCluster cluster =
           new ProcessCluster(
               s3,

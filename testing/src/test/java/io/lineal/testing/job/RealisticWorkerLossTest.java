@@ -1,6 +1,5 @@
 package io.lineal.testing.job;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.MoreCollectors;
@@ -25,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Like {@link WorkerLossTest}, on realistic logs with the late-materialized plan. */
 class RealisticWorkerLossTest {
@@ -127,7 +127,9 @@ class RealisticWorkerLossTest {
     assertThat(hashSalts(warehouse)).isEqualTo(hashSalts(intactWarehouse));
   }
 
-  /** With prefetching, the survivors may have the input of all remaining tasks of the last stage. */
+  /**
+   * With prefetching, the survivors may have the input of all remaining tasks of the last stage.
+   */
   private JobStatus runWithLossOfSalts(JobRequest request, KilledStage killedStage)
       throws Exception {
     boolean isLastStage = killedStage == KilledStage.LOOKUP;

@@ -110,7 +110,8 @@ class RemoteInputTest {
   @Test
   void workerThatReplacesAKilledOneReadsTheStore() throws Exception {
     JobStatus status =
-        KilledRun.runWithKill(cluster, createRequest("always"), job -> job.stages().getLast(), KilledRun.OLDEST)
+        KilledRun.runWithKill(
+                cluster, createRequest("always"), job -> job.stages().getLast(), KilledRun.OLDEST)
             .finalStatus();
 
     assertCorrectOutput(status);

@@ -1,9 +1,7 @@
 package io.lineal.testing.job;
 
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lineal.client.JobRequest;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.client.StageStatus;
@@ -11,7 +9,7 @@ import io.lineal.testing.process.AttributionData;
 import io.lineal.testing.process.LinealCommand;
 import io.lineal.testing.process.ProcessCluster;
 import java.nio.file.Path;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -147,7 +145,8 @@ class WorkerLossTest {
   }
 
   private KilledRun runAndCheckOutput(int stageNumber, String checkpoint) throws Exception {
-    return checkOutput(runWithKill(cluster, stageNumber, Map.of("checkpoint", checkpoint), KilledRun.OLDEST));
+    return checkOutput(
+        runWithKill(cluster, stageNumber, Map.of("checkpoint", checkpoint), KilledRun.OLDEST));
   }
 
   private KilledRun checkOutput(KilledRun run) {

@@ -1,8 +1,8 @@
 package io.lineal.shuffle.format.read;
 
-import io.lineal.shuffle.format.SizeLimits;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
+import io.lineal.shuffle.format.SizeLimits;
 import io.lineal.shuffle.format.memory.ByteRange;
 import java.util.ArrayList;
 import java.util.Iterator;

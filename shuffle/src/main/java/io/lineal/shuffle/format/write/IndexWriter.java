@@ -1,10 +1,10 @@
 package io.lineal.shuffle.format.write;
 
-import io.lineal.shuffle.format.SizeLimits;
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.message.BatchId;
 import io.lineal.shuffle.format.IndexBlock;
 import io.lineal.shuffle.format.SegmentIndex;
+import io.lineal.shuffle.format.SizeLimits;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

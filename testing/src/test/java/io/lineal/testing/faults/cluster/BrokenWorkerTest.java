@@ -1,6 +1,5 @@
 package io.lineal.testing.faults.cluster;
 
-import io.lineal.fixtures.TcpProxy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.JobRequest;
@@ -10,6 +9,7 @@ import io.lineal.client.JobStatus;
 import io.lineal.client.TimelineEvent;
 import io.lineal.core.plan.Determinism;
 import io.lineal.fixtures.MinioServer;
+import io.lineal.fixtures.TcpProxy;
 import io.lineal.storage.Stores;
 import io.lineal.testing.faults.CrashFunctions;
 import io.lineal.testing.faults.workload.FunctionJars;
@@ -107,7 +107,10 @@ class BrokenWorkerTest {
       assertThat(holder.getProxies(Node.Link.STORE)).anyMatch(TcpProxy::hasHeldTraffic);
       // The holder's batches wait for their checkpoints, so others must have replaced them.
       assertThat(status.timeline())
-          .filteredOn(event -> status.stages().getFirst().id() == Objects.requireNonNullElse(event.stageId(), -1))
+          .filteredOn(
+              event ->
+                  status.stages().getFirst().id()
+                      == Objects.requireNonNullElse(event.stageId(), -1))
           .extracting(TimelineEvent::message)
           .anyMatch(message -> message.contains("because worker " + holderId));
     }

@@ -1,6 +1,5 @@
 package io.lineal.testing.faults.history;
 
-import io.lineal.testing.faults.history.HistoryEvent.RecoveryRefusal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.JobState;
@@ -12,6 +11,7 @@ import io.lineal.testing.faults.history.HistoryEvent.CommitFault;
 import io.lineal.testing.faults.history.HistoryEvent.Fault;
 import io.lineal.testing.faults.history.HistoryEvent.FaultEnd;
 import io.lineal.testing.faults.history.HistoryEvent.GatewayReply;
+import io.lineal.testing.faults.history.HistoryEvent.RecoveryRefusal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
