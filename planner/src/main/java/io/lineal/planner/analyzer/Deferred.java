@@ -4,6 +4,7 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Fallibility;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.Plans;
 import java.util.List;
@@ -45,6 +46,22 @@ sealed interface Deferred {
       List<Expression> operands,
       Function<Function<Expression, ColumnReference>, WindowOperators.BoundCall> function)
       implements Deferred {}
+
+  /** Returns whether the values of a row of the enclosing query can cause an error. */
+  default boolean canFailOnRow() {
+    if (!(this instanceof Subquery subquery)) {
+      return true;
+    }
+    return subquery.conditions().stream().anyMatch(Fallibility::canFail)
+        || (!Plans.findOuterColumns(subquery.plan()).isEmpty()
+            && (!subquery.mark()
+                || Plans.listNodes(subquery.plan()).stream()
+                    .anyMatch(
+                        node ->
+                            node instanceof LogicalNode.Join
+                                || node instanceof LogicalNode.Aggregate
+                                || node.getExpressions().stream().anyMatch(Fallibility::canFail))));
+  }
 
   default List<ColumnReference> getOutputColumns() {
     return switch (this) {

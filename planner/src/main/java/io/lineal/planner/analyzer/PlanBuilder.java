@@ -226,6 +226,9 @@ final class PlanBuilder {
         late.add(keepsOrder ? Fallibility.createRecheck(conjunct) : conjunct);
       } else if (keepsOrder || dependent.contains(conjunct)) {
         late.add(conjunct);
+      } else if (canFollowSubqueries(conjunct, late, conjuncts)) {
+        late.add(conjunct);
+        keepsOrder = true;
       } else if (!late.isEmpty()
           && Fallibility.canFail(conjunct)
           && !Expressions.isVolatile(conjunct)
@@ -242,6 +245,27 @@ final class PlanBuilder {
     }
     addConjuncts(early, node);
     late.forEach(conjunct -> addConjuncts(List.of(conjunct), node));
+  }
+
+  /**
+   * A user function cannot be a prefilter, which would call it twice. It keeps its position, unless
+   * it may be needed as a join key, or may guard one or a preceding subquery that can fail.
+   */
+  private boolean canFollowSubqueries(
+      Expression conjunct, List<Expression> preceding, List<Expression> conjuncts) {
+    return !preceding.isEmpty()
+        && Fallibility.canFail(conjunct)
+        && Expressions.isVolatile(conjunct)
+        && preceding.stream().noneMatch(this::canFailWithOperators)
+        && conjuncts.stream()
+            .noneMatch(other -> Fallibility.canFail(other) && EquiCondition.isKeyEquality(other));
+  }
+
+  private boolean canFailWithOperators(Expression conjunct) {
+    return Fallibility.canFail(conjunct)
+        || Expressions.getColumns(conjunct).stream()
+            .map(deferred::get)
+            .anyMatch(operator -> operator != null && operator.canFailOnRow());
   }
 
   /** Returns whether a conjunct of {@code predicate} may become the condition of a join. */

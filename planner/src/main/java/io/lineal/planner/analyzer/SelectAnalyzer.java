@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -120,10 +121,18 @@ final class SelectAnalyzer {
       grouping.addAggregation(group != null ? group : select);
     }
     builder.addFilter(having, Objects.requireNonNullElse(select.getHaving(), select));
-    selectList.addProjection(aggregated);
-    if (select.getQualify() != null) {
+    if (select.getQualify() == null) {
+      selectList.addProjection(aggregated, UnaryOperator.identity());
+    } else {
+      List<Expression> windowKeys = Lists.filter(order.getSortKeys(), builder::usesWindow);
+      PostponedCasts casts =
+          new PostponedCasts(
+              context.registry(),
+              Lists.flatMap(Lists.append(windowKeys, qualify), builder::findSourceColumns));
+      selectList.addProjection(aggregated, casts::rewriteItems);
       order.prepareWindows();
       builder.addFilter(qualify, select.getQualify());
+      builder.setPlan(Plans.addColumns(builder.getPlan(), casts.getResults()));
     }
     if (select.isDistinct()) {
       Grouping.refuseMapKeys(selectList.getExpressions(), select);

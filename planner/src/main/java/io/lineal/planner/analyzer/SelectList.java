@@ -4,6 +4,7 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.type.DataType;
+import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.Plans;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
@@ -147,20 +149,23 @@ final class SelectList {
    * Evaluates the items. As in Spark, window functions and volatile calls see the generated rows,
    * unless the query is {@code aggregated}: then the generator multiplies finished rows.
    */
-  void addProjection(boolean aggregated) {
+  void addProjection(boolean aggregated, UnaryOperator<List<Assignment>> rewriteLastItems) {
     items.forEach(item -> builder.checkGrouping(item.expression(), item.node()));
     Map<Boolean, List<Item>> itemsByIsEarly =
         items.stream()
             .collect(
                 Collectors.partitioningBy(
                     item -> aggregated && !builder.usesGenerator(item.expression())));
-    addItems(Objects.requireNonNull(itemsByIsEarly.get(true)));
+    List<Item> lateItems = Objects.requireNonNull(itemsByIsEarly.get(false));
+    addItems(
+        Objects.requireNonNull(itemsByIsEarly.get(true)),
+        lateItems.isEmpty() ? rewriteLastItems : UnaryOperator.identity());
     builder.addGenerators(items.getFirst().node());
-    addItems(Objects.requireNonNull(itemsByIsEarly.get(false)));
+    addItems(lateItems, rewriteLastItems);
   }
 
   /** Evaluates {@code selected} in one projection, so that they belong to one stage. */
-  private void addItems(List<Item> selected) {
+  private void addItems(List<Item> selected, UnaryOperator<List<Assignment>> rewrite) {
     if (!selected.isEmpty()) {
       List<Expression> expressions =
           builder.prepareExpressions(
@@ -168,8 +173,10 @@ final class SelectList {
       builder.setPlan(
           Plans.addColumns(
               builder.getPlan(),
-              Plans.renameColumns(builder.getPlan(), expressions, Lists.map(selected, Item::column))
-                  .assignments()));
+              rewrite.apply(
+                  Plans.renameColumns(
+                          builder.getPlan(), expressions, Lists.map(selected, Item::column))
+                      .assignments())));
     }
   }
 

@@ -67,6 +67,7 @@ final class WriteAnalyzer {
   private final Map<List<Object>, List<List<Expression.@Nullable Literal>>> clauses =
       new HashMap<>();
 
+  private final Map<String, CombinedWrites> combinations = new HashMap<>();
   private final WriteTargets targets;
   private final TableDependencies dependencies;
   private PartitionOverwriteMode overwriteMode;
@@ -191,11 +192,9 @@ final class WriteAnalyzer {
               ? target.withMode(WriteMode.APPEND, false)
               : target;
       rows =
-          new SharedRelation(
-              target.name(),
-              new WriteContents(context)
-                  .applyWrite(
-                      earlier.rows().createRead(context.registry()), rows, effect, Set.of()));
+          combinations
+              .computeIfAbsent(Namespace.getKey(name), _ -> new CombinedWrites())
+              .addWrite(earlier.rows(), rows, effect, context);
       target =
           target
               .withMode(

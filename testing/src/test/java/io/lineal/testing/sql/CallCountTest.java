@@ -9,7 +9,6 @@ import io.lineal.core.plan.JobPlan;
 import io.lineal.functions.FunctionRegistry;
 import io.lineal.functions.Functions;
 import io.lineal.testing.faults.workload.FunctionJars;
-import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +24,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No rewrite copies, caches or drops a volatile call, a user function's call or a raised error. */
 class CallCountTest {
@@ -87,6 +85,9 @@ class CallCountTest {
           1    | SELECT count(*) FROM VALUES (1, '5'), (1, 'x') t(k, s) WHERE k IN (SELECT id FROM range(3)) AND is_number(s) AND int(s) > 1
           1    | SELECT count(*) FROM VALUES (1, '5'), (1, 'x') t(k, s), range(9) WHERE k IN (SELECT id FROM range(3)) AND is_number(s) AND bigint(s) = id
           1    | SELECT count(*) FROM VALUES ('1'), ('x') t(s) WHERE int(s) IN (SELECT id FROM range(3)) AND is_number(s)
+          1    | SELECT count(*) FROM VALUES ('1'), ('x') t(s) WHERE EXISTS (SELECT 1 FROM range(3) WHERE id = int(s)) AND is_number(s)
+          1    | SELECT count(*) FROM VALUES (1, '5'), (9, 'x') t(k, s) WHERE EXISTS (SELECT 1 FROM range(3) WHERE id = k) AND parse_number(s) > 1
+          1    | SELECT count(*) FROM VALUES (1, '5'), (9, 'x') t(k, s) WHERE k < (SELECT max(id) FROM range(3)) AND parse_number(s) > 1
           1    | SELECT count(id) FROM VALUES ('1'), ('x') t(s) LEFT JOIN range(9) ON s <> 'x' AND parse_number(s) = id
           1    | SELECT sum(CASE WHEN id > 1 THEN raise_error('bad') ELSE id END) FROM range(2)
           2    | SELECT count_if(true OR raise_error('bad')) FROM range(2)
@@ -96,14 +97,6 @@ class CallCountTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.FAILURE,
-      trigger =
-          "A user function in `WHERE` follows a subquery that rejects the rows on which it fails",
-      effect = "The function runs first, and the query fails")
-  @ExpectedToFail(
-      value = "Conjuncts without a subquery run first",
-      withExceptions = AssertionError.class)
   void callsAUserFunctionAfterTheSubqueryThatGuardsIt() {
     returnsTheExpectedValue(
         1,

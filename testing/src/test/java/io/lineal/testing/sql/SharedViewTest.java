@@ -1,9 +1,9 @@
 package io.lineal.testing.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.LinealException;
-import io.lineal.testsupport.KnownIssue;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Readers of one view get together the rows that each gets alone. */
 class SharedViewTest {
@@ -110,18 +110,39 @@ class SharedViewTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.FAILURE,
-      trigger =
-          "A select list casts an invalid value in a row that its `QUALIFY` or a later filter rejects",
-      effect = "The query fails. Select the window function, and use its alias in `QUALIFY`")
-  @ExpectedToFail(
-      value = "The select list is evaluated before a window that only QUALIFY has",
-      withExceptions = LinealException.class)
   void castSkipsRowsThatQualifyRejects() {
     String view = "SELECT int(value) n FROM r QUALIFY row_number() OVER (ORDER BY kind, id) < 9";
 
     assertThat(runQuery(view, "SELECT n FROM v")).hasSize(8);
+    assertThatThrownBy(() -> runQuery(view.replace("< 9", "> 0"), "SELECT n FROM v"))
+        .isInstanceOf(LinealException.class)
+        .hasMessageContaining("INT");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      int(s) * 2                                         | 14
+      int(double(s))                                     | 7
+      int(s) + aggregate(array(s), 0, (a, x) -> a + k)   | 8
+      (SELECT 1) + int(s)                                | 8
+      """)
+  void nestedCastSkipsRowsThatQualifyRejects(String item, String expected) {
+    String view =
+        "SELECT %s n FROM VALUES (1, '7'), (2, 'x') t(k, s) QUALIFY row_number() OVER (ORDER BY k) = 1"
+            .formatted(item);
+
+    assertThat(runQuery(view, "SELECT n FROM v")).containsExactly(expected);
+  }
+
+  @Test
+  void aCastValueBreaksTheTiesOfQualify() {
+    String view =
+        "SELECT int(s) + 1 n FROM VALUES ('10'), ('9') t(s) QUALIFY row_number() OVER (PARTITION BY s > '' ORDER BY s > '') = 1";
+
+    assertThat(runQuery(view, "SELECT n FROM v")).containsExactly("10");
   }
 
   private List<String> runQuery(String view, String query) {

@@ -10,12 +10,10 @@ import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
-import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Uris;
-import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs INSERT and CREATE TABLE statements through the coordinator, a worker and Iceberg commits.
@@ -70,15 +67,6 @@ class WriteStatementTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.FAILURE,
-      trigger =
-          "A script has about 200 or more dynamic overwrites of one table without `PARTITION` constants",
-      effect =
-          "It is refused for its nesting. Use constants, one overwrite, or `COMMIT` after every 100 statements")
-  @ExpectedToFail(
-      value = "Each overwrite nests the earlier ones, which exceeds the limit of a stage",
-      withExceptions = LinealException.class)
   void overwritesHundredsOfComputedPartitionsInOneScript() {
     runJob("CREATE TABLE computed_overwrites (d INT, v INT) PARTITIONED BY (d)");
     runJob(
@@ -88,6 +76,20 @@ class WriteStatementTest {
                 .collect(Collectors.joining()));
 
     assertThat(readRows("SELECT d FROM computed_overwrites")).hasSize(365);
+  }
+
+  @Test
+  void theLastOfManyOverwritesOfAPartitionWins() {
+    runJob("CREATE TABLE repeated_overwrites (d INT, v INT) PARTITIONED BY (d)");
+    runJob(
+        "SET spark.sql.sources.partitionOverwriteMode = dynamic;"
+            + IntStream.range(0, 60)
+                .mapToObj(
+                    i -> "INSERT OVERWRITE repeated_overwrites SELECT %d, %d;".formatted(i % 23, i))
+                .collect(Collectors.joining()));
+
+    assertThat(readRows("SELECT v FROM repeated_overwrites"))
+        .containsExactlyInAnyOrderElementsOf(readRows("SELECT int(id) FROM range(37, 60)"));
   }
 
   private static JobStatus runJob(String sql) {
