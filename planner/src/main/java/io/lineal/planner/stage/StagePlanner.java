@@ -56,7 +56,6 @@ public final class StagePlanner {
   private final SourceText source;
   private final ColumnRegistry registry;
   private final ExpressionFactory factory;
-  private final Settings settings;
   private final TaskSizing sizing;
   private final StageGraph graph;
   private final BroadcastPolicy broadcasts;
@@ -81,7 +80,6 @@ public final class StagePlanner {
     this.source = source;
     this.registry = registry;
     this.factory = factory;
-    this.settings = settings;
     scans = new ScanPlanner(settings.getValue(PlannerSettings.DISTINCT_SPECULATION));
     sizing = new TaskSizing(Math.max(planningContext.slotCount(), 1));
     laterKeys = new LaterKeys(settings, planningContext.hasRemoteWorkers());
