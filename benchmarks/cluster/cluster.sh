@@ -8,6 +8,7 @@
 #   cluster.sh CONFIG_FILE OWN_HOST losses UNIX_TIME SECONDS      loses 5% of the workers silently in the middle of each sixth of SECONDS
 #   cluster.sh CONFIG_FILE OWN_HOST mass-loss UNIX_TIME PERCENT   loses PERCENT of the workers silently at once
 #   cluster.sh CONFIG_FILE OWN_HOST leader-kill UNIX_TIME         kills the leader, which returns as the standby; needs standby_host
+#   cluster.sh CONFIG_FILE OWN_HOST stage-loss UNIX_TIME PERCENT STAGE_ID TASK_PERCENT    both faults, once the first job after UNIX_TIME is that far
 #   cluster.sh CONFIG_FILE OWN_HOST transfers UNIX_TIME SECONDS DATASET PUT_MB SHUFFLE_MB    per worker; SECONDS is the time allowed for each kind
 #   cluster.sh CONFIG_FILE OWN_HOST log | stop
 #
@@ -94,27 +95,32 @@ measure_transfers() {
     "--start-time=$((start_time + seconds * 5 / 2))")"
 }
 
-# Arguments: the Unix time. Each fault has its own name, so that several can be pending.
-schedule_loss() {
-  start_process "fault-$1" losses "$1" bash -c 'kill -USR1 $0 && echo "Lost at $EPOCHSECONDS"' "$(<"$work_directory/engine.pid")"
-}
+# Arguments: the Unix time, and optionally a command to wait for after it. Each fault has its own name, so that several can be pending.
+schedule_loss() { start_process "fault-$1" losses "$1" "${self[@]}" run-loss "${@:2}"; }
 
+# Arguments: the Unix time, the percentage. The time selects the victims, so that runs lose different workers.
+is_victim() { (((worker_index + $1) % worker_count * 100 / worker_count < $2)); }
+
+# Arguments: a command that waits for the time of the kill.
 # The role is read before the kill, or the standby could kill itself after its takeover.
 kill_leader() {
   curl -sL --location-trusted -H @- "http://$own_host:7400/api/v1/cluster" <<< "Authorization: Bearer $LINEAL_TOKEN" |
     python3 -c 'import json, sys; print(next(entry["url"] for entry in json.load(sys.stdin)["coordinators"] if entry["leader"]))' |
     grep -qx "http://$own_host:7400" || return 0
-  sleep 2
+  "$@" || return
+  # The lost workers poll the leader too, and need to see the stage first.
+  sleep 0.3
   pkill -KILL -g "$(<"$work_directory/engine.pid")" -x java && echo "Killed the leader at $EPOCHSECONDS"
 }
 
 self=("$0" "$config_file" "$own_host")
+wait_for_stage=(python3 "$scripts/wait_for_stage.py" "${hosts[1]}")
 # A process that starts after this delay no longer meets the previous engine's.
 start_time=$((EPOCHSECONDS + 4))
 case $action in
   lineal | spark | stop) stop_processes series engine $(cd "$work_directory" && compgen -G 'fault-*.pid' | sed 's/.pid$//') ;;
   stores) start_process sampler machine 0 python3 "$scripts/sample_machine.py" ;;
-  jobs | losses | mass-loss | leader-kill | transfers | log | run-jobs | run-leader-kill | run-transfers) ;;
+  jobs | losses | mass-loss | leader-kill | stage-loss | transfers | log | run-jobs | run-loss | run-leader-kill | run-transfers) ;;
   *) echo "Unknown action $action; see the start of $0" >&2; exit 2 ;;
 esac
 case $action-$role in
@@ -142,9 +148,12 @@ case $action-$role in
     # The start time selects the victims, so that runs lose different workers.
     step=$(((worker_index + $1) % worker_count * 20 / worker_count))
     ((step >= 6)) || schedule_loss $(($1 + (2 * step + 1) * $2 / 12)) ;;
-  mass-loss-worker) (((worker_index + $1) % worker_count * 100 / worker_count >= $2)) || schedule_loss "$1" ;;
-  leader-kill-coordinator | leader-kill-standby) start_process "fault-$1" losses $(($1 - 2)) "${self[@]}" run-leader-kill ;;
-  run-leader-kill-*) kill_leader ;;
+  mass-loss-worker) ! is_victim "$1" "$2" || schedule_loss "$1" ;;
+  run-loss-worker) "${@:-true}" && kill -USR1 "$(<"$work_directory/engine.pid")" && echo "Lost at $EPOCHSECONDS" ;;
+  stage-loss-worker) ! is_victim "$1" "$2" || schedule_loss "$1" "${wait_for_stage[@]}" "$1" "$3" "$4" ;;
+  stage-loss-coordinator | stage-loss-standby) start_process "fault-$1" losses "$1" "${self[@]}" run-leader-kill "${wait_for_stage[@]}" "$1" "$3" "$4" ;;
+  leader-kill-coordinator | leader-kill-standby) start_process "fault-$1" losses $(($1 - 2)) "${self[@]}" run-leader-kill sleep 1.7 ;;
+  run-leader-kill-*) kill_leader "$@" ;;
   transfers-worker) start_process transfers transfers 0 "${self[@]}" run-transfers "$@" ;;
   run-transfers-worker) measure_transfers "$@" ;;
   log-coordinator) echo "$EPOCHSECONDS"; tail "-${1:-30}" "$log_directory/series.log" ;;
