@@ -5,6 +5,7 @@ import static io.lineal.core.plan.Determinism.RANDOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.message.BatchId;
+import io.lineal.core.message.BatchProgress;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.plan.Determinism;
@@ -54,22 +55,26 @@ class StoreOutageTest {
         restore.workerId(), new WorkerMessage.CopyFinished(restore.segment(), true));
   }
 
+  private void finishUploadsAbove(long lastCutWorkerId) {
+    for (Command.SendMessage send : cluster.getCommands(Command.SendMessage.class)) {
+      long workerId = send.connectionIds().getFirst();
+      if (workerId > lastCutWorkerId
+          && send.message() instanceof CoordinatorMessage.CheckpointSegments request) {
+        request
+            .segments()
+            .forEach(
+                id -> cluster.sendMessage(workerId, new WorkerMessage.CheckpointSucceeded(id)));
+      }
+    }
+  }
+
   /** The workers above {@code lastCutWorkerId} answer every batch, upload and restore. */
   private void runHealthyWorkers(long lastCutWorkerId, long durationMillis) {
     for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 250) {
       cluster.answerCancellations();
       cluster.completeBatches(
           batch -> batch.workerId() > lastCutWorkerId || batch.getStageId() == 1);
-      for (Command.SendMessage send : cluster.getCommands(Command.SendMessage.class)) {
-        long workerId = send.connectionIds().getFirst();
-        if (workerId > lastCutWorkerId
-            && send.message() instanceof CoordinatorMessage.CheckpointSegments request) {
-          request
-              .segments()
-              .forEach(
-                  id -> cluster.sendMessage(workerId, new WorkerMessage.CheckpointSucceeded(id)));
-        }
-      }
+      finishUploadsAbove(lastCutWorkerId);
       listRestores().stream()
           .filter(restore -> restore.workerId() > lastCutWorkerId)
           .forEach(this::finishRestore);
@@ -110,6 +115,37 @@ class StoreOutageTest {
     }
 
     assertThat(cluster.getStage(2).completedTaskCount()).isEqualTo(960);
+  }
+
+  /** All workers are idle and have succeeded in the first stage, but only four have uploaded. */
+  @Test
+  void onlyAWorkerWithTheStoreRepeatsABatchThatWaitsForIt() {
+    PlanBuilder plan = new PlanBuilder(1).setSetting("checkpoint", "always");
+    plan.addStage(DETERMINISTIC).setTaskCount(400);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    cluster.submitJob(plan);
+    cluster.completeStagesBelow(2);
+    finishUploadsAbove(8);
+    Assignment waiting = cluster.assignments.getFirst();
+
+    for (long elapsedMillis = 0; elapsedMillis < 3000; elapsedMillis += 250) {
+      reportStoreWait(waiting, elapsedMillis);
+      cluster.advanceTime(250);
+    }
+
+    assertThat(cluster.assignments)
+        .filteredOn(batch -> !batch.equals(waiting))
+        .singleElement()
+        .matches(duplicate -> duplicate.workerId() > 8);
+  }
+
+  private void reportStoreWait(Assignment batch, long waitMillis) {
+    BatchProgress.StoreWait wait =
+        new BatchProgress.StoreWait("s3://output#0", waitMillis * 1_000_000, false);
+    BatchProgress progress =
+        new BatchProgress(batch.getBatch().executionId(), 0, 0, List.of(), wait);
+    cluster.sendMessage(
+        batch.workerId(), new WorkerMessage.Heartbeat(0, Long.MAX_VALUE, 0, List.of(progress)));
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.lineal.core.message.CoordinatorMessage.DropStageAttempt;
 import io.lineal.core.message.CoordinatorMessage.EndJob;
 import io.lineal.core.message.CoordinatorMessage.FreeSegments;
 import io.lineal.core.message.CoordinatorMessage.PrefetchPartitions;
+import io.lineal.core.message.CoordinatorMessage.ProbeConnections;
 import io.lineal.core.message.CoordinatorMessage.Registered;
 import io.lineal.core.message.CoordinatorMessage.RelayPartitions;
 import io.lineal.core.message.CoordinatorMessage.ReleaseStageAttempt;
@@ -142,6 +143,8 @@ final class WorkerState {
       case CopySegment copy -> startPeerCopy(copy);
       case VerifySegment verify ->
           Thread.ofVirtual().name("verify-segment").start(() -> verifySegment(verify.segment()));
+      case ProbeConnections probe ->
+          Thread.ofVirtual().name("probe-connections").start(() -> probeConnections(probe));
       case FreeSegments free -> free.segments().forEach(resources.exchange()::deleteSegment);
       case DropStageAttempt drop -> {
         slots.cancelBatches(id -> id.stage().equals(drop.stage()));
@@ -229,6 +232,10 @@ final class WorkerState {
   private void verifySegment(BatchId id) {
 
     sendMessage(new WorkerMessage.SegmentVerified(id, resources.exchange().detectDamage(id)));
+  }
+
+  private void probeConnections(ProbeConnections probe) {
+    sendMessage(ConnectionProbe.runProbe(probe, config.security(), resources.store()));
   }
 
   private void startPeerCopy(CopySegment copy) {

@@ -128,6 +128,16 @@ public sealed interface CoordinatorMessage {
   /** Reads a whole local segment in the background, and answers with SegmentVerified. */
   record VerifySegment(BatchId segment) implements CoordinatorMessage {}
 
+  /**
+   * Tries to connect to {@code peers} and to the store, and answers with ConnectionsProbed within
+   * {@code timeoutMillis}. If the first peer answers at once, the others are not tried.
+   *
+   * @param storeUri an object that need not exist
+   */
+  record ProbeConnections(
+      long probeId, List<WorkerAddress> peers, String storeUri, long timeoutMillis)
+      implements CoordinatorMessage {}
+
   /** Deletes local segments. Their checkpoints stay. */
   record FreeSegments(List<BatchId> segments) implements CoordinatorMessage {}
 

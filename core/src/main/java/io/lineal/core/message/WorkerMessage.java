@@ -146,6 +146,10 @@ public sealed interface WorkerMessage {
   /** Answers {@link CoordinatorMessage.CopySegment}. After a failure the leader uses the store. */
   record CopyFinished(BatchId segment, boolean succeeded) implements WorkerMessage {}
 
+  /** Answers {@link CoordinatorMessage.ProbeConnections}. */
+  record ConnectionsProbed(long probeId, List<String> unreachableWorkerIds, boolean storeReachable)
+      implements WorkerMessage {}
+
   /** Answers a restore in place of CopyFinished, if the checkpoint is missing or corrupt. */
   record CheckpointDamaged(BatchId segment) implements WorkerMessage {}
 

@@ -116,7 +116,8 @@ public final class Speculator {
         if (rule.shouldStartAlternative(delayMillis, typicalMillis, alternativeMillis)) {
           if (isProbe
               || !(execution.getWaits().isEmpty() && tryReassign(run, claim, execution, rule))) {
-            Worker worker = findOtherWorker(run, claim, other -> !stalledWorkers.contains(other));
+            Worker worker =
+                findOtherWorker(run, claim, createAccessFilter(execution, stalledWorkers));
             duplicateClaim(
                 run, claim, execution, worker == null ? findOtherWorker(run, claim) : worker);
           }
@@ -180,7 +181,9 @@ public final class Speculator {
             .filter(Worker::isEligible)
             .filter(
                 createOtherWorkerFilter(
-                    run, claim, other -> isIdle(other) && !stalledWorkers.contains(other)))
+                    run,
+                    claim,
+                    createAccessFilter(delayed, stalledWorkers).and(Speculator::isIdle)))
             .max(Comparator.comparingLong(Worker::getAcceptanceTimeMillis))
             .orElse(null);
     if (worker == null) {
@@ -188,6 +191,30 @@ public final class Speculator {
     }
     duplicateClaim(run, claim, delayed, worker);
     return true;
+  }
+
+  /**
+   * Accepts the workers that are not known to share the fault of {@code delayed}. A worker without
+   * the store is idle and succeeds in every stage that only reads shuffles, so after a wait for the
+   * store only a success with the store counts: one since the wait began, or else a recent one.
+   */
+  private Predicate<Worker> createAccessFilter(Execution delayed, Set<Worker> stalledWorkers) {
+    Predicate<Worker> isNotStalled = worker -> !stalledWorkers.contains(worker);
+    if (delayed.findStoreWait() == null && delayed.findReport() == null) {
+      return isNotStalled;
+    }
+    long nowMillis = timers.getNowMillis();
+    double latestSuccessMillis =
+        workers.getWorkers().stream()
+            .filter(isNotStalled.and(Worker::isEligible))
+            .mapToDouble(worker -> (double) worker.getStoreSuccessTimeMillis())
+            .max()
+            .orElse(0);
+    double minMillis =
+        Math.min(
+            (double) (nowMillis - delayed.getTimeSinceStepMillis(nowMillis)),
+            latestSuccessMillis - (double) detector.getRule().reactionMillis());
+    return isNotStalled.and(worker -> (double) worker.getStoreSuccessTimeMillis() >= minMillis);
   }
 
   /** Behind a saturated store all slots are free, and a duplicate would only add another upload. */

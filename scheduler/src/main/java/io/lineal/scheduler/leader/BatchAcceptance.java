@@ -153,6 +153,9 @@ final class BatchAcceptance {
     outbox.emitRecord(
         new LogRecord.BatchAccepted(job.getId(), report, worker.getId(), timers.getNowMillis()));
     worker.recordAcceptance(timers.getNowMillis());
+    if (report.metrics().scanBytes() > 0 || !run.stage.isShuffle()) {
+      worker.recordStoreSuccess(timers.getNowMillis());
+    }
     run.recordInputWait(execution);
     recordSlowdowns(run, execution, report.metrics());
     run.claims.completeClaim(execution);

@@ -108,7 +108,8 @@ public final class Leader {
         new SlowSources(
             config, timers, workers, detector, jobs, replicas, scopes, copySpeeds, peerCopies);
     partitions =
-        new NetworkPartitions(config, timers, workers, detector, jobs, replicas, slowSources);
+        new NetworkPartitions(
+            config, outbox, timers, workers, detector, jobs, replicas, slowSources);
     cleanup = new Cleanup(config, jobTable, outbox, timers, ids);
     retention = new JobRetention(jobTable, outbox, timers, cleanup);
     lifecycle =
@@ -323,6 +324,7 @@ public final class Leader {
           dispatcher.recordPrefetch(worker, prefetched.stage(), true);
       case WorkerMessage.PrefetchAbandoned abandoned ->
           dispatcher.recordPrefetch(worker, abandoned.stage(), false);
+      case WorkerMessage.ConnectionsProbed answer -> partitions.handleProbeAnswer(worker, answer);
       case WorkerMessage.Draining _ -> drains.startDrain(worker);
     }
   }

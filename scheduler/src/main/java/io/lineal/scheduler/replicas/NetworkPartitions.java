@@ -1,7 +1,11 @@
 package io.lineal.scheduler.replicas;
 
+import static io.lineal.scheduler.replicas.PartitionProbes.countSlots;
+
 import io.lineal.core.message.BatchProgress;
+import io.lineal.core.message.WorkerMessage;
 import io.lineal.scheduler.api.SchedulerConfig;
+import io.lineal.scheduler.effects.Outbox;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
@@ -15,7 +19,6 @@ import io.lineal.scheduler.workers.Quarantine;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,8 +30,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Continues on the largest side of a partition between the workers. Every reader needs every
  * source, so moving a segment to another worker only blocks the readers of another side. The other
- * sides get no work for a while, and their output arrives through the store or is recomputed. See
- * journal/partitions.md.
+ * sides get no work, and their output arrives through the store or is recomputed. {@link
+ * PartitionProbes} measures the sides of a clean cut. Those of any other, such as a one-way cut,
+ * follow from the silent fetches. See journal/partitions.md.
  */
 public final class NetworkPartitions {
   private record Fetch(Execution reader, Worker source) {}
@@ -52,7 +56,13 @@ public final class NetworkPartitions {
   private final RunningJobs jobs;
   private final ReplicaMap replicas;
   private final SlowSources slowSources;
+  private final PartitionProbes probes;
   private final List<Worker> partitionedWorkers = new ArrayList<>();
+
+  /**
+   * Whether a probe has chosen {@link #partitionedWorkers}, so that a later one can release them.
+   */
+  private boolean isMeasured;
 
   /** Counted in reviews, so that a pause of the leader does not count. */
   private Map<Fetch, Long> silenceMillis = Map.of();
@@ -66,6 +76,7 @@ public final class NetworkPartitions {
 
   public NetworkPartitions(
       SchedulerConfig config,
+      Outbox outbox,
       Timers timers,
       WorkerPool workers,
       FailureDetector detector,
@@ -79,6 +90,7 @@ public final class NetworkPartitions {
     this.detector = detector;
     this.jobs = jobs;
     this.slowSources = slowSources;
+    probes = new PartitionProbes(outbox, timers, workers, detector);
   }
 
   /**
@@ -99,17 +111,18 @@ public final class NetworkPartitions {
   public void reviewPartitions() {
     partitionedWorkers.removeIf(worker -> worker.hasCondition(Worker.Condition.DISCONNECTED));
     if (!partitionedWorkers.isEmpty() && (!isQuarantineActive() || hasLostRemainingSide())) {
-      partitionedWorkers.forEach(
-          worker -> workers.setCondition(worker, Worker.Condition.PARTITIONED, false));
-
-      partitionedWorkers.clear();
+      releaseWorkers(List.copyOf(partitionedWorkers));
     }
+    isMeasured &= !partitionedWorkers.isEmpty();
     if (quarantine != null && quarantine.isExpired(timers.getNowMillis())) {
       quarantine = null;
       knownPairs = new UnreachablePairs<>();
     }
 
     measureSilences();
+    if (probes.isDue()) {
+      startProbe();
+    }
     long minMillis = MIN_SILENCE * detector.getRule().reactionMillis();
     if (silenceMillis.values().stream().anyMatch(millis -> millis >= minMillis)) {
       // Batches start at different times, and a part of the pairs would not show the sides.
@@ -121,13 +134,61 @@ public final class NetworkPartitions {
     partitionedWorkers.forEach(this::bypassSegments);
   }
 
+  private void startProbe() {
+    for (Map.Entry<Fetch, Long> entry : silenceMillis.entrySet()) {
+      Execution reader = entry.getKey().reader();
+      StageRun run = jobs.findCurrentRun(reader.getBatch().stage());
+      if (run != null && entry.getValue() >= detector.getRule().reactionMillis()) {
+        probes.probeFetch(
+            reader.getWorker(), entry.getKey().source(), run.job.state.getSubmission());
+        return;
+      }
+    }
+    if (isMeasured) {
+      List<Worker> remaining = workers.getWorkers().stream().filter(Worker::isReachable).toList();
+      List<Worker> excluded = partitionedWorkers.stream().filter(Worker::isServing).toList();
+      if (!remaining.isEmpty() && !excluded.isEmpty()) {
+        probes.repeatProbe(remaining, excluded);
+      }
+    }
+  }
+
+  public void handleProbeAnswer(Worker prober, WorkerMessage.ConnectionsProbed answer) {
+    List<Worker> excluded = probes.recordAnswer(prober, answer);
+    if (excluded == null) {
+      return;
+    }
+    if (excluded.size() >= MIN_PARTITIONED_WORKER_COUNT) {
+      releaseWorkers(
+          partitionedWorkers.stream().filter(worker -> !excluded.contains(worker)).toList());
+      quarantine =
+          new Quarantine(FIRST_QUARANTINE_MILLIS, timers.getNowMillis() + FIRST_QUARANTINE_MILLIS);
+      knownPairs = new UnreachablePairs<>();
+      isMeasured = true;
+      excludeWorkers(
+          excluded.stream().filter(worker -> !partitionedWorkers.contains(worker)).toList(),
+          "until they are reachable again");
+      partitionedWorkers.forEach(this::bypassSegments);
+    } else if (isMeasured && probes.hasCrossedSides()) {
+      releaseWorkers(List.copyOf(partitionedWorkers));
+      quarantine = null;
+    }
+  }
+
+  private void releaseWorkers(List<Worker> released) {
+    released.forEach(worker -> workers.setCondition(worker, Worker.Condition.PARTITIONED, false));
+    partitionedWorkers.removeAll(released);
+  }
+
   private boolean isQuarantineActive() {
     return quarantine != null && timers.getNowMillis() < quarantine.endTimeMillis();
   }
 
-  /** The remaining side starts with at least half as many slots as the others. */
+  /** An inferred side starts with at least half as many slots as the others. */
   private boolean hasLostRemainingSide() {
-    return 4 * countRemainingSlots() < countSlots(partitionedWorkers);
+    return isMeasured
+        ? countRemainingSlots() == 0
+        : 4 * countRemainingSlots() < countSlots(partitionedWorkers);
   }
 
   /** A worker that the leader does not hear either is suspected, and needs no pairs. */
@@ -170,7 +231,16 @@ public final class NetworkPartitions {
     } else if (!others.isEmpty()
         && others.size() + partitionedWorkers.size() >= MIN_PARTITIONED_WORKER_COUNT) {
       knownPairs = pairs;
-      excludeWorkers(others);
+      long nowMillis = timers.getNowMillis();
+      if (quarantine == null) {
+        quarantine = new Quarantine(FIRST_QUARANTINE_MILLIS, nowMillis + FIRST_QUARANTINE_MILLIS);
+      } else if (!isQuarantineActive()) {
+        quarantine = Quarantine.createNext(quarantine, nowMillis);
+      }
+      // The next probe would reach these workers, and release them.
+      isMeasured = false;
+      excludeWorkers(
+          others, "for %d s".formatted(Math.ceilDiv(quarantine.endTimeMillis() - nowMillis, 1000)));
     }
   }
 
@@ -204,25 +274,18 @@ public final class NetworkPartitions {
                         .reduce(side.size(), Math::max)));
   }
 
-  private void excludeWorkers(List<Worker> excluded) {
-    long nowMillis = timers.getNowMillis();
-    if (quarantine == null) {
-      quarantine = new Quarantine(FIRST_QUARANTINE_MILLIS, nowMillis + FIRST_QUARANTINE_MILLIS);
-    } else if (!isQuarantineActive()) {
-      quarantine = Quarantine.createNext(quarantine, nowMillis);
+  private void excludeWorkers(List<Worker> excluded, String duration) {
+    if (excluded.isEmpty()) {
+      return;
     }
-
     partitionedWorkers.addAll(excluded);
     excluded.forEach(worker -> workers.setCondition(worker, Worker.Condition.PARTITIONED, true));
     for (JobRun job : jobs.getJobs()) {
       job.addTimelineEvent(
           TimelineKind.WORKER_UNREACHABLE,
           null,
-          "%d workers, such as %s, are cut off from the others, and get no batch for %d s."
-              .formatted(
-                  excluded.size(),
-                  excluded.getFirst().getAddress(),
-                  Math.ceilDiv(quarantine.endTimeMillis() - nowMillis, 1000)));
+          "%d workers, such as %s, are cut off from the others, and get no batch %s."
+              .formatted(excluded.size(), excluded.getFirst().getAddress(), duration));
       job.getRuns().forEach(NetworkPartitions::revokeReaders);
     }
   }
@@ -273,9 +336,5 @@ public final class NetworkPartitions {
             .filter(
                 worker -> worker.isReachable() && !worker.hasCondition(Worker.Condition.DRAINING))
             .toList());
-  }
-
-  private static int countSlots(Collection<Worker> members) {
-    return members.stream().mapToInt(Worker::getSlotCount).sum();
   }
 }

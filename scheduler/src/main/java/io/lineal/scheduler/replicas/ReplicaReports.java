@@ -51,6 +51,7 @@ public final class ReplicaReports {
   public void recordCheckpoint(Worker worker, BatchId id) {
     replicas.getWorker(worker).uploads.remove(id);
     replicas.getWorker(worker).lastUploadMillis = timers.getNowMillis();
+    worker.recordStoreSuccess(timers.getNowMillis());
     copySpeeds.finishUpload(id, timers.getNowMillis());
     StageRun run = jobs.findCurrentRun(id.stage());
     Segment segment = run == null ? null : run.findAcceptedSegment(id);

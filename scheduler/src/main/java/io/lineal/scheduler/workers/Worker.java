@@ -55,6 +55,7 @@ public final class Worker {
   private final Map<ExecutionId, Execution> executions = new LinkedHashMap<>();
   private long excludedUntilMillis = Long.MIN_VALUE;
   private long acceptanceTimeMillis = Long.MIN_VALUE;
+  private long storeSuccessTimeMillis = Long.MIN_VALUE;
   private long planBytes;
   private ClusterStatus.@Nullable WorkerResources resources;
   private double maxUsableDiskBytes;
@@ -175,6 +176,15 @@ public final class Worker {
   /** Returns when one of its batches was last accepted. */
   public long getAcceptanceTimeMillis() {
     return acceptanceTimeMillis;
+  }
+
+  public void recordStoreSuccess(long nowMillis) {
+    storeSuccessTimeMillis = nowMillis;
+  }
+
+  /** Returns when it last finished an upload, or a batch that reads or writes the store. */
+  public long getStoreSuccessTimeMillis() {
+    return storeSuccessTimeMillis;
   }
 
   /** Records that some job excludes it. */

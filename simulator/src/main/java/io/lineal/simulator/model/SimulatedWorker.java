@@ -185,6 +185,7 @@ public final class SimulatedWorker {
       case CoordinatorMessage.VerifySegment verify ->
           process.scheduleAction(
               world.drawOperationMillis(), () -> verifySegment(verify.segment()));
+      case CoordinatorMessage.ProbeConnections probe -> probeConnections(probe);
       case CoordinatorMessage.FreeSegments free ->
           free.segments().forEach(id -> segments.remove(world.getSegmentKey(id)));
       case CoordinatorMessage.DropStageAttempt drop -> {
@@ -265,6 +266,18 @@ public final class SimulatedWorker {
             sendMessage(new WorkerMessage.CheckpointSucceeded(id));
           }
         });
+  }
+
+  private void probeConnections(CoordinatorMessage.ProbeConnections probe) {
+    WorkerMessage.ConnectionsProbed answer =
+        ProbeAnswers.createAnswer(
+            probe,
+            peerId -> {
+              SimulatedWorker peer = world.findWorker(peerId);
+              return peer != null && canReach(peer);
+            },
+            world.loop.getNowMillis() >= storeFailureUntilMillis);
+    process.scheduleAction(ProbeAnswers.getDelayMillis(probe, answer), () -> sendMessage(answer));
   }
 
   private void verifySegment(BatchId id) {

@@ -51,6 +51,10 @@ final class Machine {
     return impaired;
   }
 
+  boolean canReachStore() {
+    return !cutFromStore;
+  }
+
   boolean canReachPeers() {
     return !cutOutbound;
   }

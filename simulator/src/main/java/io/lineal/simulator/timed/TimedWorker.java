@@ -9,6 +9,7 @@ import io.lineal.core.message.StageAttempt;
 import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.scheduler.api.Event;
+import io.lineal.simulator.model.ProbeAnswers;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -120,10 +121,21 @@ final class TimedWorker {
       case CoordinatorMessage.CopySegment request -> copies.downloadSegment(request);
       case CoordinatorMessage.PrefetchPartitions command -> replacePrefetch(command);
       case CoordinatorMessage.RelayPartitions command -> routes.applyCommand(command);
+      case CoordinatorMessage.ProbeConnections probe -> probeConnections(probe);
       case CoordinatorMessage.StartJob start -> jobIds.add(start.jobId());
       case CoordinatorMessage.FreeSegments free -> free.segments().forEach(segments::remove);
       default -> {}
     }
+  }
+
+  private void probeConnections(CoordinatorMessage.ProbeConnections probe) {
+    WorkerMessage.ConnectionsProbed answer =
+        ProbeAnswers.createAnswer(
+            probe,
+            peerId -> !cluster.getWorker(peerId).machine.isSilent(machine),
+            machine.canReachStore());
+    machine.process.scheduleAction(
+        ProbeAnswers.getDelayMillis(probe, answer), () -> sendMessage(answer));
   }
 
   /** A new process sends only one heartbeat while it loads its code. */

@@ -1,0 +1,173 @@
+package io.lineal.scheduler.replicas;
+
+import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.message.WorkerAddress;
+import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.table.JobLayout;
+import io.lineal.scheduler.api.Command;
+import io.lineal.scheduler.api.JobSubmission;
+import io.lineal.scheduler.effects.Outbox;
+import io.lineal.scheduler.effects.Timers;
+import io.lineal.scheduler.workers.FailureDetector;
+import io.lineal.scheduler.workers.Worker;
+import io.lineal.scheduler.workers.WorkerPool;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures the sides of a partition. Two workers that may be cut off from each other both connect
+ * to all others, and each one's side is what it reaches. The waits of batches name a few workers at
+ * a time, and cannot show that a partition has ended. See journal/partitions.md.
+ */
+final class PartitionProbes {
+  /** The workers that one prober has reached, and itself. */
+  private record Side(Worker prober, Set<Worker> members, boolean hasStore) {}
+
+  private record Probe(
+      long id, long startMillis, List<Worker> probers, List<Worker> peers, List<Side> sides) {}
+
+  /** In reaction times. TCP repeats a lost connection request after 1 s. */
+  private static final int TIMEOUT = 2;
+
+  /** In reaction times, from one probe's start to the next. */
+  private static final int INTERVAL = 6;
+
+  /** Changing sides repeats work, so the other side must be this many times as large. */
+  private static final int SIDE_CHANGE_FACTOR = 2;
+
+  private final Outbox outbox;
+  private final Timers timers;
+  private final WorkerPool workers;
+  private final FailureDetector detector;
+  private @Nullable Probe latestProbe;
+  private String storeUri = "";
+
+  PartitionProbes(Outbox outbox, Timers timers, WorkerPool workers, FailureDetector detector) {
+    this.outbox = outbox;
+    this.timers = timers;
+    this.workers = workers;
+    this.detector = detector;
+  }
+
+  boolean isDue() {
+    return latestProbe == null
+        || timers.getNowMillis() - latestProbe.startMillis()
+            >= INTERVAL * detector.getRule().reactionMillis();
+  }
+
+  /** Probes a reader and its silent source, and their access to the job's checkpoints. */
+  void probeFetch(Worker reader, Worker source, JobSubmission job) {
+    storeUri =
+        JobLayout.listCheckpointDirectories(job.rootUri(), job.jobId()).getFirst() + "/probe";
+    startProbe(reader, source);
+  }
+
+  /** Takes the workers of both sides in turn, because any one may have a fault of its own. */
+  void repeatProbe(List<Worker> remaining, List<Worker> excluded) {
+    long id = latestProbe == null ? 0 : latestProbe.id();
+    startProbe(
+        remaining.get(Math.floorMod(id, remaining.size())),
+        excluded.get(Math.floorMod(id, excluded.size())));
+  }
+
+  private void startProbe(Worker first, Worker second) {
+    long nowMillis = timers.getNowMillis();
+    List<Worker> peers = workers.getWorkers().stream().filter(Worker::isServing).toList();
+    // A worker may answer an earlier leader's probe, whose ids began at an earlier time.
+    long id = latestProbe == null ? nowMillis : latestProbe.id() + 1;
+    latestProbe = new Probe(id, nowMillis, List.of(first, second), peers, new ArrayList<>());
+    sendCommand(latestProbe, first, second);
+    sendCommand(latestProbe, second, first);
+  }
+
+  private void sendCommand(Probe probe, Worker prober, Worker counterpart) {
+    List<WorkerAddress> addresses =
+        Stream.concat(
+                Stream.of(counterpart),
+                probe.peers().stream().filter(peer -> !probe.probers().contains(peer)))
+            .map(Worker::getAddress)
+            .toList();
+    outbox.issueNow(
+        new Command.SendMessage(
+            List.of(prober.getConnectionId()),
+            new CoordinatorMessage.ProbeConnections(
+                probe.id(), addresses, storeUri, TIMEOUT * detector.getRule().reactionMillis())));
+  }
+
+  /** Returns whether the latest probe was between an excluded worker and a remaining one. */
+  boolean hasCrossedSides() {
+    return latestProbe != null
+        && latestProbe.probers().stream()
+            .anyMatch(prober -> prober.hasCondition(Worker.Condition.PARTITIONED));
+  }
+
+  /**
+   * Returns the workers to exclude, which are none if the probers reach each other. Returns null if
+   * an answer is missing, or if the answers show no clear sides.
+   */
+  @Nullable List<Worker> recordAnswer(Worker prober, WorkerMessage.ConnectionsProbed answer) {
+    Probe probe = latestProbe;
+    if (probe == null
+        || probe.id() != answer.probeId()
+        || !probe.probers().contains(prober)
+        || probe.sides().stream().anyMatch(side -> side.prober().equals(prober))) {
+      return null;
+    }
+    Set<String> unreachableIds = Set.copyOf(answer.unreachableWorkerIds());
+    Set<Worker> members = new HashSet<>(probe.peers());
+    members.removeIf(peer -> unreachableIds.contains(peer.getId()));
+    probe.sides().add(new Side(prober, members, answer.storeReachable()));
+    return probe.sides().size() < 2
+        ? null
+        : findExcludedWorkers(probe.peers(), probe.sides().getFirst(), probe.sides().getLast());
+  }
+
+  private static @Nullable List<Worker> findExcludedWorkers(
+      List<Worker> peers, Side first, Side second) {
+    if (first.members().contains(second.prober()) && second.members().contains(first.prober())) {
+      return List.of();
+    }
+    // Overloaded probers miss random peers, so their sides overlap or are both small.
+    if (first.members().stream().anyMatch(second.members()::contains)) {
+      return null;
+    }
+    Side remaining = selectRemainingSide(first, second);
+    Side other = remaining.equals(first) ? second : first;
+    List<Worker> excluded =
+        peers.stream()
+            .filter(peer -> peer.isServing() && !remaining.members().contains(peer))
+            .toList();
+    boolean isOnlySideWithStore = remaining.hasStore() && !other.hasStore();
+    return isOnlySideWithStore || 2 * countSlots(remaining) >= countSlots(excluded)
+        ? excluded
+        : null;
+  }
+
+  /** No job ends without the store, however many slots it has. */
+  private static Side selectRemainingSide(Side first, Side second) {
+    if (first.hasStore() != second.hasStore()) {
+      return first.hasStore() ? first : second;
+    }
+    return computeWeight(first) >= computeWeight(second) ? first : second;
+  }
+
+  private static int computeWeight(Side side) {
+    return countSlots(side)
+        * (side.prober().hasCondition(Worker.Condition.PARTITIONED) ? 1 : SIDE_CHANGE_FACTOR);
+  }
+
+  private static int countSlots(Side side) {
+    return countSlots(
+        side.members().stream()
+            .filter(worker -> worker.isServing() && !worker.hasCondition(Worker.Condition.DRAINING))
+            .toList());
+  }
+
+  static int countSlots(List<Worker> members) {
+    return members.stream().mapToInt(Worker::getSlotCount).sum();
+  }
+}
