@@ -10,6 +10,7 @@ import io.lineal.scheduler.api.Command;
 import io.lineal.simulator.ManualCluster.Assignment;
 import io.lineal.simulator.plan.PlanBuilder;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +37,18 @@ class NewWorkerTest {
     long workerId = cluster.addWorker();
 
     assertThat(hasBatch(workerId)).isEqualTo(expectedBatch);
+  }
+
+  @Test
+  void aNewLeaderTellsAReplacementFromTheOlderWorkers() {
+    submitJob("job");
+    cluster.setBatchNanos(1_000_000);
+    cluster.reportSuccess(cluster.assignments.getFirst());
+    cluster.replaceLeader();
+    LongStream.rangeClosed(1, 3).forEach(cluster::registerWorker);
+    cluster.reportSuccess(cluster.assignments.getFirst());
+
+    assertThat(hasBatch(cluster.addWorker())).isFalse();
   }
 
   @Test

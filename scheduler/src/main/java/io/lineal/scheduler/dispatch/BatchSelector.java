@@ -56,8 +56,12 @@ final class BatchSelector {
       return new TaskRange(heavyTask, heavyTask + 1);
     }
     double share = owner.getSlotCount() * workers.getSpeed(owner) / workers.getPlanningSlotCount();
-    long targetWeight =
-        getTargetWeight(run, owner, (long) ((double) pending.owners.getWeight(owner) / share));
+    long pendingWeight = (long) ((double) pending.owners.getWeight(owner) / share);
+    if (workers.isWarmingUp(owner)) {
+      // It may have the range of a lost worker that was three times as fast.
+      pendingWeight = Math.min(pendingWeight, pending.getWeight());
+    }
+    long targetWeight = getTargetWeight(run, owner, pendingWeight);
     TaskRange range = pending.owners.getLargestRange(owner);
     int limit = Math.min(range.end(), run.attempt.getBatchLimit(range.start()));
     TaskRange tasks = pending.selectRange(range.start(), limit, targetWeight);

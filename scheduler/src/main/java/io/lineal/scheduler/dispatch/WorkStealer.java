@@ -143,9 +143,14 @@ final class WorkStealer {
     if (queued == null || !thief.hasFreeSlot()) {
       return null;
     }
+    StealRule rule = createRule(run, thief);
     TaskRange tasks = queued.getBatch().tasks();
-    if (createRule(run, thief).estimateFinishMillis(run.weights.getWeight(tasks))
-            >= victim.finishMillis()
+    if (rule.estimateFinishMillis(run.weights.getWeight(tasks)) >= victim.finishMillis()) {
+      // One slot would be too slow, but all idle ones get the remainder.
+      long share = run.weights.getWeight(tasks) / Math.max(1, workers.getFreeSlotCount());
+      tasks = selectLastTasks(run, tasks, Math.max(share, selector.getMinWeight(run) / 4));
+    }
+    if (rule.estimateFinishMillis(run.weights.getWeight(tasks)) >= victim.finishMillis()
         || run.isSuspectedOfCrashes(tasks.start())
         || !run.createWorkerFilter(tasks.start()).test(thief)) {
       return null;

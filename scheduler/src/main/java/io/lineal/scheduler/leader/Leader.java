@@ -182,6 +182,11 @@ public final class Leader {
     retention.resumeRetention();
     cleanup.resumeCleanup();
     jobTable.getRunningJobs().forEach(lifecycle::resumeJob);
+    if (jobs.getJobs().stream()
+        .flatMap(job -> job.getRuns().stream())
+        .anyMatch(run -> run.attempt.getAcceptedTaskCount() > 0)) {
+      workers.markInherited();
+    }
     reconcileState();
   }
 

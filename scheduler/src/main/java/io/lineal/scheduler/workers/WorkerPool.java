@@ -76,6 +76,9 @@ public final class WorkerPool {
   private boolean warm;
   private long firstRegistrationMillis;
 
+  /** Whether the first registration will be that of a cluster which an earlier leader started. */
+  private boolean isInherited;
+
   /** Until when the cluster counts as having several workers, although at most one is left. */
   private long replacementDeadlineMillis = Long.MIN_VALUE;
 
@@ -85,7 +88,8 @@ public final class WorkerPool {
 
   public void addWorker(Worker worker) {
     if (workersById.isEmpty()) {
-      firstRegistrationMillis = clock.getAsLong();
+      firstRegistrationMillis = clock.getAsLong() - (isInherited ? CLUSTER_START_MILLIS + 1 : 0);
+      isInherited = false;
     }
     workersById.put(worker.getId(), worker);
     lostWorkers.remove(worker.getId());
@@ -344,6 +348,12 @@ public final class WorkerPool {
   public void recordFinishedBatch(Worker worker, double slowdown) {
     worker.slowdown = Math.sqrt(worker.slowdown * slowdown);
     warm = true;
+  }
+
+  /** The workers have run batches of an earlier leader, so a new process joins older ones. */
+  public void markInherited() {
+    warm = true;
+    isInherited = true;
   }
 
   /** A worker that joins others which have run batches must first compile its code. */
