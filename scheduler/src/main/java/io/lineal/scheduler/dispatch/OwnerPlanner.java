@@ -250,6 +250,10 @@ final class OwnerPlanner {
         && attempt.getAcceptedTaskCount() >= SAMPLE_SHARE * attempt.getTaskCount();
   }
 
+  boolean looksUpRows(StagePlan stage) {
+    return findPairedScan(stage) != null;
+  }
+
   /** Returns the stage whose scan tasks a stage's row lookup repeats, or null. */
   private @Nullable StageState findPairedScan(StagePlan stage) {
     List<String> locations = listRowIdScans(stage.root()).toList();

@@ -14,6 +14,7 @@ import io.lineal.scheduler.replicas.ReplicaMap;
 import io.lineal.scheduler.state.StageState;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -74,6 +75,9 @@ final class Ownership {
   /** The attempts that have started, by stage id. */
   private final Map<Integer, StageRun> startedRuns = new HashMap<>();
 
+  /** The attempts of an earlier leader, until the workers have registered with this one. */
+  private final List<StageRun> resumedRuns = new ArrayList<>();
+
   private final Map<StageRun, Prefetch> prefetches = new LinkedHashMap<>();
   private long nextReviewMillis = Long.MIN_VALUE;
 
@@ -100,9 +104,16 @@ final class Ownership {
         planner.forgetPlan(stageId);
       }
       if (run != null && startedRuns.putIfAbsent(stageId, run) == null) {
-        assignOwners(run);
         changed = true;
+        if (job.isAwaitingAdoption()) {
+          resumedRuns.add(run);
+        } else if (run.claims.pending.getCount() == run.attempt.getTaskCount()) {
+          assignOwners(run);
+        }
       }
+    }
+    if (!job.isAwaitingAdoption()) {
+      resumeLookups();
     }
     if ((changed || nowMillis >= nextReviewMillis) && !job.isAwaitingAdoption()) {
       nextReviewMillis = nowMillis + SchedulerConfig.TICK_INTERVAL_MILLIS;
@@ -165,11 +176,22 @@ final class Ownership {
         && replicas.getStage(producer).areServed(tasks);
   }
 
-  /** An attempt that an earlier leader began has no owners. */
-  private void assignOwners(StageRun run) {
-    if (job.isAwaitingAdoption() || run.claims.pending.getCount() < run.attempt.getTaskCount()) {
-      return;
+  /**
+   * A failover drops the prefetched shuffles, so an attempt of an earlier leader needs no owners.
+   * The input caches stay, and without owners a lookup would read its whole table again.
+   */
+  private void resumeLookups() {
+    for (StageRun run : resumedRuns) {
+      if (run.equals(job.findRun(run.stage.getId()))
+          && !run.attempt.isSealed()
+          && planner.looksUpRows(run.stage.getPlan())) {
+        assignOwners(run);
+      }
     }
+    resumedRuns.clear();
+  }
+
+  private void assignOwners(StageRun run) {
     List<OwnedRange> plan = planner.findPlan(run.stage.getPlan());
     if (plan != null) {
       plan.forEach(range -> run.claims.pending.assignOwner(range.tasks(), range.owner()));

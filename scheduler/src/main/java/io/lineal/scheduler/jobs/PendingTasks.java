@@ -46,9 +46,13 @@ public final class PendingTasks {
     owners.removeTasks(range);
   }
 
-  /** Gives an owner to pending tasks that have none. */
+  /** Gives an owner to those of the tasks that are pending. None has one yet. */
   public void assignOwner(TaskRange range, Worker owner) {
-    owners.addRange(range, owner);
+    for (int start = tasks.nextSetBit(range.start()); start >= 0 && start < range.end(); ) {
+      int end = Math.min(range.end(), tasks.nextClearBit(start));
+      owners.addRange(new TaskRange(start, end), owner);
+      start = tasks.nextSetBit(end);
+    }
   }
 
   public boolean hasUnownedTasks() {
