@@ -46,6 +46,7 @@ class NewWorkerTest {
     cluster.reportSuccess(cluster.assignments.getFirst());
     cluster.replaceLeader();
     LongStream.rangeClosed(1, 3).forEach(cluster::registerWorker);
+    cluster.advanceTime(500);
     cluster.reportSuccess(cluster.assignments.getFirst());
 
     assertThat(hasBatch(cluster.addWorker())).isFalse();
