@@ -21,8 +21,18 @@ The sides come from the silent fetches that heartbeats already report, so no pro
 | Decide one connected group at a time, and remember its pairs. The model also got the real reader's random order of sources | 3.4: single sources were bypassed first, which restarted the readers and hid the pairs for 10 s |
 | A batch with three silent sources charges none of them | 1.9 |
 
-Not built: a probe in which one worker connects to all others. It would give the sides at once, and end a quarantine on evidence instead of after 30 s. So a partition of 4 s still
-idles the smaller side for 30 s.
+### Probes
+
+The model was too kind. [On 100 machines](limits-on-100-workers.md) the job took 2.6 times as long, because its first reader was a stage of one task. Its heartbeats named 8 of 31 silent sources, each round took 3.3 s, and the scan began
+after 20.8 s. The quarantine then ended in the middle of the job, and the next one idled half of the workers for 80 s after the cut had healed.
+
+| Option | Verdict |
+| --- | --- |
+| Name all silent sources in a heartbeat | Not built. It finds only the workers that hold a segment of that input, 31 of 50 here, and not the end of the cut. Estimated at 2.1 times |
+| A probe by the reader alone | Not built. An overloaded reader would report healthy workers, and nothing would show whether its own side has the store |
+| Probes by the reader and the source, which count only if their sides are disjoint | Chosen: 1.4 and 1.6 times. The next job after the cut's end had all workers within 5 s |
+
+A probe first tries the other prober, so a slow source in a healthy cluster costs two connections instead of two per worker. One-way cuts and failing links give overlapping sides, and keep the rule above.
 
 ## From the store
 
@@ -35,6 +45,9 @@ started before the cut still succeeded. The worker with the latest success is. A
 At first any batch without a step counted as stalled. Behind a saturated store (40 workers, 3 TB), 32 long fetches were then overtaken by new workers, their workers counted as slow, and 2,800 batches that
 waited for their uploads were duplicated: 1,938 s instead of 1,741 s. Leaving out workers that still finish batches gives 1,754 s.
 
+On 100 machines, "the latest success" failed: 86 s against 22. The workers without the store succeeded in the stages that only read shuffles, and were the idle ones in the others, so one batch of the last stage
+got three duplicates on such workers, and ended with its request's timeout. Counting only successes with the store gives 33 and 35 s.
+
 With more than half of the workers cut off, the median slowdown is theirs, so none counts as slow, and each stage pays one stall.
 
-Tests: `PartitionTest`, `WorkerPartitionTest`, `StoreOutageTest`.
+Tests: `PartitionTest`, `WorkerPartitionTest`, `PartitionProbeTest`, `ConnectionProbeTest`, `StoreOutageTest`.
