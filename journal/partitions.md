@@ -32,7 +32,7 @@ after 20.8 s. The quarantine then ended in the middle of the job, and the next o
 | A probe by the reader alone | Not built. An overloaded reader would report healthy workers, and nothing would show whether its own side has the store |
 | Probes by the reader and the source, which count only if their sides are disjoint | Chosen: 1.4 and 1.6 times. The next job after the cut's end had all workers within 5 s |
 
-A probe first tries the other prober, so a slow source in a healthy cluster costs two connections instead of two per worker. One-way cuts and failing links give overlapping sides, and keep the rule above.
+A probe first tries the other prober, so a slow source in a healthy cluster costs two connections instead of two per worker. In a one-way cut the sides overlap. The workers that neither prober reaches are then excluded, if both missed exactly the same ones. Failing links keep the rule above.
 
 ## From the store
 

@@ -14,6 +14,8 @@ import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The one batch of a stage names a single silent source, and the workers answer probes. */
 class PartitionProbeTest {
@@ -115,6 +117,17 @@ class PartitionProbeTest {
     runCluster(5000, CUT_AFTER_WORKER_12, id -> id > 12);
 
     assertThat(listExcludedIds()).isEqualTo(listIds(1, 12));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 13", "8, 20", "18, 20"})
+  void workersThatAcceptNoConnectionAreExcludedWhateverTheirShare(long firstId, long lastId) {
+    runCluster(
+        20_000,
+        (reader, source) -> !reader.equals(source) && source >= firstId && source <= lastId,
+        _ -> true);
+
+    assertThat(listExcludedIds()).isEqualTo(listIds(firstId, lastId));
   }
 
   @Test

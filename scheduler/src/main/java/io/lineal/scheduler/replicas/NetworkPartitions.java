@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * Continues on the largest side of a partition between the workers. Every reader needs every
  * source, so moving a segment to another worker only blocks the readers of another side. The other
  * sides get no work, and their output arrives through the store or is recomputed. {@link
- * PartitionProbes} measures the sides of a clean cut. Those of any other, such as a one-way cut,
- * follow from the silent fetches. See journal/partitions.md.
+ * PartitionProbes} measures the sides. If its answers disagree, they follow from the silent
+ * fetches. See journal/partitions.md.
  */
 public final class NetworkPartitions {
   private record Fetch(Execution reader, Worker source) {}

@@ -14,6 +14,7 @@ import io.lineal.scheduler.workers.WorkerPool;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionProbes {
   /** The workers that one prober has reached, and itself. */
-  private record Side(Worker prober, Set<Worker> members, boolean hasStore) {}
+  private record Side(Worker prober, Set<Worker> members, boolean hasStore) {
+    boolean hasMember(Worker worker) {
+      return members.contains(worker);
+    }
+  }
 
   private record Probe(
       long id, long startMillis, List<Worker> probers, List<Worker> peers, List<Side> sides) {}
@@ -44,6 +49,7 @@ final class PartitionProbes {
   private final WorkerPool workers;
   private final FailureDetector detector;
   private @Nullable Probe latestProbe;
+  private boolean isExtended;
   private String storeUri = "";
 
   PartitionProbes(Outbox outbox, Timers timers, WorkerPool workers, FailureDetector detector) {
@@ -80,15 +86,17 @@ final class PartitionProbes {
     // A worker may answer an earlier leader's probe, whose ids began at an earlier time.
     long id = latestProbe == null ? nowMillis : latestProbe.id() + 1;
     latestProbe = new Probe(id, nowMillis, List.of(first, second), peers, new ArrayList<>());
+    isExtended = false;
     sendCommand(latestProbe, first, second);
     sendCommand(latestProbe, second, first);
   }
 
-  private void sendCommand(Probe probe, Worker prober, Worker counterpart) {
+  private void sendCommand(Probe probe, Worker prober, Worker firstPeer) {
     List<WorkerAddress> addresses =
         Stream.concat(
-                Stream.of(counterpart),
-                probe.peers().stream().filter(peer -> !probe.probers().contains(peer)))
+                Stream.of(firstPeer),
+                probe.peers().stream()
+                    .filter(peer -> !peer.equals(prober) && !peer.equals(firstPeer)))
             .map(Worker::getAddress)
             .toList();
     outbox.issueNow(
@@ -121,26 +129,61 @@ final class PartitionProbes {
     Set<Worker> members = new HashSet<>(probe.peers());
     members.removeIf(peer -> unreachableIds.contains(peer.getId()));
     probe.sides().add(new Side(prober, members, answer.storeReachable()));
-    return probe.sides().size() < 2
-        ? null
-        : findExcludedWorkers(probe.peers(), probe.sides().getFirst(), probe.sides().getLast());
-  }
-
-  private static @Nullable List<Worker> findExcludedWorkers(
-      List<Worker> peers, Side first, Side second) {
-    if (first.members().contains(second.prober()) && second.members().contains(first.prober())) {
-      return List.of();
-    }
-    // Overloaded probers miss random peers, so their sides overlap or are both small.
-    if (first.members().stream().anyMatch(second.members()::contains)) {
+    if (probe.sides().size() < 2) {
       return null;
     }
+    Side first = probe.sides().getFirst();
+    Side second = probe.sides().getLast();
+    if (first.hasMember(second.prober()) && second.hasMember(first.prober())) {
+      return List.of();
+    }
+    if (tryExtendProbe(probe, first, second) || tryExtendProbe(probe, second, first)) {
+      return null;
+    }
+    return first.members().stream().anyMatch(second::hasMember)
+        ? findUnreachableWorkers(probe.peers(), first, second)
+        : findSmallerSides(probe.peers(), first, second);
+  }
+
+  /** In a one-way cut the source has reached the reader, and so has tried no other worker. */
+  private boolean tryExtendProbe(Probe probe, Side source, Side reader) {
+    Optional<Worker> suspect =
+        probe.peers().stream()
+            .filter(peer -> !reader.hasMember(peer) && !peer.equals(source.prober()))
+            .findFirst();
+    if (isExtended || !source.hasMember(reader.prober()) || suspect.isEmpty()) {
+      return false;
+    }
+    isExtended = true;
+    probe.sides().remove(source);
+    sendCommand(probe, source.prober(), suspect.get());
+    return true;
+  }
+
+  /**
+   * Returns the workers that accept no connection. Overloaded probers miss random peers, so both
+   * must have missed the same ones.
+   */
+  private static @Nullable List<Worker> findUnreachableWorkers(
+      List<Worker> peers, Side first, Side second) {
+    List<Worker> candidates = peers.stream().filter(Worker::isServing).toList();
+    boolean isAgreed =
+        candidates.stream()
+            .filter(peer -> !peer.equals(first.prober()) && !peer.equals(second.prober()))
+            .allMatch(peer -> first.hasMember(peer) == second.hasMember(peer));
+    List<Worker> unreachable =
+        candidates.stream()
+            .filter(peer -> !first.hasMember(peer) || !second.hasMember(peer))
+            .toList();
+    return isAgreed && unreachable.size() < candidates.size() ? unreachable : null;
+  }
+
+  private static @Nullable List<Worker> findSmallerSides(
+      List<Worker> peers, Side first, Side second) {
     Side remaining = selectRemainingSide(first, second);
     Side other = remaining.equals(first) ? second : first;
     List<Worker> excluded =
-        peers.stream()
-            .filter(peer -> peer.isServing() && !remaining.members().contains(peer))
-            .toList();
+        peers.stream().filter(peer -> peer.isServing() && !remaining.hasMember(peer)).toList();
     boolean isOnlySideWithStore = remaining.hasStore() && !other.hasStore();
     return isOnlySideWithStore || 2 * countSlots(remaining) >= countSlots(excluded)
         ? excluded
