@@ -42,6 +42,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [exports](exports.md) | Publishing a directory of plain files |
 | [mass-loss](mass-loss.md) | A loss that delays only its own work |
 | [partitions](partitions.md) | Continuing when many workers lose each other or the store |
+| [limits-on-100-workers](limits-on-100-workers.md) | Partitions, and a mass loss with a failover in each stage |
 | [large-job-losses](large-job-losses.md) | Repairs, new workers and the timed model at 400 workers |
 | [burst-cost](burst-cost.md) | What a burst of losses costs |
 | [idle-cluster](idle-cluster.md) | Few store requests without a slower takeover |

@@ -6,6 +6,6 @@ Found by a model tester (`network-1`). With 8 of 16 workers cut off from the oth
 
 **Fix.** `NetworkPartitions` derives the sides from the pairs of reader and silent source, and continues on the largest. [Partitions](../../partitions.md) has the options that failed.
 
-**Cost.** The smaller side idles for at least 30 s, even if the partition ends sooner.
+**Cost.** The smaller side idles until a probe reaches it.
 
 Tests: `WorkerPartitionTest`, `PartitionTest`.

@@ -1,0 +1,9 @@
+# Duplicates go to the workers that lack the store
+
+Found on [100 machines](../../limits-on-100-workers.md), where the job took 86 s instead of 22, and by a model tester with six of eight workers cut off: 57 s instead of 9.
+
+**Cause.** A duplicate went to the least loaded worker, or to the idle one with the latest success. The workers without the store are the idle ones, and succeed in every stage that only reads shuffles.
+
+**Fix.** The leader records each worker's latest success with the store. After a wait for the store, only a worker with such a success since the wait began gets the duplicate.
+
+Test: `StoreOutageTest.onlyAWorkerWithTheStoreRepeatsABatchThatWaitsForIt`. Its first version also passed without the fix, because the workers without the store still had stalled batches, which the old rule saw.
