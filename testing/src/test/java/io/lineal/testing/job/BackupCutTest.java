@@ -248,7 +248,7 @@ class BackupCutTest {
   @KnownIssue(
       category = KnownIssue.Category.WRONG_RESULT,
       trigger =
-          "A REST catalog is restored by its own tools, to a time before a job with a submission key created a table",
+          "A REST catalog is restored by its own tools, to a time before a job with a submission key created a table or a view, renamed a table or changed a namespace",
       effect = "The key still reports success. Repeat the job with a new key")
   @ExpectedToFail(
       value = "The table looks like one that another engine has dropped",

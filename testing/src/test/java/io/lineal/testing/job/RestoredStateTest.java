@@ -157,6 +157,32 @@ class RestoredStateTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.LOST_DATA,
+      trigger =
+          "A job is pending during a backup and is then cancelled, `--state` is lost before the job's cleanup has reached its table, and only `--state` is restored",
+      effect = "The job runs after all. Cancel it again before you start the workers")
+  @ExpectedToFail(
+      value = "Only the lost log had the cancellation",
+      withExceptions = AssertionError.class)
+  void cancelledOverwriteStaysCancelledWithoutItsCleanup() throws Exception {
+    String jobId = fixture.submitJob("INSERT OVERWRITE t SELECT 0", null).jobId();
+    String backupUri = fixture.createBackup((_, _) -> {});
+    fixture.getService().cancelJob(jobId);
+    fixture.getService().waitForJob(jobId, BackupFixture.JOB_TIMEOUT);
+    fixture.stopCluster();
+    // Returns the job's directory to its state before the cleanup.
+    Path jobDirectory = directory.resolve("warehouse/t/metadata/lineal-" + jobId);
+    Directories.deleteRecursively(jobDirectory);
+    Files.createFile(Files.createDirectories(jobDirectory).resolve("_backed-up"));
+
+    restoreState(backupUri);
+
+    fixture.getService().waitForJob(jobId, BackupFixture.JOB_TIMEOUT);
+    assertThat(fixture.queryRows("SELECT sum(id) FROM t")).isEqualTo("[[1]]");
+  }
+
+  @Test
   void cleanupOfACancelledJobDeletesItsBackupMarker() throws Exception {
     String jobId = fixture.submitJob("INSERT OVERWRITE t SELECT 0", null).jobId();
     fixture.createBackup((_, _) -> {});
