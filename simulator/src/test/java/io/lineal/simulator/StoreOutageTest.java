@@ -139,6 +139,31 @@ class StoreOutageTest {
         .matches(duplicate -> duplicate.workerId() > 8);
   }
 
+  /** Their slowdown is the median, so it keeps no batch away from them. */
+  @Test
+  void workersThatAreOvertakenTwiceWhileTheyWaitForTheStoreGetNoBatch() {
+    PlanBuilder plan = new PlanBuilder(960).setSetting("checkpoint", "never");
+    plan.addStage(DETERMINISTIC);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    cluster.submitJob(plan);
+    cluster.completeStagesBelow(2);
+    for (long elapsedMillis = 0; elapsedMillis < 9000; elapsedMillis += 250) {
+      for (Assignment batch : List.copyOf(cluster.assignments)) {
+        if (batch.workerId() <= 8) {
+          reportStoreWait(batch, elapsedMillis);
+        }
+      }
+      cluster.advanceTime(250);
+      cluster.completeBatches(batch -> batch.workerId() > 8);
+      cluster.answerCancellations();
+    }
+    assertThat(cluster.getStage(2).completedTaskCount()).isEqualTo(960);
+
+    cluster.submitJob("next", plan);
+
+    assertThat(cluster.assignments).isNotEmpty().noneMatch(batch -> batch.workerId() <= 8);
+  }
+
   private void reportStoreWait(Assignment batch, long waitMillis) {
     BatchProgress.StoreWait wait =
         new BatchProgress.StoreWait("s3://output#0", waitMillis * 1_000_000, false);

@@ -44,6 +44,7 @@ final class BatchAcceptance {
   private final JobLifecycle lifecycle;
   private final Rollbacks rollbacks;
   private final UserCodeTrials trials;
+  private final Backoffs backoffs;
 
   BatchAcceptance(
       SchedulerConfig config,
@@ -57,7 +58,8 @@ final class BatchAcceptance {
       CopySpeeds copySpeeds,
       JobLifecycle lifecycle,
       Rollbacks rollbacks,
-      UserCodeTrials trials) {
+      UserCodeTrials trials,
+      Backoffs backoffs) {
     this.config = config;
     this.outbox = outbox;
     this.timers = timers;
@@ -70,6 +72,7 @@ final class BatchAcceptance {
     this.lifecycle = lifecycle;
     this.rollbacks = rollbacks;
     this.trials = trials;
+    this.backoffs = backoffs;
   }
 
   /** Handles the first terminal report of a running execution. */
@@ -196,6 +199,11 @@ final class BatchAcceptance {
           rule.computeSlowdown(
               (double) overtaken.getAgeMillis(timers.getNowMillis()),
               run.estimateComputationMillis(overtaken, overtaken.getCpuNanos())));
+      if (overtaken.findReport() != null
+          || (overtaken.findStoreWait() != null
+              && overtaken.getTimeSinceStepMillis(timers.getNowMillis()) > rule.reactionMillis())) {
+        backoffs.recordStoreStall(overtaken);
+      }
       // A long computation would hide that the worker's copies do not arrive.
       if (overtaken.findReport() != null && winner.findReport() != null) {
         workers.raiseSlowdown(

@@ -165,7 +165,8 @@ public final class Leader {
             copySpeeds,
             lifecycle,
             rollbacks,
-            trials);
+            trials,
+            backoffs);
     failures =
         new BatchFailures(
             timers,
