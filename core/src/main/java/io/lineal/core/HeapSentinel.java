@@ -2,6 +2,8 @@ package io.lineal.core;
 
 import java.lang.ref.SoftReference;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class HeapSentinel {
   private static final int MAX_BLOCK_COUNT = 512;
+
+  /** The probe has this many times the sentinel's size. */
+  private static final int PROBE_FACTOR = 3;
 
   private final long heapBytes;
   private final int blockCount;
@@ -43,8 +48,22 @@ final class HeapSentinel {
       return false;
     }
     blocks = null;
-    // The collector also clears a reference that was not accessed for one second per free MiB.
-    return idleNanos < Duration.ofSeconds(blockCount).toNanos();
+    // The collector also clears a reference that was not accessed for one second per free MiB. That
+    // is at once if the previous collection left no free MiB, even though garbage filled the heap.
+    return idleNanos < Duration.ofSeconds(blockCount).toNanos() && !hasRoomForProbe();
+  }
+
+  /** Each block is softly referenced, so a full heap loses the probe and not the process. */
+  private boolean hasRoomForProbe() {
+    List<SoftReference<byte[]>> probe = new ArrayList<>();
+    for (int i = 0; i < PROBE_FACTOR * blockCount; i++) {
+      probe.add(new SoftReference<>(new byte[BufferPool.BLOCK_BYTES]));
+      if (probe.getFirst().refersTo(null)) {
+        return false;
+      }
+    }
+    probe.forEach(SoftReference::clear);
+    return true;
   }
 
   /** Returns whether it held the memory. */

@@ -3,6 +3,7 @@ package io.lineal.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.SortKey;
 import io.lineal.core.plan.WindowCall;
@@ -15,6 +16,7 @@ import io.lineal.execution.support.RandomRows;
 import io.lineal.execution.support.Reference;
 import io.lineal.execution.support.Seeds;
 import io.lineal.execution.support.TestStage;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -124,6 +126,41 @@ class WindowTest {
         LongStream.range(0, rowCount)
             .mapToObj(i -> List.<Object>of(i, i * (i + 1) / 2, Math.max(0, i - 30_000)))
             .toList());
+  }
+
+  /** Decoding all columns for each call allocates 39,000 MiB in place of 450. */
+  @Test
+  void eachCallReadsOnlyItsOwnSpilledColumns() {
+    int columnCount = 300;
+    int rowCount = 3000;
+    List<List<Object>> rows =
+        LongStream.range(0, rowCount)
+            .mapToObj(
+                row ->
+                    LongStream.range(0, columnCount)
+                        .<Object>mapToObj(column -> row + column)
+                        .toList())
+            .toList();
+    Frame frame = new Frame(false, UNBOUNDED_PRECEDING, UNBOUNDED_FOLLOWING);
+    List<WindowCall> calls =
+        IntStream.range(0, columnCount)
+            .mapToObj(
+                column -> new WindowCall("max", List.of(column), frame, false, DataType.BIGINT))
+            .toList();
+    TestStage stage = new TestStage(directory).setBudget(0);
+    PlanNode input =
+        stage.addShuffle(
+            new RandomRows(1), Collections.nCopies(columnCount, DataType.BIGINT), List.of(rows));
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    TestStage.Output output =
+        stage.run(createWindow(input, List.of(), List.of(new SortKey(0, false, true)), calls));
+
+    assertThat((threads.getCurrentThreadAllocatedBytes() - startBytes) >> 20).isLessThan(4000);
+    Reference.assertSameRows(
+        output.rows(),
+        rows.stream().map(row -> Reference.concatenate(row, rows.getLast())).toList());
   }
 
   @Test

@@ -64,7 +64,7 @@ final class RowStore {
     if (page.rowCount() >= Integer.MAX_VALUE - getRowCount()) {
       throw new LinealException(
           ErrorCode.SQL_UNSUPPORTED,
-          "A window task has more than 2^31 rows. Add PARTITION BY columns, or raise shuffle.partitions.");
+          "A task of a window, EXCEPT ALL or INTERSECT ALL has more than 2^31 rows. Add PARTITION BY columns, count equal rows with GROUP BY, or raise shuffle.partitions.");
     }
     pageStarts = Columns.ensureLength(pageStarts, pageCount + 2);
     pageStarts[pageCount + 1] = getRowCount() + page.rowCount();

@@ -96,7 +96,7 @@ final class SegmentTree {
 
   private RowStore buildParentLevel(int level) {
     RowStore parents = new RowStore(memory, aggregate.getStateTypes());
-    Accumulator accumulator = aggregate.getNodeAccumulator();
+    Accumulator accumulator = aggregate.createNodeAccumulator();
     int parentCount = levels.get(level).getRowCount() / FAN_OUT;
     // The children of one page of parents are gathered at once.
     int maxCount = Math.ceilDiv(levels.get(level).getMaxGatherCount(), FAN_OUT);

@@ -9,14 +9,15 @@ import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Columns;
 import io.lineal.functions.catalog.Accumulator;
 import java.util.List;
+import java.util.function.Supplier;
 
-/** An aggregate function over frames. Its accumulators and buffers serve all tasks of a batch. */
+/** An aggregate function over frames. Its accumulator and buffers serve all tasks of a batch. */
 final class WindowAggregate {
   private final WindowCall call;
   private final List<DataType> stateTypes;
   private final List<Integer> stateColumns;
   private final Accumulator frameAccumulator;
-  private final Accumulator nodeAccumulator;
+  private final Supplier<Accumulator> accumulatorFactory;
   private final int[] nodeBuffer;
   private final int[] groupBuffer;
 
@@ -33,8 +34,8 @@ final class WindowAggregate {
     List<DataType> argumentTypes = Columns.selectTypes(inputTypes, call.arguments());
     stateTypes = resources.getStateTypes(call.function(), argumentTypes);
     stateColumns = Columns.createIndexes(0, stateTypes.size());
-    frameAccumulator = resources.createAccumulator(call.function(), argumentTypes);
-    nodeAccumulator = resources.createAccumulator(call.function(), argumentTypes);
+    accumulatorFactory = () -> resources.createAccumulator(call.function(), argumentTypes);
+    frameAccumulator = accumulatorFactory.get();
   }
 
   Column aggregateFrames(SegmentTree tree, RowRanges frames) {
@@ -62,8 +63,9 @@ final class WindowAggregate {
     return stateColumns;
   }
 
-  Accumulator getNodeAccumulator() {
-    return nodeAccumulator;
+  /** It grows to a page of states, which thousands of calls must not each retain. */
+  Accumulator createNodeAccumulator() {
+    return accumulatorFactory.get();
   }
 
   int[] getNodeBuffer() {

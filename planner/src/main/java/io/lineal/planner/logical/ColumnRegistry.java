@@ -126,10 +126,10 @@ public final class ColumnRegistry {
     visited.set(column.index());
     Definition definition = definitions.get(column.index());
     Inputs inputs = inputsByIndex.computeIfAbsent(column.index(), _ -> findInputs(definition));
-    boolean found =
-        inputs.origins().contains(origin)
-            || inputs.columns().stream()
-                .anyMatch(source -> searchPath(source, origin, visited, path));
+    boolean found = inputs.origins().contains(origin);
+    for (ColumnReference source : inputs.columns()) {
+      found = found || searchPath(source, origin, visited, path);
+    }
     // A select item without an alias is named after its text, which the origin already shows.
     boolean named = !definition.name().isEmpty() && !definition.name().endsWith(")");
     if (found && named && !definition.name().equals(path.peekFirst())) {

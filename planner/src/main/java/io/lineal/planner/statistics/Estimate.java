@@ -69,13 +69,19 @@ public record Estimate(double rowCount, Map<ColumnReference, ColumnEstimate> col
   }
 
   public ColumnEstimate getColumn(Expression expression) {
-    ColumnEstimate unknown = ColumnEstimate.createUnknown(expression.type(), rowCount);
     return switch (expression) {
-      case ColumnReference column -> columns.getOrDefault(column, unknown);
-      case Literal _ -> new ColumnEstimate(1, true, 1, unknown.byteWidth(), Double.NaN, Double.NaN);
-      case Call call when call.callId() != null || call.type().kind() == TypeKind.BOOLEAN ->
-          unknown;
-      case Call call -> deriveColumn(call, unknown.byteWidth());
+      case ColumnReference column when columns.containsKey(column) -> columns.get(column);
+      case Literal _ ->
+          new ColumnEstimate(
+              1,
+              true,
+              1,
+              ColumnEstimate.getDefaultWidth(expression.type()),
+              Double.NaN,
+              Double.NaN);
+      case Call call when call.callId() == null && call.type().kind() != TypeKind.BOOLEAN ->
+          deriveColumn(call, ColumnEstimate.getDefaultWidth(call.type()));
+      default -> ColumnEstimate.createUnknown(expression.type(), rowCount);
     };
   }
 

@@ -10,7 +10,9 @@ import io.lineal.core.plan.StagePlan;
 import io.lineal.planner.Planner;
 import io.lineal.planner.PlanningContext;
 import io.lineal.planner.explain.Explainer;
+import io.lineal.testsupport.KnownIssue;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares windows over key ranges with the same windows on one task. */
 class ParallelWindowTest {
@@ -72,6 +75,31 @@ class ParallelWindowTest {
   static IntStream listSeeds() {
     int firstSeed = Integer.getInteger("lineal.first_seed", 0);
     return IntStream.range(firstSeed, firstSeed + Integer.getInteger("lineal.query_count", 120));
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger = "One row occurs 2^31 times in an input of `EXCEPT ALL` or `INTERSECT ALL`",
+      effect =
+          "Its copies are sorted in one task, which fails with `SQL_UNSUPPORTED`. Count them with `GROUP BY`")
+  @ExpectedToFail(value = "A window numbers the equal rows", withExceptions = AssertionError.class)
+  void exceptAllSendsNoTaskAllCopiesOfARow() {
+    JobPlan plan =
+        PlanRunner.planQuery(
+            "SELECT if(id < 90000, 0, id) FROM range(100000) EXCEPT ALL SELECT 1L",
+            PlanRunner.createCatalog(directory),
+            Map.of("scan.tasks", "1", "shuffle.partitions", "8"));
+    int stageId =
+        plan.stages().stream()
+            .filter(stage -> stage.description().startsWith("range"))
+            .findFirst()
+            .orElseThrow()
+            .id();
+
+    long[] rowCounts = PlanRunner.countShuffledRows(plan, stageId, directory)[0];
+
+    assertThat(Arrays.stream(rowCounts).max().orElseThrow()).isLessThan(90_000);
   }
 
   @ParameterizedTest
