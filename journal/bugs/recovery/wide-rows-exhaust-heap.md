@@ -12,7 +12,7 @@ Script: `stress-K4-unreserved-memory-kills-worker`, second case. Found by a mode
 - **Result.** With 192 MiB, the 2,000 sums succeed, and as many `approx_count_distinct` or `percentile_approx` fail with `OUT_OF_MEMORY`. So do 6,000 sums on 512 MiB and two cores.
   2,000 sort keys or grouping keys did not end the worker before; 2,000 join columns succeed. Each of these runs took under 90 s on a loaded machine.
 - **Cost.** One comparison per column and page below 256 columns. No format change.
-- **Remaining.** A window over spilled rows decodes whole pages for each call: 2,000 running sums of different arguments over 20,000 rows had not finished after 200 s on 192 MiB. The worker lived.
+- **Remaining.** Thousands of running sums over spilled rows were [fixed later](../memory/wide-window-rereads-spilled-rows.md).
 - **Test.** `HeapExhaustionTest.thousandsOf*`.
 
 ## Planning time
