@@ -9,7 +9,7 @@
   no other file. While the JVM starts, the signals are both blocked and ignored: HotSpot then neither unblocks nor handles them,
   and Linux keeps a blocked signal pending although it is ignored. `BlockedSignals` restores the default disposition, installs the
   handlers and unblocks. The launched process is still the JVM, so SIGKILL and SIGSTOP reach it.
-- **Left:** `exec` resets a trap, so for about 1 ms, until `env` has blocked the signals, one still ends the process, as it does before Bash
+- **Left,** until [a second fix](signal-during-the-launchers-exec.md) replaced this mechanism: `exec` resets a trap, so for about 1 ms, until `env` has blocked the signals, one still ends the process, as it does before Bash
   has set the trap. Nothing is submitted then. An `env` older than coreutils 8.31 leaves the whole 0.3 s open.
 - **A lost signal:** Bash 5.2 drops a SIGINT that arrives while it waits for the exit of a command substitution, and the job then ran on.
   Of signals at random times in the launcher's first 0.1 s, on a loaded machine, 20 of 1,500 SIGINTs and 1 of 1,500 SIGTERMs were lost, the latter

@@ -98,7 +98,7 @@ public final class AotTraining {
   }
 
   private static void trainSignalSetup() {
-    BlockedSignals.unblockSignals("15", () -> {});
+    BlockedSignals.startReceiver(0, _ -> {});
   }
 
   /** Returns the options of a job that reads the generated tables. */

@@ -101,7 +101,7 @@ public final class Main {
 
   public static void main(String[] arguments) {
     if (JOB_COMMAND_NAMES.contains(getCommandName(arguments))) {
-      BlockedSignals.unblockSignals(Termination::catchSignals);
+      Termination.catchSignals();
     }
     ClientOptions.preloadClient(arguments);
     MountRecords.setProcessDirectory(StateMounts.getRecordDirectory());

@@ -45,6 +45,9 @@ public final class Termination {
       return;
     }
     isHandlerInstalled = true;
+    if (BlockedSignals.tryReceiveSignals(Termination::handleSignal)) {
+      return;
+    }
     InvocationHandler invocationHandler =
         (_, _, arguments) -> {
           handleSignal(arguments[0].toString().equals("SIGHUP"));

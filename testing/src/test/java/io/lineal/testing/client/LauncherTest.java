@@ -181,6 +181,24 @@ class LauncherTest {
     return run.waitForExit().exitCode();
   }
 
+  /** The trap of a signal that is not blocked would end at the exec of the JVM. */
+  @Test
+  void signalsAreBlockedBeforeTheLauncherLooksForTheJvm() throws IOException {
+    Path bin = Files.createDirectories(directory.resolve("bin"));
+    Files.copy(Path.of(LAUNCHER), bin.resolve("lineal"));
+    writeScript(bin.resolve("tools"), "grep SigBlk /proc/$PPID/status >&2; exit 1");
+
+    LinealCommand.Result result =
+        LinealCommand.DEFAULT.startProgram(bin + "/lineal", List.of("run", "a.sql")).waitForExit();
+
+    assertThat(result.errorOutput()).containsPattern("SigBlk:\\s*\\p{XDigit}{12}4");
+  }
+
+  @Test
+  void quitSignalDoesNotEndTheRun() throws InterruptedException {
+    assertThat(signalStartingJvm("QUIT", LAUNCHER, "query", "SELECT 1")).isZero();
+  }
+
   @Test
   void trainingOfTheStartUpCacheIgnoresTheConfiguration() throws IOException {
     LinealCommand.Result result = trainWithFakeJdk("echo \"config=$LINEAL_CONFIG.\"; exit 1");
