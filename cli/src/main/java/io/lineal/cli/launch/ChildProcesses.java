@@ -35,7 +35,8 @@ public final class ChildProcesses {
             List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
     // A child starts without the signals that bin/lineal has blocked, and needs HotSpot's handlers.
-    command.removeIf(option -> option.equals("-Xrs") || option.startsWith("-Dlineal.blocked_signals="));
+    command.removeIf(
+        option -> option.equals("-Xrs") || option.startsWith("-Dlineal.blocked_signals="));
     command.addAll(jvmOptions);
     command.add(Main.class.getName());
     command.addAll(arguments);
