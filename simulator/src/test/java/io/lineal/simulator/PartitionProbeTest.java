@@ -3,6 +3,7 @@ package io.lineal.simulator;
 import static io.lineal.core.plan.Determinism.DETERMINISTIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchProgress.SourceWait;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.scheduler.api.Command;
@@ -22,6 +23,8 @@ class PartitionProbeTest {
   private static final int WORKER_COUNT = 20;
   private static final BiPredicate<Long, Long> CUT_AFTER_WORKER_12 =
       (first, second) -> (first <= 12) != (second <= 12);
+  private static final BiPredicate<Long, Long> CUT_AFTER_WORKER_17 =
+      (first, second) -> (first <= 17) != (second <= 17);
 
   private final ManualCluster cluster = new ManualCluster(WORKER_COUNT);
   private int answeredCommandCount;
@@ -106,7 +109,7 @@ class PartitionProbeTest {
 
   @Test
   void theSideWithTheStoreRemainsAlthoughItIsSmaller() {
-    runCluster(20_000, (first, second) -> (first <= 17) != (second <= 17), id -> id > 17);
+    runCluster(20_000, CUT_AFTER_WORKER_17, id -> id > 17);
 
     assertThat(listExcludedIds()).isEqualTo(listIds(1, 17));
   }
@@ -128,6 +131,22 @@ class PartitionProbeTest {
         _ -> true);
 
     assertThat(listExcludedIds()).isEqualTo(listIds(firstId, lastId));
+  }
+
+  @Test
+  void aTaskThatFailsOnTheRemainingSideDoesNotWaitForTheOther() {
+    runCluster(1500, CUT_AFTER_WORKER_17, id -> id > 17);
+    assertThat(listExcludedIds()).isEqualTo(listIds(1, 17));
+
+    for (int round = 0; round < 12; round++) {
+      cluster.answerCancellations();
+      List.copyOf(cluster.assignments)
+          .forEach(batch -> cluster.reportFailure(batch, ErrorCode.STORE_UNAVAILABLE));
+      runCluster(1000, CUT_AFTER_WORKER_17, id -> id > 17);
+    }
+    runCluster(11_000, CUT_AFTER_WORKER_17, id -> id > 17);
+
+    assertThat(cluster.assignments).isNotEmpty().allMatch(batch -> batch.workerId() > 17);
   }
 
   @Test

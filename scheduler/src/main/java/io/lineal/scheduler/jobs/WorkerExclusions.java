@@ -71,6 +71,7 @@ public final class WorkerExclusions {
         workers.getWorkers().stream()
             .filter(worker -> !wasExcluded(worker) && job.fitsWorker(worker))
             .filter(worker -> !worker.hasCondition(Worker.Condition.DRAINING))
+            .filter(worker -> !worker.hasCondition(Worker.Condition.PARTITIONED))
             .toList();
     return voters.isEmpty()
         ? workers.getWorkers().stream().filter(job::fitsWorker).toList()
