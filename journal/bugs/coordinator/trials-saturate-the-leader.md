@@ -15,12 +15,12 @@ If more decline a free slot, they wait for their next change or the next tick, w
 
 | 500 queries | 20 at a time | At once | Ratio | CPU time of the event thread |
 | --- | --- | --- | --- | --- |
-| Before | 14.1 s | 25.9 s | 1.84 | 3.0 s and 19.9 s |
-| After | 14.3 s | 16.8 s | 1.17 | 3.2 s and 5.5 s |
+| Before | 14.1, 13.4, 11.8 s | 25.9, 23.2, 24.2 s | 1.73 to 2.05 | About 3 s, and 18 to 20 s |
+| After | 14.3, 15.1, 11.6 s | 16.8, 13.9, 12.1 s | 0.92 to 1.17 | About 3 s, and 3.8 to 5.5 s |
 
-The queries are those of `limits-7`, with checked rows. One coordinator (2 GiB), three workers (2 slots, 1 GiB) and the clients shared four cores of a loaded machine. Each figure is one run, after 500 queries that warmed the processes up.
+The queries are those of `limits-7`, with checked rows. One coordinator (2 GiB), three workers (2 slots, 1 GiB) and the clients shared four cores of a loaded machine. The three pairs of runs alternated on two clusters, each after 500 queries that warmed its processes up.
 Without that warm-up the first run takes 24 s, and the old code seems to meet the target of 1.5 (24 s and 31 s).
 
 **Cost.** Beyond the first 16 jobs in turn, a batch that needs no slot, such as a repair, can start up to 50 ms later. A tick still visits every job, which was 43% of the event thread's samples with 500 jobs. So do a worker's registration or loss, and the first job of a share group.
 
-Test: `ManyJobsTest`.
+Test: `ManyJobsTest`. Random schedules have at most eight jobs, so 18,000 of them were run once with a limit of 1 in place of 16, and passed.
