@@ -28,7 +28,7 @@ Four workers of one core and 512 MiB, with disks of 500 MiB; one run each:
 ## Cost
 
 - The attribution job's plan is unchanged for 26 million realistic and 10 million simple clicks on 4 and 16 slots. For 1 million clicks on 16 slots, the scan of `orders` has 16 tasks in place of 7.
-- A sort or window with a small estimate and a large worst case has the stages of a sample. Their latency was not measured.
+- A sort or window with a small estimate and a large worst case has the stages of a sample. Sorting 10 filtered rows of 10 million took 153 ms in place of 93 (medians of 21 runs on a loaded machine).
 - Planning estimates each node twice.
 
 ## Remaining
