@@ -21,10 +21,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The one batch of a stage names a single silent source, and the workers answer probes. */
 class PartitionProbeTest {
   private static final int WORKER_COUNT = 20;
-  private static final BiPredicate<Long, Long> CUT_AFTER_WORKER_12 =
-      (first, second) -> (first <= 12) != (second <= 12);
-  private static final BiPredicate<Long, Long> CUT_AFTER_WORKER_17 =
-      (first, second) -> (first <= 17) != (second <= 17);
 
   private final ManualCluster cluster = new ManualCluster(WORKER_COUNT);
   private int answeredCommandCount;
@@ -36,6 +32,10 @@ class PartitionProbeTest {
     plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
     cluster.submitJob(plan);
     cluster.completeStagesBelow(2);
+  }
+
+  private static BiPredicate<Long, Long> createCutAfter(long workerId) {
+    return (first, second) -> (first <= workerId) != (second <= workerId);
   }
 
   private void runCluster(
@@ -89,16 +89,16 @@ class PartitionProbeTest {
 
   @Test
   void oneSilentFetchExcludesTheWholeSmallerSide() {
-    runCluster(1500, CUT_AFTER_WORKER_12, _ -> true);
+    runCluster(1500, createCutAfter(12), _ -> true);
 
     assertThat(listExcludedIds()).isEqualTo(listIds(13, 20));
   }
 
   @Test
   void theSmallerSideStaysExcludedExactlyAsLongAsTheCutLasts() {
-    runCluster(1500, CUT_AFTER_WORKER_12, _ -> true);
+    runCluster(1500, createCutAfter(12), _ -> true);
     for (int second = 0; second < 90; second++) {
-      runCluster(1000, CUT_AFTER_WORKER_12, _ -> true);
+      runCluster(1000, createCutAfter(12), _ -> true);
       assertThat(listExcludedIds()).as("second %d", second).isEqualTo(listIds(13, 20));
     }
 
@@ -109,15 +109,15 @@ class PartitionProbeTest {
 
   @Test
   void theSideWithTheStoreRemainsAlthoughItIsSmaller() {
-    runCluster(20_000, CUT_AFTER_WORKER_17, id -> id > 17);
+    runCluster(20_000, createCutAfter(17), id -> id > 17);
 
     assertThat(listExcludedIds()).isEqualTo(listIds(1, 17));
   }
 
   @Test
   void theSidesChangeWhenTheRemainingOneLosesTheStore() {
-    runCluster(1500, CUT_AFTER_WORKER_12, _ -> true);
-    runCluster(5000, CUT_AFTER_WORKER_12, id -> id > 12);
+    runCluster(1500, createCutAfter(12), _ -> true);
+    runCluster(5000, createCutAfter(12), id -> id > 12);
 
     assertThat(listExcludedIds()).isEqualTo(listIds(1, 12));
   }
@@ -135,16 +135,16 @@ class PartitionProbeTest {
 
   @Test
   void aTaskThatFailsOnTheRemainingSideDoesNotWaitForTheOther() {
-    runCluster(1500, CUT_AFTER_WORKER_17, id -> id > 17);
+    runCluster(1500, createCutAfter(17), id -> id > 17);
     assertThat(listExcludedIds()).isEqualTo(listIds(1, 17));
 
     for (int round = 0; round < 12; round++) {
       cluster.answerCancellations();
       List.copyOf(cluster.assignments)
           .forEach(batch -> cluster.reportFailure(batch, ErrorCode.STORE_UNAVAILABLE));
-      runCluster(1000, CUT_AFTER_WORKER_17, id -> id > 17);
+      runCluster(1000, createCutAfter(17), id -> id > 17);
     }
-    runCluster(11_000, CUT_AFTER_WORKER_17, id -> id > 17);
+    runCluster(11_000, createCutAfter(17), id -> id > 17);
 
     assertThat(cluster.assignments).isNotEmpty().allMatch(batch -> batch.workerId() > 17);
   }
