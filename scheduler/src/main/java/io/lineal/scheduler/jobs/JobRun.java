@@ -71,6 +71,9 @@ public final class JobRun {
 
   private @Nullable String lastError;
 
+  /** When this leader first failed to finish the current transaction or catalog step. */
+  private @Nullable Long interruptionStartMillis;
+
   private long lastAdoptionMillis;
   private long lastChargedRollbackMillis = Long.MIN_VALUE;
   private long commitRequestId;
@@ -324,6 +327,18 @@ public final class JobRun {
 
   public boolean areLateWritesPossible() {
     return lateWritesPossible;
+  }
+
+  /** Records a failure of the current commit step, and returns the time since its first one. */
+  public long measureInterruptionMillis(long nowMillis) {
+    if (interruptionStartMillis == null) {
+      interruptionStartMillis = nowMillis;
+    }
+    return nowMillis - interruptionStartMillis;
+  }
+
+  public void clearInterruption() {
+    interruptionStartMillis = null;
   }
 
   public void setLastError(String error) {

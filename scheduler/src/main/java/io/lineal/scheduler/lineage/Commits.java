@@ -22,9 +22,7 @@ import io.lineal.scheduler.state.AttemptState;
 import io.lineal.scheduler.state.RowTotals;
 import io.lineal.scheduler.state.StageState;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class Commits {
   private static final long RETRY_DELAY_MILLIS = 500;
 
-  /** How long a job that was told to stop waits for the outcome of a commit to one table. */
+  /** How long a job that was told to stop repeats a commit to one table, or a catalog update. */
   private static final long STOP_TIMEOUT_MILLIS = 60_000;
 
   private final SchedulerConfig config;
@@ -45,9 +43,6 @@ public final class Commits {
   private final ReplicaMap replicas;
   private final JobLifecycle lifecycle;
   private final CommitQueue queue;
-
-  /** When this leader first failed to finish the current transaction of each job. */
-  private final Map<String, Long> undecidedSinceMillisByJob = new HashMap<>();
 
   public Commits(
       SchedulerConfig config,
@@ -253,6 +248,7 @@ public final class Commits {
     JobRun job = jobs.findJob(event.jobId());
     if (job != null) {
       job.progressTimeout.restartTimeout();
+      job.clearInterruption();
     }
   }
 
@@ -262,15 +258,16 @@ public final class Commits {
       return;
     }
     ErrorCode code = event.code();
-    LogRecord.StopRequested stop = job.state.findStopRequest();
     if (code == null) {
       lifecycle.completeJob(job, event.resultFiles());
     } else if (code != ErrorCode.STORE_UNAVAILABLE) {
       lifecycle.failJob(job, code, event.message());
-    } else if (stop != null) {
-      lifecycle.abandonCatalogUpdate(job, stop.message() + " " + event.message());
-    } else {
+    } else if (recordInterruption(job)) {
       retryLater(event.jobId(), event.requestId(), event.message());
+    } else {
+      lifecycle.abandonCatalogUpdate(
+          job,
+          Objects.requireNonNull(job.state.findStopRequest()).message() + " " + event.message());
     }
   }
 
@@ -343,15 +340,19 @@ public final class Commits {
     if (event.isBlocked() && job.state.isPublishing() && job.state.findCommitBlock() == null) {
       job.emitDecision(new LogRecord.CommitBlocked(job.getId(), nowMillis));
     }
-    long elapsedMillis =
-        nowMillis - undecidedSinceMillisByJob.computeIfAbsent(job.getId(), _ -> nowMillis);
-    if (job.state.findStopRequest() == null || elapsedMillis < getStopTimeoutMillis(job)) {
+    if (recordInterruption(job)) {
       retryLater(event.jobId(), event.requestId(), event.message());
     } else {
       handleUnfinished(
           Event.TransactionUnfinished.createUnknown(
               event.jobId(), event.requestId(), event.message()));
     }
+  }
+
+  /** Returns whether to repeat the interrupted step, which a stopped job does until a timeout. */
+  private boolean recordInterruption(JobRun job) {
+    long elapsedMillis = job.measureInterruptionMillis(timers.getNowMillis());
+    return job.state.findStopRequest() == null || elapsedMillis < getStopTimeoutMillis(job);
   }
 
   /** A short setting must not end a job between two commits during a brief outage. */
@@ -365,7 +366,7 @@ public final class Commits {
 
   private void finishCommit(JobRun job, List<TableCommit> commits) {
     List<StageState> stages = job.state.listPendingTableStages();
-    undecidedSinceMillisByJob.remove(job.getId());
+    job.clearInterruption();
     job.finishCommit(commits);
     for (StageState stage : stages) {
       TableCommit commit = stage.findCommit();
