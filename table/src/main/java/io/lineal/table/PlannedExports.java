@@ -112,7 +112,7 @@ final class PlannedExports implements Metastore.Exports {
     checkSeparate(uri, usedUris);
     checkSeparate(uri, exportUris);
     ExportDirectory destination = new ExportDirectory(store, uri);
-    destination.checkReplaceable();
+    destination.checkReplaceable(format.mode());
     boolean keepsFiles = format.mode() != ExportFormat.Mode.REPLACE;
     if (format.isAtomic() && keepsFiles) {
       throw new LinealException(

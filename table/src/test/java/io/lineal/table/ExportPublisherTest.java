@@ -7,7 +7,6 @@ import io.lineal.core.table.ExportFormat;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.ObjectChangedException;
-import io.lineal.storage.RepeatedRequests;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.Uris;
@@ -218,26 +217,22 @@ class ExportPublisherTest {
     assertThat(store.findObject(uri + "/_SUCCESS") != null).isEqualTo(hasFiles);
   }
 
-  /** Without a deletion in flight, it is a consumer that has removed the object. */
+  /** A gateway can send any deletion twice. Without one, a consumer has removed the object. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void cleanupRestoresTheSuccessFileOnlyAfterARepeatedDeletion(boolean isRepeated) {
+  void cleanupRestoresTheSuccessFileOnlyIfTheExportHasDeletedIt(boolean hadSuccessFile) {
     store = new MemoryStore();
     uri = "s3://bucket/out";
+    if (hadSuccessFile) {
+      publishExport(commitExport(20));
+    }
     TableTarget target = commitExport(10);
-    InvocationHandler handler =
-        (_, method, arguments) -> {
-          if (isRepeated && method.getName().equals("deleteObjects")) {
-            RepeatedRequests.recordRepetition();
-          }
-          return method.invoke(store, arguments);
-        };
-    new ExportPublisher(createProxy(handler), target).publishExport();
+    publishExport(target);
     store.deleteObjects(List.of(uri + "/_SUCCESS"));
 
-    assertThat(new ExportPublisher(store, target).repairSuccess()).isEqualTo(isRepeated);
+    assertThat(new ExportPublisher(store, target).repairSuccess()).isEqualTo(hadSuccessFile);
 
-    assertThat(store.findObject(uri + "/_SUCCESS") != null).isEqualTo(isRepeated);
+    assertThat(store.findObject(uri + "/_SUCCESS") != null).isEqualTo(hadSuccessFile);
   }
 
   /** As in Amazon S3, a deletion wins against an earlier upload. The first write is lost too. */
@@ -285,6 +280,7 @@ class ExportPublisherTest {
     TestWarehouse warehouse = new TestWarehouse(store, uri);
     AtomicInteger laterRequestCount = new AtomicInteger();
     Store laterStore = warehouse.interceptRequests(_ -> laterRequestCount.incrementAndGet()).store;
+    store.putObject(uri + "/_SUCCESS", List.of());
     TableTarget target = commitExport(10);
     FutureTask<Boolean> laterExport =
         new FutureTask<>(new ExportPublisher(laterStore, target)::publishExportSerially, true);
@@ -319,6 +315,7 @@ class ExportPublisherTest {
   private void delayRequest(String methodName, String uriPart, Runnable interruption) {
     store = new MemoryStore();
     uri = "s3://bucket/out";
+    store.putObject(uri + "/_SUCCESS", List.of());
     Store delayed = killAfterRequest(methodName, uriPart, interruption);
     assertThrows(Kill.class, new ExportPublisher(delayed, commitExport(10, 1))::publishExport);
   }

@@ -280,8 +280,19 @@ public final class Transaction {
         .anyMatch(marker -> marker != null && marker.state() == Marker.State.PREPARED);
   }
 
-  /** Like {@link #resolve}, but revokes the transaction after a conflict. */
+  /** Like {@link #resolve} in the owner's place, but revokes the transaction after a conflict. */
   public Outcome finish() {
+    return reportRecovery(resolveOrRevoke());
+  }
+
+  private Outcome reportRecovery(Outcome outcome) {
+    if (!outcome.commits().isEmpty()) {
+      context.recoveryListener().accept(getRecord().getUri());
+    }
+    return outcome;
+  }
+
+  private Outcome resolveOrRevoke() {
     try {
       return resolve();
     } catch (LinealException e) {
@@ -295,15 +306,16 @@ public final class Transaction {
 
   /** Publishes a blocked transaction, although its job has not seen other writers' commits. */
   public Outcome force() {
-    return followDecision(abortIfUndecided(), true);
+    return reportRecovery(followDecision(abortIfUndecided(), true));
   }
 
   /** Ends a blocked transaction without its unpublished tables. */
   public Outcome abandon() {
     Decision decision = abortIfUndecided();
-    return decision == Decision.COMMIT
-        ? createRevoker(getRecord()).abandonTables()
-        : followDecision(decision, false);
+    return reportRecovery(
+        decision == Decision.COMMIT
+            ? createRevoker(getRecord()).abandonTables()
+            : followDecision(decision, false));
   }
 
   /** Returns the commits that the readable tables of an unfinished transaction have. */

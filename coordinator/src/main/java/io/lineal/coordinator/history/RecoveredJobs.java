@@ -28,6 +28,10 @@ public final class RecoveredJobs {
   /** Finishes the job's decided transactions, aborts the next one, and returns its final record. */
   public static JobRecord resolveJob(
       TransactionContext context, JobIdentity job, String submissionKey) {
+    if (!job.catalogChanges().isEmpty()) {
+      // The owner may have died between the end of its last transaction and its exports.
+      context.recoveryListener().accept(job.transactionUris().getLast());
+    }
     return describeJob(
         context.store(), job, submissionKey, uri -> new Transaction(context, uri).finish());
   }

@@ -26,12 +26,11 @@ import io.lineal.storage.Store;
 import io.lineal.table.Warehouse;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogUpdater;
+import io.lineal.table.maintenance.DecidedExports;
 import io.lineal.table.maintenance.DeletedFiles;
 import io.lineal.table.maintenance.ExportPublisher;
 import io.lineal.table.maintenance.TableMaintenance;
 import io.lineal.transaction.CommitBlockedException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -146,9 +145,7 @@ record CatalogTasks(
    */
   private void writeMarker(String jobId, String transactionUri) {
     try {
-      store.putObject(
-          JobLayout.getCatalogMarkerUri(transactionUri),
-          List.of(ByteBuffer.wrap("{}".getBytes(StandardCharsets.UTF_8))));
+      new DecidedExports(store).writeCatalogMarker(transactionUri);
     } catch (LinealException e) {
       if (e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
         throw e;

@@ -19,7 +19,7 @@ import io.lineal.storage.ObjectPlacement;
 import io.lineal.storage.Store;
 import io.lineal.storage.Volumes;
 import io.lineal.table.JobCleaner;
-import io.lineal.table.files.ExportDirectory;
+import io.lineal.table.maintenance.DecidedExports;
 import io.lineal.table.maintenance.ExportPublisher;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -71,22 +71,42 @@ final class CleanupTasks {
     try {
       String attachment = readAttachment(command.job());
       originalState.checkInactive(attachment, command.job().rootUri());
+      boolean isPublished = tryPublishExports(command.job());
       deleteJobFiles(command.job(), command.deleteResult(), false);
       timeouts.removeJob(jobId);
-      return new Event.CleanupFinished(jobId, !repairExports(command.job()));
+      return new Event.CleanupFinished(jobId, !repairExports(command.job()) && isPublished);
     } catch (RuntimeException e) {
       JobLogger.logFailure(jobId, "cleanup", e);
       return new Event.CleanupFinished(jobId, false);
     }
   }
 
+  /** Publishes the exports that a failed job has committed. Returns false if one is outstanding. */
+  boolean tryPublishExports(EndedJob job) {
+    DecidedExports decidedExports = new DecidedExports(store);
+    List<TableTarget> exports = decidedExports.filterExports(job.targets());
+    if (exports.isEmpty() || job.status().state() == JobState.SUCCEEDED) {
+      return true;
+    }
+    try {
+      // The log of a blocked transaction has only some of its commits.
+      if (job.status().errorCode() != ErrorCode.TRANSACTION_BLOCKED
+          && job.commits().stream().anyMatch(commit -> commit.isTo(exports.getFirst()))) {
+        decidedExports.publishCommits(exports, job.commits());
+        return true;
+      }
+      return job.transactionUris().stream().allMatch(decidedExports::publishTransaction);
+    } catch (RuntimeException e) {
+      JobLogger.logFailure(job.status().jobId(), "export", e);
+      return false;
+    }
+  }
+
   /** Returns whether a delayed deletion of _SUCCESS can still arrive, which needs more passes. */
   private boolean repairExports(EndedJob job) {
     boolean needsRepetition = false;
-    for (TableTarget target : job.targets()) {
-      if (target.location().equals(new ExportDirectory(store, target.name()).getStagingUri())) {
-        needsRepetition |= new ExportPublisher(store, target).repairSuccess();
-      }
+    for (TableTarget target : new DecidedExports(store).filterExports(job.targets())) {
+      needsRepetition |= new ExportPublisher(store, target).repairSuccess();
     }
     return needsRepetition;
   }

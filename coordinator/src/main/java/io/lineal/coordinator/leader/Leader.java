@@ -286,7 +286,8 @@ public final class Leader implements AutoCloseable {
 
   /**
    * Cancels all jobs, ends the term, and deletes all their files that no commit names. Returns
-   * false, and deletes nothing, if a commit is still unresolved after {@code timeout}.
+   * false, and deletes nothing, if a commit is still unresolved after {@code timeout}. It also
+   * returns false if an export is outstanding, so that the log stays for the next run.
    *
    * @param outcomeListener receives each job's final record
    */
@@ -305,13 +306,15 @@ public final class Leader implements AutoCloseable {
             .toList();
     // The preparation of a cancelled commit may still be writing, and no later pass would follow.
     close();
+    long outstandingCount =
+        endedJobs.stream().filter(job -> !cleanupTasks.tryPublishExports(job)).count();
     endedJobs.forEach(job -> cleanupTasks.deleteJobFiles(job, true, areEarlierLeadersDead));
     splitManifests.deleteAllManifests();
     outcomes.stream()
         .filter(job -> job.status().metadata().redacted())
         .forEach(redactor::redactTransactions);
     outcomes.forEach(outcomeListener);
-    return true;
+    return outstandingCount == 0;
   }
 
   /** Ends the term, and waits until its threads have stopped using the store. */

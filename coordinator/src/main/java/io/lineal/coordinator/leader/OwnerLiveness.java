@@ -9,6 +9,7 @@ import io.lineal.storage.Store;
 import io.lineal.storage.StoreErrors;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.IcebergCatalog;
+import io.lineal.table.maintenance.DecidedExports;
 import io.lineal.transaction.JobIdentity;
 import io.lineal.transaction.TransactionContext;
 import io.lineal.transaction.TransactionDirectory;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Estimates whether the cluster or standalone run of another state directory is alive. */
 public final class OwnerLiveness {
@@ -29,12 +31,18 @@ public final class OwnerLiveness {
 
   /** Returns the context for one command of a process that runs no job itself. */
   public static TransactionContext createContext(Store store) {
-    Store tableStore = MountedStore.guardVolumes(store, List.of());
+    return createContext(
+        MountedStore.guardVolumes(store, List.of()), job -> isOwnerAlive(store, job));
+  }
+
+  public static TransactionContext createContext(
+      Store tableStore, Predicate<JobIdentity> isOwnerAlive) {
     return new TransactionContext(
         tableStore,
         new IcebergCatalog(tableStore),
-        job -> isOwnerAlive(store, job),
-        System::currentTimeMillis);
+        isOwnerAlive,
+        System::currentTimeMillis,
+        new DecidedExports(tableStore)::publishLoggingFailure);
   }
 
   /**

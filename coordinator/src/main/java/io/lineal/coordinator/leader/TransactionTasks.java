@@ -18,14 +18,12 @@ import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.MountedStore;
 import io.lineal.storage.Store;
 import io.lineal.table.commit.BatchManifests;
-import io.lineal.table.commit.IcebergCatalog;
 import io.lineal.table.commit.InputLists;
 import io.lineal.table.commit.LegacyIntents;
 import io.lineal.table.manifest.ManifestPrefetcher;
 import io.lineal.transaction.JobIdentity;
 import io.lineal.transaction.RunningJobs;
 import io.lineal.transaction.StepResult;
-import io.lineal.transaction.TransactionContext;
 import io.lineal.transaction.TransactionErrors;
 import io.lineal.transaction.TransactionOwner;
 import io.lineal.transaction.TransactionRecord;
@@ -126,8 +124,7 @@ final class TransactionTasks {
     Duration earlierTime = Duration.ofMillis(command.blockedMillis());
     TransactionOwner owner =
         new TransactionOwner(
-            new TransactionContext(
-                store, new IcebergCatalog(store), isOwnerAlive, System::currentTimeMillis),
+            OwnerLiveness.createContext(store, isOwnerAlive),
             command.getUri(),
             TransactionOwner.History.describeLog(command.isResumed(), command.isInherited()),
             failure -> timeouts.recordFailure(jobId, failure.getCode(), earlierTime));

@@ -12,6 +12,7 @@ import io.lineal.coordinator.leader.CpuMeter;
 import io.lineal.coordinator.leader.Leader;
 import io.lineal.coordinator.leader.LeaderContext;
 import io.lineal.coordinator.leader.Leadership;
+import io.lineal.coordinator.leader.OwnerLiveness;
 import io.lineal.coordinator.planning.JobPlanner;
 import io.lineal.coordinator.planning.UserJars;
 import io.lineal.core.error.ErrorCode;
@@ -23,7 +24,6 @@ import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.MountedStore;
 import io.lineal.storage.Store;
 import io.lineal.table.SharedInputs;
-import io.lineal.table.commit.IcebergCatalog;
 import io.lineal.transaction.TransactionContext;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -176,11 +176,7 @@ final class JobSubmitter {
             .toList();
     Store tableStore = MountedStore.guardVolumes(context.store(), List.of());
     TransactionContext transactions =
-        new TransactionContext(
-            tableStore,
-            new IcebergCatalog(tableStore),
-            job -> leaderSupplier.get().isOwnerAlive(job),
-            System::currentTimeMillis);
+        OwnerLiveness.createContext(tableStore, job -> leaderSupplier.get().isOwnerAlive(job));
     SharedInputs inputs = planner.getSharedInputs();
     JobPlanner submitPlanner = planner.startSubmit();
     String requestDigest = JobAttachment.digestRequest(request);

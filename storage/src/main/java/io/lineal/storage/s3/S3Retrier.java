@@ -4,7 +4,6 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.DelegatedAccess;
 import io.lineal.storage.ObjectArchivedException;
-import io.lineal.storage.RepeatedRequests;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.StoreMetrics.Operation;
 import java.io.IOException;
@@ -140,7 +139,6 @@ final class S3Retrier {
         }
       }
       metrics.recordRetry();
-      RepeatedRequests.recordRepetition();
     }
   }
 

@@ -252,7 +252,7 @@ public final class S3Store implements Store, AutoCloseable {
   @Override
   public void deleteObjects(List<String> uris) {
     if (uris.size() == 1) {
-      // RepeatedRequests observes only the caller's thread.
+      // One object needs no other thread.
       var _ = deleteBatch(List.of(locateObject(uris.getFirst())));
       return;
     }

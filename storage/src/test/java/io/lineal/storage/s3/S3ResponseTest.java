@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.storage.ObjectChangedException;
-import io.lineal.storage.RepeatedRequests;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreMetrics;
 import java.io.BufferedReader;
@@ -287,19 +286,22 @@ class S3ResponseTest {
   }
 
   @Test
-  void errorAfterTheHeaderOfASuccessIsRetriedAndDetected() throws IOException {
+  void errorAfterTheHeaderOfASuccessIsRetried() throws IOException {
     String body = "<DeleteResult></DeleteResult>";
     String success =
         "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
             .formatted(body.length(), body);
     Function<Store, Boolean> deleteObject =
-        store ->
-            RepeatedRequests.detectRepetition(
-                () -> store.deleteObjects(List.of("s3://bucket/object")));
+        store -> {
+          store.deleteObjects(List.of("s3://bucket/object"));
+          return true;
+        };
+    String error = formatError("200 OK", "InternalError");
 
-    assertThat(callStore(List.of(formatError("200 OK", "InternalError"), success), deleteObject))
-        .isTrue();
-    assertThat(callStore(List.of(success), deleteObject)).isFalse();
+    assertThat(callStore(List.of(error, success), deleteObject)).isTrue();
+    assertThatThrownBy(
+            () -> callStore(List.of(error, formatError("403 No", "AccessDenied")), deleteObject))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.ACCESS_DENIED);
   }
 
   private static String formatError(String status, String code) {

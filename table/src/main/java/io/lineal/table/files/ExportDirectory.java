@@ -2,6 +2,8 @@ package io.lineal.table.files;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.ExportFormat;
+import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.DirectoryExchange;
@@ -20,6 +22,17 @@ public record ExportDirectory(Store store, String uri) {
   /** The objects in which a warehouse directory stores a view or a namespace. */
   private static final Pattern CATALOG_OBJECT =
       Pattern.compile("(_view-.+|_namespace)\\.v\\d+\\.json");
+
+  private static final Pattern PARTITION_NAME = Pattern.compile("(?s)[^=]+=.*");
+
+  /** Spark's uncommitted files, and the staging table of an export to one partition. */
+  private static final Pattern WORK_DIRECTORY_NAME =
+      Pattern.compile("(?s)_temporary|" + STAGING_PREFIX + ".*%3D.*");
+
+  /** Returns whether {@code target} is the staging table of an export. */
+  public static boolean isExport(Store store, TableTarget target) {
+    return target.location().equals(new ExportDirectory(store, target.name()).getStagingUri());
+  }
 
   /** Readers do not skip a name with an underscore if it looks like a partition. */
   public String getStagingUri() {
@@ -52,33 +65,48 @@ public record ExportDirectory(Store store, String uri) {
 
   /**
    * Refuses a path that holds more than an export, such as a table, a warehouse or a home
-   * directory.
+   * directory. An append deletes no file, so it need not list the partitions.
    */
-  public void checkReplaceable() {
+  public void checkReplaceable(ExportFormat.Mode mode) {
     if (!uri.matches("(file://|s3://[^/]+)(/[^/]+)+")
         || uri.contains("/" + STAGING_PREFIX)
         || store.findObject(uri) != null) {
       throw createRefusal("it is a file, a root or reserved");
     }
     Store.DirectoryListing listing = store.listDirectory(uri);
-    if (listing.objects().stream()
-        .anyMatch(object -> CATALOG_OBJECT.matcher(Uris.getFileName(object.uri())).matches())) {
-      throw createRefusal("it is a namespace, or has views");
-    }
-    for (String childUri : listing.directoryUris()) {
-      // An export to one partition leaves its staging table in this directory.
-      if (!Uris.getFileName(childUri)
-          .matches("(?s)[^=]+=.*|_temporary|" + STAGING_PREFIX + ".*%3D.*")) {
-        throw createRefusal(
-            "it has the subdirectory %s, which is no partition"
-                .formatted(Uris.getFileName(childUri)));
-      }
+    listing.objects().forEach(object -> checkEntry(object.uri()));
+    listing.directoryUris().forEach(childUri -> checkEntry(childUri + "/"));
+    if (mode != ExportFormat.Mode.APPEND && !listing.directoryUris().isEmpty()) {
+      String token = null;
+      do {
+        Store.ObjectPage page = store.listPage(uri, token);
+        page.objects().forEach(object -> checkEntry(object.uri()));
+        token = page.nextToken();
+      } while (token != null);
     }
     for (Matcher child = TABLE_CHILD.matcher(uri); child.find(); ) {
       String tableUri = uri.substring(0, child.start());
       if (hasMetadata(tableUri + "/metadata")) {
         throw createRefusal("it is in the Iceberg table " + tableUri);
       }
+    }
+  }
+
+  /** Checks each name below the destination. The URI of a directory ends with a slash. */
+  private void checkEntry(String entryUri) {
+    List<String> names = List.of(entryUri.substring(uri.length() + 1).split("/", -1));
+    for (int index = 0; index < names.size() - 1; index++) {
+      if (WORK_DIRECTORY_NAME.matcher(names.get(index)).matches()) {
+        return;
+      }
+      if (!PARTITION_NAME.matcher(names.get(index)).matches()) {
+        throw createRefusal(
+            "it has the subdirectory %s, which is no partition"
+                .formatted(String.join("/", names.subList(0, index + 1))));
+      }
+    }
+    if (CATALOG_OBJECT.matcher(names.getLast()).matches()) {
+      throw createRefusal("it is a namespace, or has views");
     }
   }
 

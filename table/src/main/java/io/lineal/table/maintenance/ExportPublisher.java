@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Striped;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.ExportFormat;
+import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.format.scan.ParallelTasks;
 import io.lineal.storage.ObjectChangedException;
@@ -25,6 +26,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 
 /**
@@ -84,6 +86,15 @@ public final class ExportPublisher {
     }
   }
 
+  /** Does nothing if a later export has superseded {@code commit}, or the table was deleted. */
+  void publishIfCurrent(TableCommit commit) {
+    TableMetadata table = catalog.loadMetadata();
+    Snapshot snapshot = table == null ? null : table.currentSnapshot();
+    if (snapshot != null && snapshot.snapshotId() == commit.snapshotId()) {
+      publishExport();
+    }
+  }
+
   /** Returns once the last committed export is published. */
   public void publishExport() {
     for (int revocationCount = 0; ; ) {
@@ -92,7 +103,7 @@ public final class ExportPublisher {
       try {
         if (isPublishedBefore) {
           if (!deletions.needsRestoration()) {
-            deletions.deleteAnsweredRecords();
+            deletions.deleteObsoleteRecords();
             deleteStagedFiles(table);
             return;
           }
@@ -158,7 +169,7 @@ public final class ExportPublisher {
     ExportedFiles export = new ExportedFiles(store, table);
     List<ExportedFiles.File> files = export.listFiles();
     ExportFormat format = export.getFormat();
-    destination.checkReplaceable();
+    destination.checkReplaceable(format.mode());
     maintenance.expireEarlierSnapshots();
     revokeWrites(number -> number < getNumber(table));
     if (format.mode() == ExportFormat.Mode.REPLACE && destination.isAtomicallyReplaceable()) {
@@ -222,9 +233,10 @@ public final class ExportPublisher {
       TableMetadata table, ExportedFiles export, List<ExportedFiles.File> files) {
     String prefix = destination.uri() + "/";
     Predicate<String> isReplaced = export.matchReplacedPaths(files);
+    List<String> existingUris =
+        store.listObjects(destination.uri()).stream().map(Store.ObjectInfo::uri).toList();
     List<String> otherUris =
-        store.listObjects(destination.uri()).stream()
-            .map(Store.ObjectInfo::uri)
+        existingUris.stream()
             .filter(
                 uri -> !uri.equals(successUri) && isReplaced.test(uri.substring(prefix.length())))
             .toList();
@@ -240,11 +252,14 @@ public final class ExportPublisher {
             .toList();
     try (FencedWrites writes = openWrites(table)) {
       writes.prepareWrites(fileWrites);
-      String deletionUri = deletions.writeRecord();
+      // Earlier exports can no longer write it, and each deletion may arrive again later.
+      String deletionUri = existingUris.contains(successUri) ? deletions.writeRecord() : null;
       if (!isPending(table)) {
         return false;
       }
-      deletions.deleteSuccess(deletionUri);
+      if (deletionUri != null) {
+        deletions.deleteSuccess(deletionUri);
+      }
       for (List<String> uris : Lists.partition(otherUris, DELETION_STEP_COUNT)) {
         store.deleteObjects(uris);
         progressListener.run();

@@ -1,6 +1,5 @@
 package io.lineal.table.maintenance;
 
-import io.lineal.storage.RepeatedRequests;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.time.Duration;
@@ -10,7 +9,8 @@ import java.util.UUID;
 
 /**
  * One publisher's deletions of _SUCCESS. No store can revoke a deletion, so a pause or a gateway
- * can delay it beyond a publication. Each has a record until its effect is known to be undone.
+ * can delay it beyond a publication. A gateway can also send it twice, so only a file system's
+ * reply ends its record before {@link #MAX_DELAY}.
  */
 final class SuccessDeletions {
   /** As long as cleanup repeats its passes for a paused process. */
@@ -40,7 +40,8 @@ final class SuccessDeletions {
   void deleteSuccess(String recordUri) {
     hasDeleted = true;
     answeredRecordUris.remove(recordUri);
-    if (!RepeatedRequests.detectRepetition(() -> store.deleteObjects(List.of(successUri)))) {
+    store.deleteObjects(List.of(successUri));
+    if (successUri.startsWith(Uris.FILE_PREFIX)) {
       answeredRecordUris.add(recordUri);
     }
   }
@@ -55,7 +56,9 @@ final class SuccessDeletions {
   }
 
   /** Called once the current export is published, and no restoration is needed. */
-  void deleteAnsweredRecords() {
+  void deleteObsoleteRecords() {
+    // A standalone run has no later cleanup pass that expires its records.
+    var _ = expireRecords(listRecords());
     if (!answeredRecordUris.isEmpty()) {
       store.deleteObjects(List.copyOf(answeredRecordUris));
       answeredRecordUris.clear();

@@ -292,9 +292,9 @@ class ExportTest extends CatalogFixture {
         .hasMessageMatching(
             ".* Tables already published: [\\w.]*t \\(snapshot \\d+\\)\\. Exports that may be unpublished or incomplete: file:\\S+/out\\.");
 
-    Files.delete(obstacle);
-
-    assertThat(readFiles("")).containsExactly("1|a");
+    assertThat(warehouse.readRows("TABLE files", Map.of("files", destination + "/p=a")))
+        .containsExactly("1");
+    assertThat(obstacle).isRegularFile();
   }
 
   @ParameterizedTest
@@ -377,6 +377,24 @@ class ExportTest extends CatalogFixture {
     try (Stream<Path> paths = Files.list(parent)) {
       return paths.map(path -> path.getFileName().toString()).sorted().toList();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tenant=acme/orders", "tenant=acme", "tenant=acme/day=1/orders"})
+  void keepsATableBelowAPartitionDirectory(String path) {
+    Map<String, String> tables = Map.of("orders", destination + "/" + path);
+    warehouse.readRows("CREATE TABLE orders AS SELECT 1 id; SELECT 1", tables);
+    String partitioning = " atomic false) PARTITIONED BY (tenant)";
+    String query = "SELECT 7 total, 'acme' tenant";
+
+    for (String format :
+        List.of("csv", "csv OPTIONS (partitionOverwriteMode 'dynamic'," + partitioning)) {
+      assertThatThrownBy(() -> runExport(format, query))
+          .hasMessageMatching(".* subdirectory tenant=acme/\\S+, which is no partition.*");
+    }
+    runExport("csv OPTIONS (if_exists 'append'," + partitioning, query.replace("acme", "other"));
+
+    assertThat(warehouse.readRows("TABLE orders", tables)).containsExactly("1");
   }
 
   @Test

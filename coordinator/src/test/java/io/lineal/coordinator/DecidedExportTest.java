@@ -1,0 +1,140 @@
+package io.lineal.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.client.JobService;
+import io.lineal.client.JobState;
+import io.lineal.client.JobStatus;
+import io.lineal.coordinator.TransactionFixture.CatalogKind;
+import io.lineal.storage.Store;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A script moves the row 1 from table a to an export, and is interrupted after its decision. */
+@Timeout(180)
+class DecidedExportTest {
+  private static final String ATTEMPT_URI_PART = "/_attempts/";
+
+  private TransactionFixture fixture;
+  private TestCluster cluster;
+  private FaultyStore store;
+  private String sql;
+
+  @BeforeEach
+  void createTables(@TempDir Path directory) throws Exception {
+    fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY);
+    cluster = fixture.cluster;
+    store = cluster.createStore();
+    sql =
+        "INSERT OVERWRITE DIRECTORY '%s' USING csv SELECT id FROM a WHERE id = 1; DELETE FROM a WHERE id = 1"
+            .formatted(cluster.getUri("archive"));
+  }
+
+  @AfterEach
+  void closeFixture() throws Exception {
+    fixture.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"query", "recover", "force"})
+  void processThatFinishesTheTransactionPublishesItsExport(String finisher) {
+    fixture.killRun(sql, null, "/start.json");
+    assertThat(readExport()).isEmpty();
+
+    var transactions = fixture.openTransactions("a");
+    switch (finisher) {
+      case "query" -> fixture.readRows();
+      case "recover" -> transactions.recoverTransactions();
+      default -> transactions.forceTransaction(transactions.listTransactions().getFirst().id());
+    }
+
+    assertRowIsMoved();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/start.json", "/outcome.json", ATTEMPT_URI_PART})
+  void keyedRerunPublishesTheExportOfALostLog(String uriPart) {
+    fixture.killRun(sql, "key", uriPart);
+
+    assertThat(fixture.runScript(sql, "key")).isEqualTo("ATTACHED");
+
+    assertRowIsMoved();
+  }
+
+  @Test
+  void cleanupPublishesTheExportOfAFailedJob() throws InterruptedException {
+    JobService service = startCluster();
+    store.denyWritesTo(ATTEMPT_URI_PART);
+    String jobId = service.submitJob(fixture.createRequest(sql, null)).jobId();
+    assertThat(service.waitForJob(jobId, TestCluster.TIMEOUT).state()).isEqualTo(JobState.FAILED);
+
+    store.failWritesTo();
+
+    TestCluster.waitUntil("the export is published", () -> !readExport().isEmpty());
+    assertRowIsMoved();
+  }
+
+  @Test
+  void nextRunPublishesTheExportOfAFailedRun() {
+    store.denyWritesTo(ATTEMPT_URI_PART);
+    assertThat(fixture.runRequest(store, fixture.createRequest(sql, null)))
+        .isEqualTo("ACCESS_DENIED");
+    assertThat(readExport()).isEmpty();
+
+    assertThat(fixture.readRows()).isEqualTo("a2 b3");
+
+    assertRowIsMoved();
+  }
+
+  @Test
+  void cancelledJobRepeatsItsCatalogUpdateAfterTransientErrors() throws InterruptedException {
+    JobService service = startCluster();
+    AtomicInteger attemptCount = new AtomicInteger();
+    store.failWritesTo(ATTEMPT_URI_PART);
+    store.setRequestListener(
+        uri -> {
+          if (uri.contains(ATTEMPT_URI_PART)) {
+            attemptCount.incrementAndGet();
+          }
+        });
+    String jobId = service.submitJob(fixture.createRequest(sql, null)).jobId();
+    TestCluster.waitUntil("the publication has failed", () -> attemptCount.get() > 0);
+
+    service.cancelJob(jobId);
+    int cancelCount = attemptCount.get();
+    TestCluster.waitUntil("it has failed again", () -> attemptCount.get() > cancelCount + 3);
+    store.failWritesTo();
+
+    JobStatus status = service.waitForJob(jobId, TestCluster.TIMEOUT);
+    assertThat(status.state()).as(status.errorMessage()).isEqualTo(JobState.SUCCEEDED);
+    assertRowIsMoved();
+  }
+
+  private JobService startCluster() throws InterruptedException {
+    Coordinator leader = cluster.startLeader(store);
+    cluster.startWorker(cluster.createStore(), leader);
+    return leader.getJobService();
+  }
+
+  private void assertRowIsMoved() {
+    assertThat(readExport()).containsExactly("1");
+    assertThat(fixture.readRows()).isEqualTo("a2 b3");
+  }
+
+  private List<String> readExport() {
+    Store reader = cluster.createStore().asStore();
+    return reader.listObjects(cluster.getUri("archive")).stream()
+        .flatMap(
+            object -> new String(reader.readObject(object.uri()), StandardCharsets.UTF_8).lines())
+        .toList();
+  }
+}
