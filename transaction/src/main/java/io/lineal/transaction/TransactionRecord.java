@@ -45,6 +45,10 @@ public record TransactionRecord(
     return jobId + "-" + index;
   }
 
+  public static String parseJobId(String transactionId) {
+    return transactionId.substring(0, Math.max(transactionId.lastIndexOf('-'), 0));
+  }
+
   public String getId() {
     return formatId(job.jobId(), index);
   }

@@ -2,75 +2,189 @@ package io.lineal.cli.backup;
 
 import com.google.common.collect.Maps;
 import io.lineal.coordinator.common.StateLayout;
+import io.lineal.coordinator.history.JobAttachment;
 import io.lineal.coordinator.history.JobHistory;
 import io.lineal.coordinator.history.JobRecord;
 import io.lineal.coordinator.history.RecoveredJobs;
 import io.lineal.coordinator.history.RestoredJobs;
 import io.lineal.coordinator.standalone.OpenCommits;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
-import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.state.DurableJob;
+import io.lineal.scheduler.state.JobTable;
 import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
 import io.lineal.storage.Volumes;
+import io.lineal.table.iceberg.TableLocations;
 import io.lineal.transaction.JobIdentity;
 import io.lineal.transaction.RunningJobs;
 import io.lineal.transaction.TransactionDirectory;
 import io.lineal.transaction.TransactionRecord;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Tells a state directory that is restored without its tables what has happened there since. */
 final class LaterJobs {
   private final Store store;
+  private final BackupIndex index;
+  private final Sources restored;
+  private final Set<String> copiedUris;
 
-  /** The records of the transactions that the backup lacks. */
-  private final List<String> recordUris;
+  /** The records of the transactions that the backup's directories have got since. */
+  private final List<String> recordUris = new ArrayList<>();
 
-  LaterJobs(Store store, Collection<String> directoryUris, Set<String> copiedUris) {
+  /**
+   * @param roots the location of each restored directory. Jobs name the original of a relocated
+   *     one, so that counts as not restored, and may be unreachable
+   * @param copiedUris the original URIs of the backup's files
+   */
+  LaterJobs(Store store, BackupIndex index, Map<String, String> roots, Set<String> copiedUris) {
     this.store = store;
-    this.recordUris =
-        new Listing()
-                .addTrees(store, directoryUris, uri -> uri.endsWith("/lost+found"))
-                .objects()
-                .keySet()
-                .stream()
-                .filter(uri -> JobLayout.isTransactionObject(uri) && uri.endsWith("/record.json"))
-                .filter(uri -> !copiedUris.contains(uri))
-                .toList();
+    this.index = index;
+    this.restored = new Sources(index.roots()).selectRestoredInPlace(roots);
+    this.copiedUris = copiedUris;
+    Sources.selectTableRoots(index.roots())
+        .forEach(
+            (name, uri) -> {
+              if (!roots.containsKey(name)) {
+                recordUris.addAll(listLaterRecordUris(uri));
+              } else if (!restored.roots().containsKey(name)) {
+                recordUris.addAll(tryListLaterRecordUris(uri));
+              }
+            });
   }
 
-  /** {@code mayHaveEnded} judges a pending job by the marker that the backup has written. */
-  void updateState(String stateUri, Predicate<JobSubmission> mayHaveEnded) {
+  void updateState(String stateUri) {
+    JobTable jobs = OpenCommits.replayLog(store, stateUri);
     Map<String, DurableJob> pendingJobs =
-        Maps.uniqueIndex(OpenCommits.readRunningJobs(store, stateUri), DurableJob::getId);
-    Set<String> endedJobIds = new HashSet<>();
+        Maps.uniqueIndex(jobs.getRunningJobs(), DurableJob::getId);
     JobHistory history = new JobHistory(store, new StateLayout(stateUri));
-    for (String uri : recordUris) {
-      TransactionRecord record =
-          new TransactionDirectory(store, Volumes.getParentUri(uri)).findRecord();
-      if (record == null || !record.job().stateUri().equals(stateUri)) {
-        continue;
-      }
-      DurableJob owner = pendingJobs.get(record.job().jobId());
-      if (owner == null && record.index() == 0) {
-        addKey(history, record.job());
-      }
-      // A transaction that began before the backup may precede the submit of a pending job.
-      RunningJobs runningJobs = record.runningJobs();
-      if (runningJobs != null && (owner == null || !owner.isPublishing())) {
-        pendingJobs.keySet().stream().filter(runningJobs::provesEnd).forEach(endedJobIds::add);
+    Predicate<String> isEndedInBackup =
+        jobId ->
+            !pendingJobs.containsKey(jobId)
+                && (jobs.containsJob(jobId) || history.findUndamagedJob(jobId) != null);
+    List<TransactionRecord> records =
+        Stream.concat(readRecords(recordUris), streamExternalRecords(pendingJobs, isEndedInBackup))
+            .toList();
+    Set<String> ownUris = listStateUris(stateUri, pendingJobs.values());
+    List<TransactionRecord> ownRecords =
+        records.stream()
+            .filter(
+                record -> ownUris.contains(TableLocations.resolveLinks(record.job().stateUri())))
+            .toList();
+    // A transaction that began before the backup may precede the submit of a pending job.
+    List<RunningJobs> laterJobLists =
+        ownRecords.stream()
+            .filter(record -> !hasBegun(pendingJobs.get(record.job().jobId()), record.index()))
+            .flatMap(record -> Stream.ofNullable(record.runningJobs()))
+            .toList();
+    UnmarkedJobs unmarkedJobs = new UnmarkedJobs(store, records, copiedUris, isEndedInBackup);
+    // Running an ended job could replace the rows of a later one, or append those of its own rerun.
+    RestoredJobs restoredJobs = new RestoredJobs(store, new StateLayout(stateUri));
+    for (DurableJob job : pendingJobs.values()) {
+      String markerUri = PendingJobMarkers.findUri(job.getSubmission());
+      if (markerUri != null
+          && (laterJobLists.stream().anyMatch(running -> running.provesEnd(job.getId()))
+              || mayHaveEnded(job, markerUri, unmarkedJobs))) {
+        restoredJobs.addMark(job.getId(), RestoredJobs.Mark.STALE);
       }
     }
-    // Running such a job could replace the rows of a later one, or append those of its own rerun.
-    RestoredJobs restoredJobs = new RestoredJobs(store, new StateLayout(stateUri));
-    pendingJobs.values().stream()
-        .filter(job -> !job.getSubmission().listTransactionUris().isEmpty())
-        .filter(job -> endedJobIds.contains(job.getId()) || mayHaveEnded.test(job.getSubmission()))
-        .forEach(job -> restoredJobs.addMark(job.getId(), RestoredJobs.Mark.STALE));
+    ownRecords.stream()
+        .filter(record -> record.index() == 0 && !pendingJobs.containsKey(record.job().jobId()))
+        .forEach(record -> addKey(history, record.job()));
+  }
+
+  /** Returns whether the log of {@code job} has the start of a transaction, or of a later one. */
+  static boolean hasBegun(@Nullable DurableJob job, int transactionIndex) {
+    return job != null
+        && (transactionIndex < job.getTransactionIndex()
+            || (transactionIndex == job.getTransactionIndex() && job.isPublishing()));
+  }
+
+  private boolean mayHaveEnded(DurableJob job, String markerUri, UnmarkedJobs unmarkedJobs) {
+    try {
+      if (restored.containsFile(markerUri)) {
+        return false;
+      }
+      return index.markerUris().contains(markerUri)
+          ? store.findObject(markerUri) == null
+          : unmarkedJobs.mayBeSuperseded(job);
+    } catch (LinealException _) {
+      return true;
+    }
+  }
+
+  /** The coordinators, the backup and the restore can each have another path for the state. */
+  private Set<String> listStateUris(String stateUri, Collection<DurableJob> pendingJobs) {
+    return Stream.concat(
+            Stream.of(stateUri, index.roots().get(Backup.STATE)),
+            pendingJobs.stream()
+                .map(job -> JobAttachment.decodeText(job.getSubmission().attachment()).stateUri()))
+        .filter(Objects::nonNull)
+        .map(TableLocations::resolveLinks)
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Returns the later transactions beside those of the pending jobs, outside the backup's
+   * directories. Job ids ascend with time, and history has the recent jobs that the backup follows.
+   */
+  private Stream<TransactionRecord> streamExternalRecords(
+      Map<String, DurableJob> pendingJobs, Predicate<String> isEndedInBackup) {
+    String firstJobId = pendingJobs.keySet().stream().min(Comparator.naturalOrder()).orElse("");
+    Sources copied = new Sources(index.roots());
+    List<String> uris =
+        pendingJobs.values().stream()
+            .flatMap(job -> job.getSubmission().listTransactionUris().values().stream())
+            .map(uri -> Volumes.getParentUri(Volumes.getParentUri(uri)))
+            .distinct()
+            .filter(uri -> !copied.containsFile(uri))
+            .flatMap(uri -> tryListLaterRecordUris(uri).stream())
+            .filter(uri -> parseJobId(uri).compareTo(firstJobId) >= 0)
+            .toList();
+    return readRecords(uris).filter(record -> !isEndedInBackup.test(record.job().jobId()));
+  }
+
+  private static String parseJobId(String recordUri) {
+    return Uris.getFileName(Volumes.getParentUri(Volumes.getParentUri(recordUri)))
+        .replace(JobLayout.JOB_DIRECTORY_PREFIX, "");
+  }
+
+  private Stream<TransactionRecord> readRecords(List<String> uris) {
+    return uris.stream()
+        .distinct()
+        .map(uri -> new TransactionDirectory(store, Volumes.getParentUri(uri)))
+        .flatMap(directory -> Stream.ofNullable(directory.findRecord()));
+  }
+
+  private List<String> listLaterRecordUris(String directoryUri) {
+    return new Listing()
+            .addTrees(store, List.of(directoryUri), uri -> uri.endsWith("/lost+found"))
+            .objects()
+            .keySet()
+            .stream()
+            .filter(uri -> JobLayout.isTransactionObject(uri) && uri.endsWith("/record.json"))
+            .filter(uri -> !copiedUris.contains(uri))
+            .toList();
+  }
+
+  private List<String> tryListLaterRecordUris(String directoryUri) {
+    try {
+      return listLaterRecordUris(directoryUri);
+    } catch (LinealException e) {
+      System.getLogger(LaterJobs.class.getName())
+          .log(System.Logger.Level.WARNING, "Cannot list later jobs: " + e.getMessage());
+      return List.of();
+    }
   }
 
   private void addKey(JobHistory history, JobIdentity job) {

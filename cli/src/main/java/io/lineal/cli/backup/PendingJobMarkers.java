@@ -27,7 +27,7 @@ final class PendingJobMarkers {
   private PendingJobMarkers() {}
 
   /** Returns null for a job that writes no table. */
-  private static @Nullable String findUri(JobSubmission job) {
+  static @Nullable String findUri(JobSubmission job) {
     Map.Entry<Integer, String> first = job.listTransactionUris().firstEntry();
     return first == null ? null : Volumes.getParentUri(first.getValue()) + "/_backed-up";
   }
@@ -53,24 +53,6 @@ final class PendingJobMarkers {
           endedUris.forEach(uri -> store.deleteEmptyDirectories(Volumes.getParentUri(uri)));
         });
     return uris;
-  }
-
-  /**
-   * Returns false if the job's first table is {@code restored} too, or still has its marker.
-   *
-   * @param markerUris the result of {@link #markJobs}
-   */
-  static boolean mayHaveEnded(
-      Store store, JobSubmission job, List<String> markerUris, Sources restored) {
-    String uri = findUri(job);
-    if (uri == null || restored.findRoot(uri) != null) {
-      return false;
-    }
-    try {
-      return !markerUris.contains(uri) || store.findObject(uri) == null;
-    } catch (LinealException _) {
-      return true;
-    }
   }
 
   private static boolean tryRequests(Runnable requests) {

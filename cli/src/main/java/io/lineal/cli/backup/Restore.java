@@ -1,6 +1,5 @@
 package io.lineal.cli.backup;
 
-import com.google.common.collect.Maps;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.core.Digests;
 import io.lineal.core.error.ErrorCode;
@@ -120,10 +119,7 @@ public final class Restore {
       catalog.restoreCatalog(openCatalog(roots));
     }
     if (laterJobs != null) {
-      Sources restored = new Sources(Maps.filterKeys(index.roots(), roots::containsKey));
-      laterJobs.updateState(
-          Objects.requireNonNull(roots.get(Backup.STATE)),
-          job -> PendingJobMarkers.mayHaveEnded(store, job, index.markerUris(), restored));
+      laterJobs.updateState(Objects.requireNonNull(roots.get(Backup.STATE)));
     }
     if (roots.containsKey(Backup.STATE) && !roots.containsKey(Backup.WAREHOUSE)) {
       new CatalogJobs(store, roots.get(Backup.STATE)).markPendingJobs();
@@ -132,33 +128,31 @@ public final class Restore {
     return summary;
   }
 
-  /** Does nothing unless the warehouse returns to its original location without the state. */
+  /** Does nothing if the state returns to its original location too. */
   private void markUndoneJobs(Map<String, String> roots) {
     String stateUri = index.roots().get(Backup.STATE);
-    String warehouse = roots.get(Backup.WAREHOUSE);
-    if (stateUri != null
-        && !stateUri.equals(roots.get(Backup.STATE))
-        && warehouse != null
-        && warehouse.equals(getRoots().get(Backup.WAREHOUSE))) {
-      new CatalogJobs(store, stateUri)
-          .markLaterJobs(warehouse, Uris.resolveUri(backupUri, Backup.STATE));
+    if (stateUri != null && !stateUri.equals(roots.get(Backup.STATE))) {
+      String warehouse = roots.get(Backup.WAREHOUSE);
+      new UndoneJobs(
+              store,
+              stateUri,
+              new Sources(index.roots()),
+              roots,
+              listOriginalUris(),
+              Objects.equals(warehouse, getRoots().get(Backup.WAREHOUSE)) ? warehouse : null)
+          .markJobs(Uris.resolveUri(backupUri, Backup.STATE));
     }
   }
 
-  /** Returns null unless the state returns to its original location. */
+  /** Returns null unless the state is restored. */
   private @Nullable LaterJobs findLaterJobs(Map<String, String> roots) {
-    String stateUri = roots.get(Backup.STATE);
-    Map<String, String> keptRoots = new HashMap<>(index.roots());
-    keptRoots.keySet().removeIf(name -> roots.containsKey(name) || name.equals(Backup.CHECKPOINTS));
-    if (stateUri == null || !stateUri.equals(index.roots().get(Backup.STATE))) {
-      return null;
-    }
-    return new LaterJobs(
-        store,
-        keptRoots.values(),
-        keptRoots.isEmpty()
-            ? Set.of()
-            : listTargets(index.roots()).stream().map(Target::uri).collect(Collectors.toSet()));
+    return roots.containsKey(Backup.STATE)
+        ? new LaterJobs(store, index, roots, listOriginalUris())
+        : null;
+  }
+
+  private Set<String> listOriginalUris() {
+    return listTargets(index.roots()).stream().map(Target::uri).collect(Collectors.toSet());
   }
 
   private static RestCatalogClient openCatalog(Map<String, String> roots) {

@@ -1,7 +1,9 @@
 package io.lineal.cli.backup;
 
+import com.google.common.collect.Maps;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.core.table.JobLayout;
+import io.lineal.table.iceberg.TableLocations;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +29,25 @@ record Sources(Map<String, String> roots) {
         .max(Comparator.comparingInt(root -> root.getValue().length()))
         .map(Map.Entry::getKey)
         .orElse(null);
+  }
+
+  /** Returns whether a root has {@code uri}, whichever symbolic links the two paths take. */
+  boolean containsFile(String uri) {
+    String realUri = TableLocations.resolveLinks(uri);
+    return findRoot(uri) != null
+        || roots.values().stream()
+            .anyMatch(root -> isInDirectory(realUri, TableLocations.resolveLinks(root)));
+  }
+
+  /** Returns the roots to which {@code locations} gives their original URI. */
+  Sources selectRestoredInPlace(Map<String, String> locations) {
+    return new Sources(
+        Maps.filterEntries(roots, root -> root.getValue().equals(locations.get(root.getKey()))));
+  }
+
+  static Map<String, String> selectTableRoots(Map<String, String> roots) {
+    return Maps.filterKeys(
+        roots, name -> !name.equals(Backup.STATE) && !name.equals(Backup.CHECKPOINTS));
   }
 
   /** Heartbeats belong to their processes, and checkpoints are recomputed. */

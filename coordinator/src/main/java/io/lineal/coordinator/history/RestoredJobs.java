@@ -14,7 +14,7 @@ public record RestoredJobs(Store store, StateLayout layout) {
   public enum Mark {
     /** The job is pending in the restored log, but may have ended, and must change nothing more. */
     STALE,
-    /** The job has ended, and the restored warehouse precedes its catalog changes. */
+    /** The job has ended, and a restored table or catalog precedes one of its changes. */
     UNDONE
   }
 
@@ -26,8 +26,23 @@ public record RestoredJobs(Store store, StateLayout layout) {
     return store.findObject(formatUri(jobId, mark)) != null;
   }
 
+  public void deleteMark(String jobId, Mark mark) {
+    store.deleteObjects(List.of(formatUri(jobId, mark)));
+  }
+
+  public List<String> listJobIds(Mark mark) {
+    return store.listObjects(layout.getRestoredJobDirectory()).stream()
+        .map(object -> Uris.getFileName(object.uri()))
+        .filter(name -> name.endsWith(formatSuffix(mark)))
+        .map(name -> name.replace(formatSuffix(mark), ""))
+        .toList();
+  }
+
   private String formatUri(String jobId, Mark mark) {
-    return Uris.resolveUri(
-        layout.getRestoredJobDirectory(), jobId + "." + mark.name().toLowerCase(Locale.ROOT));
+    return Uris.resolveUri(layout.getRestoredJobDirectory(), jobId + formatSuffix(mark));
+  }
+
+  private static String formatSuffix(Mark mark) {
+    return "." + mark.name().toLowerCase(Locale.ROOT);
   }
 }

@@ -2,6 +2,7 @@ package io.lineal.coordinator.service;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.client.JobRequest;
+import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.history.JobIdentities;
 import io.lineal.coordinator.history.JobRecord;
@@ -12,8 +13,11 @@ import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.settings.SqlSettings;
+import io.lineal.core.table.ExportFormat;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.task.Cancellation;
+import io.lineal.storage.Uris;
+import io.lineal.storage.Volumes;
 import io.lineal.storage.log.FencedLog;
 import io.lineal.table.LoadedVersions;
 import io.lineal.table.PinnedVersions;
@@ -67,6 +71,7 @@ final class EarlierTransactions {
 
   private final TransactionContext context;
   private final String stateUri;
+  private final Duration keyRetention;
   private final Set<String> recoveredUris;
   private final JobRequest request;
   private final String requestDigest;
@@ -79,11 +84,13 @@ final class EarlierTransactions {
   EarlierTransactions(
       TransactionContext context,
       String stateUri,
+      Duration keyRetention,
       Set<String> recoveredUris,
       JobRequest request,
       String requestDigest) {
     this.context = context;
     this.stateUri = stateUri;
+    this.keyRetention = keyRetention;
     this.recoveredUris = recoveredUris;
     this.request = request;
     this.requestDigest = requestDigest;
@@ -140,7 +147,7 @@ final class EarlierTransactions {
             || (recovery == Recovery.PUBLISHED_FOR_OWNER && !isOwnJob(marker))) {
           recovered = marker;
         }
-        JobRecord earlierJob = hasSameKey ? findJob(marker) : null;
+        JobRecord earlierJob = hasSameKey && !isUndoneExport(marker, plan) ? findJob(marker) : null;
         if (earlierJob != null) {
           return new Attach(earlierJob);
         }
@@ -171,8 +178,9 @@ final class EarlierTransactions {
   }
 
   /**
-   * Recreates the markers of the request's key in an earlier state directory at this URI, such as
-   * one whose mount is missing. The present state knows its own keys, until it lets them expire.
+   * Recreates the markers of the request's key that the state lacks, as after its restore or
+   * without its mount. A key that the state has let expire is older than its retention, and newer
+   * than its log.
    */
   private List<Marker> listMarkersOfLostState(PinnedVersions versions) {
     List<String> uris =
@@ -188,10 +196,40 @@ final class EarlierTransactions {
             uri -> Stream.ofNullable(new TransactionDirectory(context.store(), uri).findRecord()))
         .filter(
             record ->
-                record.job().stateUri().equals(stateUri)
-                    && record.startTimeMillis() < startTimeMillis)
+                Uris.isSameDirectory(record.job().stateUri(), stateUri)
+                    ? record.startTimeMillis() < startTimeMillis || isRetained(record)
+                    : mayHaveMovedState(record.job()) && isRetained(record))
         .map(record -> record.createMarker(Marker.State.PUBLISHED, null, null))
         .toList();
+  }
+
+  private boolean isRetained(TransactionRecord record) {
+    return keyRetention.isPositive()
+        && context.clockMillis().getAsLong() - record.startTimeMillis() < keyRetention.toMillis();
+  }
+
+  /** Another cluster may use the same key for another request. */
+  private boolean mayHaveMovedState(JobIdentity job) {
+    return !job.stateUri().contains(CoordinatorConfig.RUN_DIRECTORY)
+        && job.requestDigest().equals(requestDigest);
+  }
+
+  /**
+   * Returns whether {@code marker} is all that a restore has left of a transaction, in an export
+   * that {@code plan} replaces. Repeating that export duplicates no row.
+   */
+  private boolean isUndoneExport(Marker marker, @Nullable JobPlan plan) {
+    return plan != null
+        && marker.state() == Marker.State.PUBLISHED
+        && streamTargets(plan)
+            .filter(
+                target ->
+                    target.base() != null
+                        && Objects.equals(target.base().uuid(), marker.tableUuid()))
+            .map(target -> ExportFormat.findFormat(target.layout().newProperties()))
+            .anyMatch(format -> format != null && format.mode() != ExportFormat.Mode.APPEND)
+        && !new TransactionDirectory(context.store(), marker.uri()).hasRecord()
+        && !Volumes.resemblesMountPoint(marker.uri());
   }
 
   /** Returns whether the transaction of {@code marker} has published only some pinned tables. */

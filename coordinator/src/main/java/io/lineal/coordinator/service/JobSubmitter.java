@@ -26,6 +26,7 @@ import io.lineal.storage.Store;
 import io.lineal.table.SharedInputs;
 import io.lineal.transaction.TransactionContext;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,7 @@ final class JobSubmitter {
 
   private final LeaderContext context;
   private final String jobRootUri;
+  private final Duration keyRetention;
   private final Runnable probeWriter;
   private final Leadership leadership;
   private final JobMetadataFactory metadataFactory;
@@ -50,12 +52,14 @@ final class JobSubmitter {
   JobSubmitter(
       LeaderContext context,
       String jobRootUri,
+      Duration keyRetention,
       Runnable probeWriter,
       Leadership leadership,
       JobMetadataFactory metadataFactory,
       IntSupplier slotCountSupplier) {
     this.context = context;
     this.jobRootUri = jobRootUri;
+    this.keyRetention = keyRetention;
     this.probeWriter = probeWriter;
     this.leadership = leadership;
     this.metadataFactory = metadataFactory;
@@ -95,8 +99,7 @@ final class JobSubmitter {
         && SubmissionKeys.findUserKey(key) != null
         && (submitId == null
             || !submitId.equals(JobAttachment.decodeText(job.attachment()).submitId()))) {
-      new LostCommits(MountedStore.guardVolumes(context.store(), List.of()), context.layout())
-          .checkJob(job);
+      LostCommits.checkJob(context.store(), context.layout(), job);
     }
     return job.status();
   }
@@ -185,6 +188,7 @@ final class JobSubmitter {
             new EarlierTransactions(
                     transactions,
                     context.layout().rootUri(),
+                    keyRetention,
                     context.recoveredTransactionUris(),
                     request,
                     requestDigest)

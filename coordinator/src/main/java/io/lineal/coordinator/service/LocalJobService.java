@@ -64,6 +64,7 @@ public final class LocalJobService implements SessionJobService {
         new JobSubmitter(
             context,
             Objects.requireNonNullElse(config.checkpointUri(), config.stateUri()),
+            config.historyRetention(),
             () -> writeCheckpointProbe(config, context.store()),
             leadership,
             new JobMetadataFactory(config),

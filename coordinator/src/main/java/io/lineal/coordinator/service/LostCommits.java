@@ -10,12 +10,18 @@ import io.lineal.coordinator.history.RestoredJobs;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
+import io.lineal.storage.MountedStore;
 import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.storage.Volumes;
 import io.lineal.table.Warehouse;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.commit.IcebergCatalog;
+import io.lineal.table.files.ExportDirectory;
 import io.lineal.table.iceberg.DirectoryCatalog;
+import io.lineal.table.iceberg.DroppedTables;
 import io.lineal.transaction.LoadedTable;
 import io.lineal.transaction.Outcome;
 import io.lineal.transaction.TransactionDirectory;
@@ -29,14 +35,12 @@ import org.apache.iceberg.TableMetadata;
  */
 final class LostCommits {
   private final Store store;
-  private final RestoredJobs restoredJobs;
 
-  LostCommits(Store store, StateLayout layout) {
-    this.restoredJobs = new RestoredJobs(store, layout);
+  private LostCommits(Store store) {
     this.store = store;
   }
 
-  void checkJob(JobRecord job) {
+  static void checkJob(Store store, StateLayout layout, JobRecord job) {
     JobStatus status = job.status();
     if (status.state() != JobState.SUCCEEDED) {
       return;
@@ -44,13 +48,9 @@ final class LostCommits {
     Optional<String> subject;
     try {
       subject =
-          job.transactionUris().isEmpty()
-              ? findView(job).or(() -> findTableOfEarlierRelease(status))
-              : job.transactionUris().stream()
-                  .flatMap(uri -> findTable(status, new TransactionDirectory(store, uri)).stream())
-                  .findFirst()
-                  .map(name -> "table " + name);
-      subject = subject.or(() -> findRestoredWarehouse(job));
+          new RestoredJobs(store, layout).hasMark(status.jobId(), RestoredJobs.Mark.UNDONE)
+              ? Optional.of("one of its tables or its warehouse")
+              : new LostCommits(guardVolumes(store, job)).findSubject(job);
     } catch (LinealException e) {
       // An outage must not hide an outcome.
       Threads.logFailure(e);
@@ -64,10 +64,31 @@ final class LostCommits {
     }
   }
 
-  private Optional<String> findRestoredWarehouse(JobRecord job) {
-    return Optional.ofNullable(JobAttachment.decodeText(job.attachment()).viewChanges())
-        .filter(_ -> restoredJobs.hasMark(job.status().jobId(), RestoredJobs.Mark.UNDONE))
-        .map(_ -> "its warehouse");
+  /** A missing mount is an outage, whereas a deleted or replaced volume has lost its commits. */
+  private static Store guardVolumes(Store store, JobRecord job) {
+    Volumes volumes = new Volumes(store);
+    return MountedStore.guardVolumes(
+        store,
+        JobAttachment.decodeText(job.attachment()).volumes().stream()
+            .filter(volume -> volumes.isPresent(volume) || volumes.isUnmounted(volume))
+            .toList());
+  }
+
+  private Optional<String> findSubject(JobRecord job) {
+    // A job that was recovered from its transactions has no volumes.
+    if (JobAttachment.decodeText(job.attachment()).volumes().isEmpty()
+        && job.transactionUris().stream().anyMatch(Volumes::resemblesMountPoint)) {
+      return Optional.empty();
+    }
+    Optional<String> table =
+        job.transactionUris().isEmpty()
+            ? findTableOfEarlierRelease(job.status())
+            : job.transactionUris().stream()
+                .flatMap(
+                    uri -> findTable(job.status(), new TransactionDirectory(store, uri)).stream())
+                .findFirst()
+                .map(name -> "table " + name);
+    return table.or(() -> findView(job));
   }
 
   private Optional<String> findView(JobRecord job) {
@@ -107,8 +128,10 @@ final class LostCommits {
   private Optional<String> findTable(JobStatus status, TransactionDirectory directory) {
     Outcome outcome = directory.findOutcome();
     if (outcome == null) {
+      // An alteration or a drop has no snapshot, so only its transaction shows it.
       return status.outputs().stream()
-          .filter(output -> !hasSnapshot(output))
+          .filter(output -> output.change() == null ? !hasSnapshot(output) : !directory.isDecided())
+          .filter(output -> !isUnstagedExport(output.table(), output.location()))
           .map(JobStatus.Output::table)
           .findFirst();
     }
@@ -135,11 +158,24 @@ final class LostCommits {
     }
   }
 
-  /** A table that was dropped or renamed since has had the commit. */
+  /** A user may delete the staging table of a published export. */
+  private boolean isUnstagedExport(String name, String location) {
+    return location.equals(new ExportDirectory(store, name).getStagingUri())
+        && new DirectoryCatalog(store, location).loadMetadata() == null
+        && store.findObject(Uris.resolveUri(name, ExportDirectory.SUCCESS_NAME)) != null;
+  }
+
+  /** A table that was dropped or renamed since has had the commit. A directory records its drop. */
   private boolean isLost(TableUpdate update, TableCommit commit) {
-    LoadedTable table = new IcebergCatalog(store).loadTable(update.target());
-    return table.exists()
-        && Objects.equals(table.findUuid(), commit.tableUuid())
-        && table.hasLostCommit(commit);
+    TableTarget target = update.target();
+    LoadedTable table = new IcebergCatalog(store).loadTable(target);
+    if (!table.exists()) {
+      return target.catalogUrl() == null
+          && !DroppedTables.hasRecordedDrop(store, target.location())
+          && !isUnstagedExport(target.name(), target.location());
+    }
+    return Objects.equals(table.findUuid(), commit.tableUuid())
+        && ((target.change() != null && target.change().dropsTable())
+            || table.hasLostCommit(commit));
   }
 }

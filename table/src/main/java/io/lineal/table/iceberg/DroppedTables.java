@@ -117,6 +117,13 @@ public final class DroppedTables {
         .orElse(0);
   }
 
+  /** Returns whether a job has dropped a table in the directory {@code location}. */
+  public static boolean hasRecordedDrop(Store store, String location) {
+    DirectoryCatalog catalog = new DirectoryCatalog(store, location);
+    return isDropped(catalog.loadMetadata())
+        || findLastVersion(store.listDirectory(catalog.getMetadataDirectory())) > 0;
+  }
+
   public static boolean isDropped(@Nullable TableMetadata table) {
     return table != null && table.properties().containsKey(PROPERTY);
   }

@@ -30,10 +30,13 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Timeout(120)
 class RestoredStateTest {
   private static final String APPEND = "INSERT INTO t SELECT 2";
+  private static final String APPEND_AND_EXPIRE =
+      "INSERT INTO t SELECT 100; CALL system.expire_snapshots(table => 't', older_than => TIMESTAMP '2100-01-01 00:00:00')";
 
   @TempDir private Path directory;
   @AutoClose private BackupFixture fixture;
   private BackupFixture.RequestListener backupListener = (_, _) -> {};
+  private String restoredStateName = "state";
 
   /** Leaves the cluster without a worker, so that a job stays pending. */
   @BeforeEach
@@ -80,9 +83,9 @@ class RestoredStateTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"INTO, [[13]]", "OVERWRITE, [[10]]"})
-  void slowJobContinuesAfterAnotherJobHasWrittenItsTable(String mode, String expectedRows)
-      throws Exception {
+  @CsvSource({"INTO, true, [[13]]", "OVERWRITE, true, [[10]]", "OVERWRITE, false, [[10]]"})
+  void slowJobContinuesAfterAnotherJobHasWrittenItsTable(
+      String mode, boolean isMarked, String expectedRows) throws Exception {
     Path releaseFile = directory.resolve("release");
     Path jar =
         Files.write(directory.resolve("a.jar"), FunctionJars.createJar(CrashFunctions.class));
@@ -101,7 +104,8 @@ class RestoredStateTest {
                     Map.of(),
                     List.of(Uris.convertToUri(jar)),
                     null));
-    String backupUri = fixture.createBackup((_, _) -> {});
+    String backupUri =
+        fixture.createBackup(isMarked ? backupListener : RestoredStateTest::denyMarkers);
     fixture.startWorker();
     fixture.runJob(APPEND);
 
@@ -123,17 +127,127 @@ class RestoredStateTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.LOST_DATA,
+      trigger =
+          "A job that its backup could not mark, as in a backup of 0.4.0, is cancelled afterwards, no commit follows, and only `--state` is restored",
+      effect =
+          "The job runs after all. `restore` names it; cancel it again before you start the workers")
+  @ExpectedToFail(
+      value = "The backup and the tables are those of a job that still runs",
+      withExceptions = AssertionError.class)
   void cancelledOverwriteStaysCancelledAfterAReadOnlyBackup() throws Exception {
-    backupListener =
-        (methodName, uri) -> {
-          if (methodName.startsWith("put")
-              && uri.contains("/warehouse/t/metadata/")
-              && !uri.contains("/backup-")) {
-            throw new LinealException(ErrorCode.ACCESS_DENIED, "Cannot write " + uri);
-          }
-        };
+    backupListener = RestoredStateTest::denyMarkers;
 
     assertThat(restoreCancelledOverwrite("SELECT 1")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void unmarkedOverwriteStaysCancelledAfterACommitToAnotherTable() throws Exception {
+    backupListener = RestoredStateTest::denyMarkers;
+
+    assertThat(restoreCancelledOverwrite("CREATE TABLE u AS SELECT 1 AS id")).isEqualTo("[[1]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"INTO, [[3]]", "OVERWRITE, [[2]]"})
+  void unmarkedJobContinues(String mode, String expectedRows) throws Exception {
+    JobStatus job = fixture.submitJob("INSERT %s t SELECT 2".formatted(mode), null);
+
+    restoreState(fixture.createBackup(RestoredStateTest::denyMarkers));
+
+    fixture.waitForSuccess(job);
+    assertThat(fixture.queryRows("SELECT sum(id) FROM t")).isEqualTo(expectedRows);
+  }
+
+  /** Like a commit of release 0.4.0, that of another cluster does not list the pending job. */
+  @ParameterizedTest
+  @CsvSource({
+    "INSERT OVERWRITE t SELECT 10, FAILED,    [[3]]",
+    "INSERT INTO t SELECT 2,       FAILED,    [[3]]",
+    "INSERT INTO t SELECT 10,      SUCCEEDED, [[13]]"
+  })
+  void unmarkedJobNeitherReplacesNorRepeatsAnotherWritersCommit(
+      String sql, JobState expectedState, String expectedRows) throws Exception {
+    String jobId = fixture.submitJob(sql, null).jobId();
+    String backupUri = fixture.createBackup(RestoredStateTest::denyMarkers);
+    fixture.stopCluster();
+    String stateUri = fixture.roots.put(Backup.STATE, getUri("other-state"));
+    fixture.startCluster();
+    fixture.runJob(APPEND);
+    fixture.roots.put(Backup.STATE, stateUri);
+
+    restoreState(backupUri);
+
+    assertThat(fixture.getService().waitForJob(jobId, BackupFixture.JOB_TIMEOUT).state())
+        .isEqualTo(expectedState);
+    assertThat(fixture.queryRows("SELECT sum(id) FROM t")).isEqualTo(expectedRows);
+  }
+
+  @Test
+  void unmarkedExportOutsideTheBackupKeepsALaterExport() throws Exception {
+    Files.createDirectory(directory.resolve("exports"));
+    String sql = "INSERT OVERWRITE DIRECTORY '" + getUri("exports/e") + "' USING parquet SELECT ";
+    String jobId = fixture.submitJob(sql + "0 AS id", null).jobId();
+    String backupUri = fixture.createBackup(RestoredStateTest::denyMarkers);
+    fixture.getService().cancelJob(jobId);
+    fixture.startWorker();
+    fixture.runJob(sql + "5 AS id");
+
+    restoreState(backupUri);
+
+    fixture.getService().waitForJob(jobId, BackupFixture.JOB_TIMEOUT);
+    assertThat(fixture.queryRows("SELECT id FROM parquet.`%s`".formatted(getUri("exports/e"))))
+        .isEqualTo("[[5]]");
+  }
+
+  @Test
+  void relocatedStateKeepsACancellation() throws Exception {
+    restoredStateName = "new-state";
+
+    assertThat(restoreCancelledOverwrite(APPEND)).isEqualTo("[[3]]");
+  }
+
+  @Test
+  void relocatedStateKnowsALaterKey() throws Exception {
+    restoredStateName = "new-state";
+
+    checkKeyOutlivesRestore(fixture.createBackup((_, _) -> {}), Map.of(), APPEND_AND_EXPIRE);
+  }
+
+  @Test
+  void stateBelowASymbolicLinkKnowsALaterKey() throws Exception {
+    String backupUri = fixture.createBackup((_, _) -> {});
+    fixture.stopCluster();
+    Files.createSymbolicLink(directory.resolve("link"), directory);
+    fixture.roots.put(Backup.STATE, getUri("link/state"));
+    fixture.startCoordinator();
+
+    checkKeyOutlivesRestore(backupUri, Map.of(), APPEND_AND_EXPIRE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"state", "new-state"})
+  void keyWithADataDirectoryOutsideTheBackupIsKnown(String stateName) throws Exception {
+    restoredStateName = stateName;
+    Files.createDirectory(directory.resolve("bulk"));
+
+    checkKeyOutlivesRestore(
+        fixture.createBackup((_, _) -> {}),
+        Map.of("t", getUri("warehouse/t") + "?data_directory=" + directory.resolve("bulk")),
+        "INSERT INTO t SELECT 100");
+  }
+
+  private void checkKeyOutlivesRestore(
+      String backupUri, Map<String, String> tables, String laterSql) throws Exception {
+    JobRequest request = new JobRequest(APPEND, tables, null).withSubmissionKey("key");
+    fixture.startWorker();
+    JobStatus job = fixture.waitForSuccess(fixture.getService().submitJob(request));
+    fixture.runJob(laterSql);
+
+    restoreState(backupUri);
+
+    assertThat(fixture.getService().submitJob(request).jobId()).isEqualTo(job.jobId());
   }
 
   @Test
@@ -212,8 +326,7 @@ class RestoredStateTest {
       value = "An empty mount point looks like a new directory",
       withExceptions = AssertionError.class)
   void emptyMountPointRunsNoKeyOfAnExpiredSnapshotAgain() throws Exception {
-    checkKeyOutlivesState(
-        "INSERT INTO t SELECT 100; CALL system.expire_snapshots(table => 't', older_than => TIMESTAMP '2100-01-01 00:00:00')");
+    checkKeyOutlivesState(APPEND_AND_EXPIRE);
   }
 
   @Test
@@ -253,7 +366,21 @@ class RestoredStateTest {
   }
 
   private void restoreState(String backupUri) throws Exception {
+    fixture.stopCluster();
+    Directories.deleteRecursively(directory.resolve("state"));
+    fixture.roots.put(Backup.STATE, getUri(restoredStateName));
     fixture.restoreBackup(backupUri, Backup.STATE);
     fixture.startCluster();
+  }
+
+  /** Gives a backup no markers, like one of release 0.4.0 or of a user who can only read. */
+  private static void denyMarkers(String methodName, String uri) {
+    if (methodName.startsWith("put") && uri.endsWith("/_backed-up") && !uri.contains("/backup-")) {
+      throw new LinealException(ErrorCode.ACCESS_DENIED, "Cannot write " + uri);
+    }
+  }
+
+  private String getUri(String name) {
+    return Uris.convertToUri(directory.resolve(name));
   }
 }
