@@ -8,6 +8,7 @@ import io.lineal.coordinator.history.JobRecord;
 import io.lineal.coordinator.history.RecoveredJobs;
 import io.lineal.coordinator.history.RestoredJobs;
 import io.lineal.coordinator.standalone.OpenCommits;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
 import io.lineal.scheduler.state.DurableJob;
@@ -64,7 +65,21 @@ final class LaterJobs {
   }
 
   void updateState(String stateUri) {
-    JobTable jobs = OpenCommits.replayLog(store, stateUri);
+    JobTable jobs;
+    try {
+      jobs = OpenCommits.replayLog(store, stateUri);
+    } catch (LinealException e) {
+      if (e.getCode() != ErrorCode.CORRUPT_INPUT) {
+        throw e;
+      }
+      // No coordinator starts on this log, but the restored tables are usable.
+      logFailure(e);
+      return;
+    }
+    updateState(stateUri, jobs);
+  }
+
+  private void updateState(String stateUri, JobTable jobs) {
     Map<String, DurableJob> pendingJobs =
         Maps.uniqueIndex(jobs.getRunningJobs(), DurableJob::getId);
     JobHistory history = new JobHistory(store, new StateLayout(stateUri));
@@ -181,10 +196,14 @@ final class LaterJobs {
     try {
       return listLaterRecordUris(directoryUri);
     } catch (LinealException e) {
-      System.getLogger(LaterJobs.class.getName())
-          .log(System.Logger.Level.WARNING, "Cannot list later jobs: " + e.getMessage());
+      logFailure(e);
       return List.of();
     }
+  }
+
+  private static void logFailure(LinealException failure) {
+    System.getLogger(LaterJobs.class.getName())
+        .log(System.Logger.Level.WARNING, "Cannot find the later jobs: " + failure.getMessage());
   }
 
   private void addKey(JobHistory history, JobIdentity job) {

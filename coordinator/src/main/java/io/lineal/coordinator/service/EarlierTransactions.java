@@ -13,11 +13,9 @@ import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.settings.SqlSettings;
-import io.lineal.core.table.ExportFormat;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.task.Cancellation;
 import io.lineal.storage.Uris;
-import io.lineal.storage.Volumes;
 import io.lineal.storage.log.FencedLog;
 import io.lineal.table.LoadedVersions;
 import io.lineal.table.PinnedVersions;
@@ -214,22 +212,15 @@ final class EarlierTransactions {
         && job.requestDigest().equals(requestDigest);
   }
 
-  /**
-   * Returns whether {@code marker} is all that a restore has left of a transaction, in an export
-   * that {@code plan} replaces. Repeating that export duplicates no row.
-   */
+  /** Returns whether {@code marker} is in an export that has outlasted the restore of its job. */
   private boolean isUndoneExport(Marker marker, @Nullable JobPlan plan) {
     return plan != null
         && marker.state() == Marker.State.PUBLISHED
         && streamTargets(plan)
-            .filter(
-                target ->
-                    target.base() != null
-                        && Objects.equals(target.base().uuid(), marker.tableUuid()))
-            .map(target -> ExportFormat.findFormat(target.layout().newProperties()))
-            .anyMatch(format -> format != null && format.mode() != ExportFormat.Mode.APPEND)
-        && !new TransactionDirectory(context.store(), marker.uri()).hasRecord()
-        && !Volumes.resemblesMountPoint(marker.uri());
+            .filter(LostCommits::replacesExport)
+            .map(TableTarget::base)
+            .anyMatch(base -> base != null && Objects.equals(base.uuid(), marker.tableUuid()))
+        && LostCommits.hasLeftOnlyExports(context.store(), marker.uri());
   }
 
   /** Returns whether the transaction of {@code marker} has published only some pinned tables. */

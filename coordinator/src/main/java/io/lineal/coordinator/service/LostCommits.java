@@ -9,6 +9,7 @@ import io.lineal.coordinator.history.JobRecord;
 import io.lineal.coordinator.history.RestoredJobs;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.ExportFormat;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
@@ -19,12 +20,16 @@ import io.lineal.storage.Volumes;
 import io.lineal.table.Warehouse;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.commit.IcebergCatalog;
+import io.lineal.table.commit.MarkerProperties;
 import io.lineal.table.files.ExportDirectory;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.DroppedTables;
+import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.transaction.LoadedTable;
 import io.lineal.transaction.Outcome;
 import io.lineal.transaction.TransactionDirectory;
+import io.lineal.transaction.TransactionRecord;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.iceberg.TableMetadata;
@@ -136,13 +141,50 @@ final class LostCommits {
           .findFirst();
     }
     // A REST catalog is restored apart from the transaction's directory.
-    return directory.getRecord().updates().stream()
-        .filter(
-            update ->
-                outcome.commits().stream()
-                    .anyMatch(commit -> commit.isTo(update.target()) && isLost(update, commit)))
+    TransactionRecord record = directory.getRecord();
+    return record.updates().stream()
+        .filter(update -> isLost(record, update, outcome))
         .map(update -> update.target().name())
         .findFirst();
+  }
+
+  /**
+   * Returns whether a restore has undone the job of the transaction {@code uri}, apart from exports
+   * that replace their files. Running it again then duplicates no row.
+   */
+  static boolean hasLeftOnlyExports(Store store, String uri) {
+    TransactionRecord first = new TransactionDirectory(store, uri).findRecord();
+    boolean hasLostCommit = false;
+    for (String transactionUri : first == null ? List.of(uri) : first.job().transactionUris()) {
+      TransactionDirectory directory = new TransactionDirectory(store, transactionUri);
+      TransactionRecord record = directory.findRecord();
+      Outcome outcome = directory.findOutcome();
+      if (record == null) {
+        if (Volumes.resemblesMountPoint(transactionUri)) {
+          return false;
+        }
+        // The job may not have reached a transaction after that of uri.
+        hasLostCommit |=
+            first == null || first.job().transactionUris().indexOf(transactionUri) < first.index();
+        continue;
+      }
+      for (TableUpdate update : record.updates()) {
+        if (!replacesExport(update.target())) {
+          if (outcome == null
+              || Volumes.resemblesMountPoint(update.target().location())
+              || !new LostCommits(store).isLost(record, update, outcome)) {
+            return false;
+          }
+          hasLostCommit = true;
+        }
+      }
+    }
+    return hasLostCommit;
+  }
+
+  static boolean replacesExport(TableTarget target) {
+    ExportFormat format = ExportFormat.findFormat(target.layout().newProperties());
+    return format != null && format.mode() != ExportFormat.Mode.APPEND;
   }
 
   private boolean hasSnapshot(JobStatus.Output output) {
@@ -166,8 +208,13 @@ final class LostCommits {
   }
 
   /** A table that was dropped or renamed since has had the commit. A directory records its drop. */
-  private boolean isLost(TableUpdate update, TableCommit commit) {
+  private boolean isLost(TransactionRecord record, TableUpdate update, Outcome outcome) {
     TableTarget target = update.target();
+    TableCommit commit =
+        outcome.commits().stream().filter(other -> other.isTo(target)).findFirst().orElse(null);
+    if (commit == null) {
+      return false;
+    }
     LoadedTable table = new IcebergCatalog(store).loadTable(target);
     if (!table.exists()) {
       return target.catalogUrl() == null
@@ -176,6 +223,16 @@ final class LostCommits {
     }
     return Objects.equals(table.findUuid(), commit.tableUuid())
         && ((target.change() != null && target.change().dropsTable())
-            || table.hasLostCommit(commit));
+            || table.hasLostCommit(commit)
+            || (!commit.addsSnapshot() && precedesTransaction(target, record)));
+  }
+
+  /** A transaction with several tables commits a marker to each, which gives it a new time. */
+  private boolean precedesTransaction(TableTarget target, TransactionRecord record) {
+    TableMetadata table = MetadataCatalog.openForTarget(store, target).loadMetadata();
+    return record.hasSeveralTables()
+        && table != null
+        && !record.getId().equals(MarkerProperties.findLastTransactionId(table))
+        && table.lastUpdatedMillis() < record.startTimeMillis();
   }
 }

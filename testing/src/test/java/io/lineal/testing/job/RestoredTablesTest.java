@@ -63,11 +63,14 @@ class RestoredTablesTest {
     scripts.forEach(this::checkKeyIsRefused);
   }
 
-  @Test
-  void keyDoesNotReportAnAlterationWhoseTransactionIsOutsideTheWarehouse() throws Exception {
-    String backupUri = createBackup(true);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keyDoesNotReportAnAlterationWhoseTransactionIsOutsideTheWarehouse(boolean backupHasState)
+      throws Exception {
+    String backupUri = createBackup(backupHasState);
     String sql = formatExport() + "; ALTER TABLE t ADD COLUMN name STRING";
     runKeyedJob(sql);
+    checkKeyReportsSuccess(sql);
 
     restoreWarehouse(backupUri);
 
@@ -97,10 +100,17 @@ class RestoredTablesTest {
     checkKeyReportsSuccess(sql);
   }
 
-  @Test
-  void laterKeyWithAnExportRunsAfterAFullRestore() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t SELECT 2; %s",
+        "%s; INSERT INTO t SELECT 2",
+        "INSERT INTO t SELECT 2; COMMIT; %s"
+      })
+  void laterKeyWithAnExportRunsAfterAFullRestore(String template) throws Exception {
+    fixture.runJob(formatExport());
     String backupUri = createBackup(true);
-    String sql = APPEND + "; " + formatExport();
+    String sql = template.formatted(formatExport());
     runKeyedJob(sql);
 
     fixture.restoreBackup(backupUri);
@@ -108,6 +118,19 @@ class RestoredTablesTest {
 
     runKeyedJob(sql);
     assertThat(fixture.queryRows("SELECT sum(id) FROM t")).isEqualTo("[[3]]");
+  }
+
+  @Test
+  void laterKeyWithAnExportIsKnownAfterARestoreOfTheState() throws Exception {
+    String backupUri = createBackup(true);
+    String sql = formatExport() + "; " + APPEND;
+    runKeyedJob(sql);
+    fixture.runJob("INSERT INTO t SELECT 100");
+
+    fixture.restoreBackup(backupUri, Backup.STATE);
+    fixture.startCluster();
+
+    checkKeyReportsSuccess(sql);
   }
 
   @Test

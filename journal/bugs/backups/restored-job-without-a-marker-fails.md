@@ -1,0 +1,30 @@
+# A restore of only the state failed every job without a marker
+
+Found by the model that wrote the [fix for cancelled jobs](restored-state-lacks-later-jobs.md), before its release.
+
+- **Symptom.** After `restore --only state`, each pending job of a backup of 0.4.0, or of a user who cannot write its table, failed with `COMMIT_CONFLICT`. Release 0.4.0 promises that it continues.
+- **Cause.** A marker that was never written counted like one that the job's cleanup had deleted.
+- **Fix.** Such a job is stopped only by evidence (`UnmarkedJobs`). The restore also lists the directories of pending jobs that are outside the backup.
+
+| Since the backup | The job |
+| --- | --- |
+| A transaction of its cluster does not list it as running | Has ended, and fails |
+| A commit that cannot tell has its key or its request, or is in a table whose rows the job discards | May have ended, and fails |
+| Anything else, including its own commits and those that list it as running | Continues, and `restore` names it |
+
+A commit cannot tell if it is one of 0.4.0, another cluster, a standalone run or another engine, or if 64 older jobs were running. A table that the restore cannot read counts as having one.
+
+**Where the promise and safety conflict.** Take two histories after the same backup without a marker. In the first the job waits for workers until the state is lost. In the second it is cancelled, and its cleanup leaves no file.
+Only the lost log differs, so every restore treats both alike. Either the first job fails, or the second runs.
+
+- Without a later commit, the job runs, as in 0.4.0. A cancelled overwrite then takes effect. This is a known issue.
+- If both histories continue with a commit that cannot tell, an overwrite would replace confirmed rows, and the original of a rerun would append twice. The job fails, has changed nothing, and frees its key. This is the only job with a table that 0.4.0 continued, and that can now fail although it had not ended.
+
+| Option | Why not |
+| --- | --- |
+| Stop every overwrite without a marker | The usual nightly job of a backup of 0.4.0 would fail |
+| The leader writes the marker at each submit | One more write and deletion for every job, and nothing for 0.4.0. Not built |
+| A file for each cancelled job | A failed job must leave none |
+
+- **Cost.** The restore loads each table that such a job overwrites, and lists the `metadata` or data directory of each pending job outside the backup. Not timed.
+- **Tests.** The `unmarked` methods of `RestoredStateTest`. They deny the backup its markers, and use another cluster for the commit that cannot tell. `cancelledOverwriteStaysCancelledAfterAReadOnlyBackup` is the expected failure.
