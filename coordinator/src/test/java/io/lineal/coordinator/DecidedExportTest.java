@@ -7,6 +7,7 @@ import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.coordinator.TransactionFixture.CatalogKind;
 import io.lineal.storage.Store;
+import io.lineal.testsupport.KnownIssue;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A script moves the row 1 from table a to an export, and is interrupted after its decision. */
 @Timeout(180)
@@ -91,6 +93,23 @@ class DecidedExportTest {
     assertThat(readExport()).isEmpty();
 
     assertThat(fixture.readRows()).isEqualTo("a2 b3");
+
+    assertRowIsMoved();
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "The log of a job without a submission key is lost after its last commit, and before its [export](exports.md#publication) is published",
+      effect = "The job's tables are changed, and the export's files stay in its staging table")
+  @ExpectedToFail(
+      value = "Later jobs do not read the record of a finished transaction",
+      withExceptions = AssertionError.class)
+  void queryPublishesTheExportOfAFinishedTransactionWithoutALog() {
+    fixture.killRun(sql, null, "/outcome.json");
+
+    fixture.readRows();
 
     assertRowIsMoved();
   }

@@ -31,6 +31,7 @@ import io.lineal.table.maintenance.DeletedFiles;
 import io.lineal.table.maintenance.ExportPublisher;
 import io.lineal.table.maintenance.TableMaintenance;
 import io.lineal.transaction.CommitBlockedException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,7 @@ record CatalogTasks(
     try {
       Runnable progressListener = progress.startAttempt(jobId);
       Store jobStore = MountedStore.guardVolumes(store, command.job().plan().volumes());
+      List<LinealException> exportFailures = new ArrayList<>();
       Map<String, DeletedFiles> deletions =
           update.exportUris().isEmpty() && update.expiredTableNames().isEmpty()
               ? Map.of()
@@ -62,7 +64,7 @@ record CatalogTasks(
                   .runStep(
                       String.join(", ", update.describeChanges()),
                       () -> {
-                        publishExports(jobStore, command, progressListener);
+                        exportFailures.addAll(publishExports(jobStore, command, progressListener));
                         return deleteExpiredFiles(jobStore, command, progressListener);
                       });
       Map.Entry<Integer, String> lastTransaction = command.job().listTransactionUris().lastEntry();
@@ -84,7 +86,9 @@ record CatalogTasks(
             .applyChanges(
                 update.changes(), getProgressDirectory(command), isFirstAttempt, progressListener);
       }
-
+      if (!exportFailures.isEmpty()) {
+        throw exportFailures.getFirst();
+      }
       if (lastTransaction != null && !update.describeChanges().isEmpty()) {
         writeMarker(jobId, lastTransaction.getValue());
       }
@@ -154,13 +158,25 @@ record CatalogTasks(
     }
   }
 
-  private static void publishExports(
+  /**
+   * Returns the permanent failures. Cleanup repeats an export but no other step, so they must not
+   * keep the job from its renames.
+   */
+  private static List<LinealException> publishExports(
       Store jobStore, Command.UpdateCatalog command, Runnable progressListener) {
-    command.job().listTargets().stream()
-        .filter(target -> getUpdate(command).exportUris().contains(target.name()))
-        .forEach(
-            target ->
-                new ExportPublisher(jobStore, target, progressListener).publishExportSerially());
+    List<LinealException> failures = new ArrayList<>();
+    for (TableTarget target :
+        new DecidedExports(jobStore).filterExports(command.job().listTargets())) {
+      try {
+        new ExportPublisher(jobStore, target, progressListener).publishExportSerially();
+      } catch (LinealException e) {
+        if (e.getCode() == ErrorCode.STORE_UNAVAILABLE || e instanceof CommitBlockedException) {
+          throw e;
+        }
+        failures.add(e);
+      }
+    }
+    return failures;
   }
 
   private static Map<String, DeletedFiles> deleteExpiredFiles(

@@ -5,6 +5,8 @@ import io.lineal.core.message.StageAttempt;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageInput;
 import io.lineal.core.settings.RecoverySettings;
+import io.lineal.core.table.CatalogChange;
+import io.lineal.core.table.CatalogUpdate;
 import io.lineal.core.table.TableCommit;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;
@@ -323,11 +325,22 @@ public final class Commits {
       lifecycle.failJob(
           job,
           event.code(),
-          stop == null
-              ? event.message()
-              : "%s The job stopped with %s: %s"
-                  .formatted(event.message(), stop.code(), stop.message()));
+          (stop == null
+                  ? event.message()
+                  : "%s The job stopped with %s: %s"
+                      .formatted(event.message(), stop.code(), stop.message()))
+              + describeSkippedChanges(job));
     }
+  }
+
+  /** Another process can complete the job's transaction, but not its catalog changes. */
+  private static String describeSkippedChanges(JobRun job) {
+    CatalogUpdate update = job.state.getSubmission().plan().catalogUpdate();
+    return update == null
+        ? ""
+        : JobLifecycle.formatList(
+            "Changes that this job will not apply, even if its transaction completes",
+            update.changes().stream().map(CatalogChange::describeChange).toList());
   }
 
   /** Repeats the transaction. The progress timeout stops the job, and only a stop is given up. */

@@ -306,7 +306,7 @@ public final class JobLifecycle {
         + formatList("Exports that may be unpublished or incomplete", exports);
   }
 
-  private static String formatList(String label, List<String> items) {
+  static String formatList(String label, List<String> items) {
     return items.isEmpty() ? "" : " " + label + ": " + String.join(", ", items) + ".";
   }
 
