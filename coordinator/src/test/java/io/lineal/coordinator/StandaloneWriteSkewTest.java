@@ -7,9 +7,11 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
 import io.lineal.coordinator.TransactionFixture.CatalogKind;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -26,6 +28,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StandaloneWriteSkewTest {
   private static final String COPY_TO_A = "INSERT OVERWRITE a TABLE b";
   private static final String COPY_TO_B = "INSERT OVERWRITE b TABLE a";
+  private static final String EXPIRE_B =
+      "CALL system.expire_snapshots(table => 'b', older_than => TIMESTAMP '2100-01-01 00:00:00')";
 
   @TempDir private Path directory;
 
@@ -194,6 +198,131 @@ class StandaloneWriteSkewTest {
       runScript(fixture, "CREATE TABLE IF NOT EXISTS b AS SELECT 9L id");
       assertThat(runAround(fixture, COPY_TO_A, () -> runScript(fixture, "INSERT INTO b SELECT 8")))
           .isEqualTo("SUCCEEDED");
+    }
+  }
+
+  /** The other job reads {@code $X}, which is first the job's target, and then another table. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      DIRECTORY | INSERT INTO b TABLE $X | INSERT INTO b SELECT 9; $EXPIRE
+      REST      | INSERT INTO b TABLE $X | INSERT INTO b SELECT 9; $EXPIRE
+      DIRECTORY | INSERT INTO b TABLE $X | CREATE OR REPLACE TABLE b AS TABLE b
+      DIRECTORY | INSERT INTO b TABLE $X | CREATE TABLE d AS TABLE b; DROP TABLE b & CREATE TABLE b AS TABLE d
+      REST      | INSERT INTO b TABLE $X | ALTER TABLE b RENAME TO d
+      REST      | CREATE TABLE d AS TABLE $X; ALTER TABLE b RENAME TO e; ALTER TABLE d RENAME TO b | SELECT 1
+      REST      | CREATE TABLE f AS TABLE $X; ALTER TABLE b RENAME TO d | SELECT 1
+      DIRECTORY | CREATE TABLE f AS TABLE $X; ALTER TABLE b RENAME COLUMN id TO key | SELECT 1
+      DIRECTORY | INSERT INTO b SELECT count(*) FROM $X.files | SELECT 1
+      """)
+  void changeOfAnyKindConflictsOnlyInACycle(CatalogKind kind, String changeSql, String laterSql)
+      throws Exception {
+    for (String input : List.of("a", "c")) {
+      try (TransactionFixture fixture =
+          new TransactionFixture(Files.createDirectory(directory.resolve(input)), kind)) {
+        runScript(fixture, "CREATE TABLE c AS SELECT 5L id");
+        Runnable others =
+            () -> {
+              runScript(fixture, changeSql.replace("$X", input));
+              for (String sql : laterSql.replace("$EXPIRE", EXPIRE_B).split("&", -1)) {
+                runScript(fixture, sql);
+              }
+            };
+
+        assertThat(runAround(fixture, COPY_TO_A, others))
+            .isEqualTo(input.equals("a") ? "COMMIT_CONFLICT" : "SUCCEEDED");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      files     | INSERT INTO b TABLE a                                        | COMMIT_CONFLICT
+      files     | INSERT INTO b.branch_side TABLE a                            | SUCCEEDED
+      files     | INSERT INTO b SELECT 9                                       | SUCCEEDED
+      snapshots | INSERT INTO b.branch_side TABLE a                            | COMMIT_CONFLICT
+      refs      | SELECT assert_true(sum(id) = 3) FROM a; ALTER TABLE b CREATE TAG t | COMMIT_CONFLICT
+      """)
+  void readOfAMetadataTableConflictsOnlyInACycle(String suffix, String otherSql, String expected)
+      throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.REST)) {
+      runScript(fixture, "INSERT INTO b TABLE a; ALTER TABLE b CREATE BRANCH side");
+
+      assertThat(
+              runAround(
+                  fixture,
+                  "INSERT INTO a SELECT count(*) FROM b." + suffix,
+                  () -> runScript(fixture, otherSql)))
+          .isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      SET spark.wap.branch = audit; INSERT INTO b TABLE a                   | COMMIT_CONFLICT
+      SET spark.wap.branch = audit; INSERT INTO b SELECT 9                  | SUCCEEDED
+      SET spark.wap.branch = other; INSERT INTO b TABLE a                   | SUCCEEDED
+      INSERT INTO b TABLE a                                                 | SUCCEEDED
+      """)
+  void readOfAMissingAuditBranchConflictsOnlyInACycle(String otherSql, String expected)
+      throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
+      for (String table : List.of("a", "b")) {
+        runScript(
+            fixture, "ALTER TABLE " + table + " SET TBLPROPERTIES ('write.wap.enabled' = 'true')");
+      }
+
+      assertThat(
+              runAround(
+                  fixture,
+                  "SET spark.wap.branch = audit; INSERT INTO a TABLE b",
+                  () -> runScript(fixture, otherSql)))
+          .isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "INSERT INTO b TABLE a",
+    "INSERT INTO c TABLE a; ALTER TABLE b RENAME TO d; ALTER TABLE c RENAME TO b"
+  })
+  void writerThatHasPrecededAnExpiredScanIsNoConflict(String earlierSql) throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.REST)) {
+      runScript(fixture, "CREATE TABLE c AS SELECT 5L id");
+      runScript(fixture, earlierSql);
+
+      assertThat(
+              runAround(
+                  fixture,
+                  COPY_TO_A,
+                  () -> runScript(fixture, "INSERT INTO b SELECT 9; " + EXPIRE_B)))
+          .isEqualTo("SUCCEEDED");
+    }
+  }
+
+  @Test
+  void swapThatReadsNoTableAddsNoTransaction() throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.REST)) {
+      List<String> transactionUris = new CopyOnWriteArrayList<>();
+      FaultyStore store = fixture.cluster.createStore();
+      store.setRequestListener(transactionUris::add);
+      String sql =
+          "ALTER TABLE a RENAME TO c; ALTER TABLE b RENAME TO a; ALTER TABLE c RENAME TO b";
+
+      assertThat(fixture.runRequest(store, fixture.createRequest(sql, null)))
+          .isEqualTo("SUCCEEDED");
+
+      assertThat(transactionUris).isNotEmpty().noneMatch(uri -> uri.endsWith("/record.json"));
     }
   }
 

@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 /** A small Parquet file that is part of its scan, for rows that are computed while planning. */
 public record InlineFile(
     List<Field> schema, Map<String, Integer> fieldIds, byte[] content, long rowCount) {
-  /** The scan option with the file in Base64. */
-  private static final String CONTENT_OPTION = "inline_content";
-
   private static final int MAX_FILE_BYTES = 16 << 20;
   private static final int PAGE_ROW_COUNT = 1024;
 
@@ -41,7 +38,7 @@ public record InlineFile(
         location,
         null,
         FileFormat.PARQUET,
-        Map.of(CONTENT_OPTION, Base64.getEncoder().encodeToString(content)),
+        Map.of(TableScan.INLINE_CONTENT, Base64.getEncoder().encodeToString(content)),
         schema,
         fieldIds,
         rowCount == 0
@@ -53,7 +50,8 @@ public record InlineFile(
 
   /** Returns the reader of the scan's inline file, or else {@code store}. */
   static RangeReader selectReader(RangeReader store, TableScan scan) {
-    String encoded = scan.fieldIds().isEmpty() ? null : scan.options().get(CONTENT_OPTION);
+    String encoded =
+        scan.fieldIds().isEmpty() ? null : scan.options().get(TableScan.INLINE_CONTENT);
     if (encoded == null) {
       return store;
     }

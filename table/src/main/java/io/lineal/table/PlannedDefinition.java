@@ -48,6 +48,7 @@ final class PlannedDefinition {
   private boolean isDropCommitted;
   private boolean hasNewRows;
   private boolean validatesReads;
+  private boolean isRenamed;
 
   PlannedDefinition(@Nullable TableMetadata pinned) {
     isDropped = DroppedTables.isDropped(pinned);
@@ -90,6 +91,11 @@ final class PlannedDefinition {
 
   void validateReads() {
     validatesReads = true;
+  }
+
+  /** Must be called in the script's last commit group. */
+  void markRenamed() {
+    isRenamed = true;
   }
 
   boolean validatesReads() {
@@ -180,6 +186,7 @@ final class PlannedDefinition {
         || !(discardsHistory
             || checksStructure
             || validatesReads
+            || isRenamed
             || !changedKeys.isEmpty()
             || snapshots.hasOperations())) {
       return null;
@@ -195,7 +202,8 @@ final class PlannedDefinition {
           null,
           new PropertyChange(Map.of(DroppedTables.PROPERTY, "true"), List.of()),
           List.of(),
-          List.of());
+          List.of(),
+          false);
     }
     Map<String, String> updates = new TreeMap<>(current.properties());
     updates.keySet().retainAll(changedKeys);
@@ -206,6 +214,7 @@ final class PlannedDefinition {
         new PropertyChange(
             updates, changedKeys.stream().filter(key -> !updates.containsKey(key)).toList()),
         snapshots.listEarlierOperations(),
-        snapshots.listLaterOperations());
+        snapshots.listLaterOperations(),
+        isRenamed);
   }
 }

@@ -181,7 +181,7 @@ final class PlannedSnapshots {
 
   /** Returns the references whose snapshots at submit decide what {@code refName} selects now. */
   Set<String> listDependencies(String refName) {
-    Set<String> names = new HashSet<>(Set.of(refName));
+    Set<String> names = new TreeSet<>(Set.of(refName));
     if (isMissingAuditBranch(refName)) {
       names.add(SnapshotRef.MAIN_BRANCH);
     }
@@ -197,12 +197,18 @@ final class PlannedSnapshots {
         given instanceof TableVersion.Reference(String refName) && isMissingAuditBranch(refName)
             ? null
             : given;
+    List<String> branches =
+        List.copyOf(
+            listDependencies(
+                given instanceof TableVersion.Reference(String refName)
+                    ? refName
+                    : SnapshotRef.MAIN_BRANCH));
     if (operationCount == 0) {
       PinnedSnapshot stored = PinnedSnapshot.resolveVersion(name, readable, version);
       // After a write, only the planner's rows of the main branch follow a change of the columns.
       return given instanceof TableVersion.Reference(String refName)
               && (version == null || readable.ref(refName).isBranch())
-          ? new PinnedSnapshot(stored.snapshot(), getDefinition().schema(), stored.branch())
+          ? new PinnedSnapshot(stored.snapshot(), getDefinition().schema(), branches)
           : stored;
     }
     checkSchemaUnchanged(name);
@@ -215,7 +221,8 @@ final class PlannedSnapshots {
     // CREATE BRANCH adds an empty snapshot to a table that has none.
     return new PinnedSnapshot(
         pinned.snapshot() == null ? null : readable.snapshot(pinned.snapshot().snapshotId()),
-        isBranch ? readable.schema() : pinned.schema());
+        isBranch ? readable.schema() : pinned.schema(),
+        isBranch ? branches : List.of());
   }
 
   void addWrite(String name, BranchWrite branch, TableTarget.WriteMode mode) {

@@ -13,6 +13,7 @@ import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogNames;
 import io.lineal.table.commit.TableChanges;
 import io.lineal.table.ddl.TableDescriber;
+import io.lineal.table.iceberg.TableLocations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -167,8 +168,7 @@ final class PlannedTables implements Metastore.Tables {
   /** The rename repeats the check. It is the only one for a table that Lineal cannot write. */
   @Override
   public void validateReads(String name) {
-    TableMetadata pinned = getPinnedTable(name).metadata;
-    if (pinned != null && pinned.formatVersion() == TableChanges.FORMAT_VERSION) {
+    if (isWritable(getPinnedTable(name))) {
       addTarget(name).validateReads();
     }
     TableBase base = getPinnedTable(name).describeBase();
@@ -177,6 +177,25 @@ final class PlannedTables implements Metastore.Tables {
             change instanceof CatalogChange.RenameTable rename && isRename(rename, name)
                 ? rename.withBase(base)
                 : change);
+  }
+
+  @Override
+  public void addRenameTarget(String name) {
+    PinnedTables.PinnedTable table = getPinnedTable(name);
+    if (isWritable(table)
+        && !table.planned.isDropped()
+        && catalog.getPinnedTables().stream()
+            .anyMatch(
+                other ->
+                    !other.equals(table) && other.metadata != null && !other.readNames.isEmpty())) {
+      addTarget(name).markRenamed();
+    }
+  }
+
+  private static boolean isWritable(PinnedTables.PinnedTable table) {
+    return table.metadata != null
+        && table.metadata.formatVersion() == TableChanges.FORMAT_VERSION
+        && TableLocations.isSupported(table.metadata.location());
   }
 
   @Override

@@ -137,18 +137,21 @@ public final class WarehouseCatalog implements Catalog {
     if (metadataType == null) {
       return findVersion(name, suffix.tableName(), suffix.version());
     }
-    PinnedTable pinned = pinnedTables.pinTable(resolver.getCatalog(suffix.tableName()));
+    MetadataCatalog catalog = resolver.getCatalog(suffix.tableName());
+    PinnedTable pinned = pinnedTables.pinTable(catalog);
     checkUnwritten(name, pinned);
     pinned.readNames.add(name.toLowerCase(Locale.ROOT));
     pinned.readsHistory = true;
-    // These also show the commits to other branches.
-    pinned.readsAllRefs |=
-        metadataType == MetadataTableType.REFS
-            || metadataType == MetadataTableType.SNAPSHOTS
-            || metadataType.name().startsWith("ALL_");
+    pinned.readsAllRefs |= MetadataTable.showsAllRefs(metadataType);
     return tables.computeIfAbsent(
         new TableKey(name.toLowerCase(Locale.ROOT), null, null, null, 0),
-        _ -> new MetadataTable(store, name, Objects.requireNonNull(pinned.metadata), metadataType));
+        _ ->
+            new MetadataTable(
+                store,
+                name,
+                Objects.requireNonNull(pinned.metadata),
+                metadataType,
+                findCatalogUrl(catalog)));
   }
 
   /** Returns null unless {@code name} is an Iceberg table's name and a suffix. */
@@ -434,13 +437,17 @@ public final class WarehouseCatalog implements Catalog {
           metadata,
           snapshot,
           ExcludedColumns.findFieldIds(name, definition, snapshot.schema(), metadata.schema()),
-          catalog instanceof RestCatalog rest ? rest.getAddress() : null);
+          findCatalogUrl(catalog));
     }
     if (catalog instanceof RestCatalog) {
       return null;
     }
     exports.addUses(definition.getUris());
     return plainTables.openTable(name, definition, catalog != null, version);
+  }
+
+  private static @Nullable String findCatalogUrl(@Nullable MetadataCatalog catalog) {
+    return catalog instanceof RestCatalog rest ? rest.getAddress() : null;
   }
 
   private static Map<String, String> checkIcebergOptions(String name, TableDefinition definition) {

@@ -3,8 +3,8 @@ package io.lineal.coordinator.leader;
 import com.google.common.collect.EvictingQueue;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.table.FileList;
 import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableRead;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
@@ -34,17 +34,11 @@ import org.jspecify.annotations.Nullable;
 final class WriteSkewGuard {
   private static final int MAX_TRANSACTION_COUNT = 10_000;
 
-  private record Branch(String tableLocation, String name) {
-    Branch(TableScan scan) {
-      this(scan.location(), scan.getBranch());
-    }
-  }
-
   /** A transaction that has read a table. */
   private static final class Entry {
     final String jobId;
     final long submitTimeMillis;
-    final Set<Branch> readBranches;
+    final Set<TableRead> reads;
     final List<TableTarget> targets;
 
     /** Without their files. Once the heap is short, the reads count as those of whole tables. */
@@ -58,12 +52,9 @@ final class WriteSkewGuard {
     Entry(JobSubmission job, List<TableScan> scans, List<TableTarget> targets) {
       this.jobId = job.jobId();
       this.submitTimeMillis = job.submitTimeMillis();
-      this.readBranches = scans.stream().map(Branch::new).collect(Collectors.toSet());
+      this.reads = scans.stream().map(TableScan::getRead).collect(Collectors.toSet());
       this.targets = targets;
-      FileList noFiles = FileList.encodeFiles(List.of());
-      this.scans =
-          new SoftReference<>(
-              scans.stream().map(scan -> scan.withSplits(noFiles).withDeletes(null)).toList());
+      this.scans = new SoftReference<>(scans.stream().map(TableScan::removeFiles).toList());
     }
 
     /** A read of the transaction's own target is checked by the commit to that table. */
@@ -71,19 +62,18 @@ final class WriteSkewGuard {
       return writer.endTimeMillis < submitTimeMillis || writer.jobId.equals(jobId)
           ? List.of()
           : writer.targets.stream()
-              .filter(this::hasRead)
               .filter(
                   target ->
-                      targets.stream().noneMatch(own -> own.location().equals(target.location())))
+                      reads.stream()
+                          .anyMatch(
+                              read ->
+                                  read.isChangedBy(target)
+                                      && targets.stream().noneMatch(read::isValidatedBy)))
               .toList();
     }
 
     boolean hasRead(TableTarget target) {
-      return readBranches.stream()
-          .anyMatch(
-              read ->
-                  read.tableLocation().equals(target.location())
-                      && target.changesRows(read.name()));
+      return reads.stream().anyMatch(read -> read.isChangedBy(target));
     }
 
     boolean hasScan(TableTarget target, Predicate<TableScan> condition) {
@@ -103,9 +93,8 @@ final class WriteSkewGuard {
    * @throws LinealException COMMIT_CONFLICT, or STORE_UNAVAILABLE while the other job commits
    */
   void admitTransaction(Store store, Command.RunTransaction command, List<TableScan> allScans) {
-    List<TableScan> scans = allScans.stream().filter(TableScan::dependsOnSnapshot).toList();
-    List<TableUpdate> updates =
-        command.updates().stream().filter(update -> update.target().changesAnyRows()).toList();
+    List<TableScan> scans = allScans.stream().filter(TableScan::hasRead).toList();
+    List<TableUpdate> updates = command.updates();
     if (scans.isEmpty() || updates.isEmpty()) {
       return;
     }

@@ -1,5 +1,6 @@
 package io.lineal.core.table;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param structure what the table gets; null if no ALTER statement changes it
  * @param earlierOperations those before the write
  * @param laterOperations those after the write
+ * @param renamesTable whether the job renames the table after this commit, which then stands for
+ *     the rename in the check for write skew
  */
 public record DefinitionChange(
     boolean discardsHistory,
@@ -21,7 +24,8 @@ public record DefinitionChange(
     @Nullable Structure structure,
     PropertyChange properties,
     List<SnapshotOperation> earlierOperations,
-    List<SnapshotOperation> laterOperations) {
+    List<SnapshotOperation> laterOperations,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean renamesTable) {
   /** Marks a table as dropped, until its job removes it. */
   public static final String DROPPED_PROPERTY = "lineal.dropped";
 
@@ -53,27 +57,41 @@ public record DefinitionChange(
         .toList();
   }
 
+  /** Returns whether the table or its columns change, whichever snapshot a scan reads. */
+  public boolean changesAllRows() {
+    return dropsTable()
+        || discardsHistory
+        || (structure != null
+            && (baseStructure == null || !structure.schema().equals(baseStructure.schema())));
+  }
+
   /**
    * Returns whether a scan of {@code branch} can give other rows afterwards, apart from the write.
    */
   public boolean changesRows(String branch) {
-    return dropsTable()
-        || discardsHistory
-        || listResetBranches().contains(branch)
+    return changesAllRows()
         || Stream.concat(earlierOperations.stream(), laterOperations.stream())
             .anyMatch(
                 operation ->
                     switch (operation) {
-                      case SnapshotOperation.FastForward forward -> forward.branch().equals(branch);
-                      case SnapshotOperation.CherryPick _ -> branch.equals(BranchWrite.MAIN.name());
+                      case SnapshotOperation.SetRef set -> set.name().equals(branch);
                       case SnapshotOperation.RemoveRef removal -> removal.name().equals(branch);
-                      default -> false;
+                      case SnapshotOperation.FastForward forward -> forward.branch().equals(branch);
+                      case SnapshotOperation.CherryPick _,
+                          SnapshotOperation.RollbackToSnapshot _,
+                          SnapshotOperation.RollbackToTime _,
+                          SnapshotOperation.SetCurrentSnapshot _ ->
+                          branch.equals(BranchWrite.MAIN.name());
+                      case SnapshotOperation.RewriteManifests _,
+                          SnapshotOperation.ExpireSnapshots _ ->
+                          false;
                     });
   }
 
   /** Returns whether it only checks {@code baseStructure}, and so needs no commit of its own. */
   public boolean changesNothing() {
     return !discardsHistory
+        && !renamesTable
         && !hasOperations()
         && structure == null
         && properties.updates().isEmpty()

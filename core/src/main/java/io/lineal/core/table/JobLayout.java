@@ -64,7 +64,7 @@ public final class JobLayout {
     return tableLocation + "/metadata/_lineal-committing";
   }
 
-  /** Has the announcements of the committed drops and procedures, which no snapshot names. */
+  /** Has the announcements of the committed transactions, which outlive their snapshots. */
   public static String getAnnouncementArchive(String tableLocation) {
     return tableLocation + "/metadata/_lineal-committed";
   }

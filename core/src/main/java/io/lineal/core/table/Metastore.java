@@ -92,6 +92,9 @@ public interface Metastore {
     /** Makes the group's commit fail if another job has changed what this one read of the table. */
     void validateReads(String name);
 
+    /** Gives a renamed table a commit in this group, if the rename can be part of write skew. */
+    void addRenameTarget(String name);
+
     /** Ends a commit group, and returns an ALTER target for each table that it alters or drops. */
     List<TableTarget> finishGroup();
   }

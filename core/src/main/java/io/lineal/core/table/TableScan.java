@@ -50,11 +50,23 @@ public record TableScan(
   /** Likewise, the ids of the fields whose name in a file without ids is that of another field. */
   public static final String UNMAPPED_FIELD_IDS = "unmapped_field_ids";
 
-  /** An Iceberg scan's option, absent for the main branch: the value of {@link #getBranch}. */
-  public static final String BRANCH = "scanned_branch";
+  /** The option of an Iceberg scan that depends on another branch than main: its branches. */
+  private static final String BRANCHES = "scanned_branch";
+
+  /** A branch name can have any other character. */
+  private static final String BRANCH_SEPARATOR = "\0";
+
+  /** The options of a metadata table's scan: the table's directory, UUID and sequence number. */
+  private static final String TABLE_LOCATION = "table_location";
+
+  public static final String TABLE_UUID = "table_uuid";
+  public static final String SEQUENCE_NUMBER = "sequence_number";
 
   /** An Iceberg scan's option, absent for a directory: the table's URL in its REST catalog. */
   public static final String CATALOG_URL = "catalog_url";
+
+  /** The option of a scan whose only file is part of it: that file in Base64. */
+  public static final String INLINE_CONTENT = "inline_content";
 
   /** The option of a scan that only copies the remaining rows of files that other scans chose. */
   private static final String COPIES_FILES = "copies_files";
@@ -125,6 +137,13 @@ public record TableScan(
 
   public TableScan withSplits(SplitSource newSplits) {
     return copyScan(schema, fieldIds, newSplits, columns, pruningPredicate, pairedColumns, deletes);
+  }
+
+  /** Returns a small scan that still describes the read. A metadata table's rows are an option. */
+  public TableScan removeFiles() {
+    Map<String, String> newOptions = new TreeMap<>(options);
+    newOptions.remove(INLINE_CONTENT);
+    return withSplits(FileList.encodeFiles(List.of())).withDeletes(null).withOptions(newOptions);
   }
 
   public TableScan mapFiles(UnaryOperator<InputFile> mapper) {
@@ -220,14 +239,46 @@ public record TableScan(
     return deletes != null && !options.containsKey(SKIPS_DELETES);
   }
 
-  /** Returns the empty string for a snapshot that was chosen by id, time or tag. */
-  public String getBranch() {
-    return options.getOrDefault(BRANCH, BranchWrite.MAIN.name());
+  /** Sets {@link TableRead#branches}, which is empty for a snapshot chosen by id, time or tag. */
+  public TableScan withBranches(List<String> branches) {
+    return branches.equals(List.of(BranchWrite.MAIN.name()))
+        ? this
+        : addOption(BRANCHES, String.join(BRANCH_SEPARATOR, branches));
+  }
+
+  public TableScan markAsMetadata(TableRead read, @Nullable String uuid, long sequenceNumber) {
+    TableScan scan =
+        withBranches(read.branches())
+            .addOption(TABLE_LOCATION, read.location())
+            .addOption(TABLE_UUID, String.valueOf(uuid))
+            .addOption(SEQUENCE_NUMBER, Long.toString(sequenceNumber));
+    return read.catalogUrl() == null ? scan : scan.addOption(CATALOG_URL, read.catalogUrl());
+  }
+
+  /** Unlike {@code location}, this has no suffix for a metadata table. */
+  public String getTableLocation() {
+    return options.getOrDefault(TABLE_LOCATION, location);
+  }
+
+  /** Returns whether a commit to an Iceberg table can change the job's result through this scan. */
+  public boolean hasRead() {
+    return options.containsKey(TABLE_LOCATION)
+        || (!fieldIds.isEmpty() && !isCopy() && !"".equals(options.get(BRANCHES)));
+  }
+
+  /** Requires {@link #hasRead}. */
+  public TableRead getRead() {
+    String branches = options.getOrDefault(BRANCHES, BranchWrite.MAIN.name());
+    return new TableRead(
+        getTableLocation(),
+        options.get(CATALOG_URL),
+        branches.isEmpty() ? TableRead.ALL_BRANCHES : List.of(branches.split(BRANCH_SEPARATOR, -1)),
+        options.containsKey(TABLE_LOCATION));
   }
 
   /** Returns whether the commit to {@code target} can change what this scan reads. */
   public boolean isChangedBy(TableTarget target) {
-    return location.equals(target.location()) && target.changesRows(getBranch());
+    return hasRead() && getRead().isChangedBy(target);
   }
 
   public TableScan markAsChangeTarget() {
@@ -267,6 +318,10 @@ public record TableScan(
   private TableScan addOption(String key, String value) {
     Map<String, String> newOptions = new TreeMap<>(options);
     newOptions.put(key, value);
+    return withOptions(newOptions);
+  }
+
+  private TableScan withOptions(Map<String, String> newOptions) {
     return new TableScan(
         tableName,
         location,
@@ -286,11 +341,6 @@ public record TableScan(
   /** Returns whether the job's result depends on no file that only this scan lists. */
   public boolean isCopy() {
     return options.containsKey(COPIES_FILES);
-  }
-
-  /** Returns whether the job's result depends on the version of this Iceberg table. */
-  public boolean dependsOnSnapshot() {
-    return !fieldIds.isEmpty() && !isCopy();
   }
 
   public boolean hasRowIds() {

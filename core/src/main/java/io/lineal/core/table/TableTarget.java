@@ -183,22 +183,6 @@ public record TableTarget(
     return change != null && change.hasOperations();
   }
 
-  /**
-   * Returns whether the commit can change what a scan of {@code branchName} reads. A snapshot or
-   * tag has an empty name.
-   */
-  public boolean changesRows(String branchName) {
-    return (mode != WriteMode.ALTER && !branch.isStaged() && branch.name().equals(branchName))
-        || (change != null && !branchName.isEmpty() && change.changesRows(branchName));
-  }
-
-  /** Returns whether the commit can change what any scan reads. */
-  public boolean changesAnyRows() {
-    return (mode != WriteMode.ALTER && !branch.isStaged())
-        || (change != null
-            && (change.dropsTable() || change.discardsHistory() || change.hasOperations()));
-  }
-
   public String location() {
     return uris.location();
   }

@@ -326,6 +326,9 @@ public final class ScriptAnalyzer {
     if (endsScript ? writes.hasAnyWrite() : writes.hasWrite(commitGroup)) {
       tables.validateRenamedTables();
     }
+    if (endsScript) {
+      tables.addRenameTargets();
+    }
     Metastore metastore = catalog.findMetastore();
     boolean altersTables =
         metastore != null && tables.finishGroup(metastore.getTables(), commitGroup);

@@ -75,6 +75,11 @@ final class TableHandler {
     validatedRenameCount = renames.size();
   }
 
+  /** Renames follow the script's last commit. */
+  void addRenameTargets() {
+    renames.forEach(rename -> getTables().addRenameTarget(rename.name().getSimple()));
+  }
+
   /** Returns whether the group alters or drops a table. */
   boolean finishGroup(Metastore.Tables tables, int commitGroup) {
     List<TableTarget> targets = tables.finishGroup();

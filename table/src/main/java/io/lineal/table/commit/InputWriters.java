@@ -6,6 +6,7 @@ import com.google.common.primitives.Longs;
 import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
+import io.lineal.core.table.TableRead;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
@@ -13,11 +14,13 @@ import io.lineal.storage.Uris;
 import io.lineal.storage.file.AtomicFiles;
 import io.lineal.table.iceberg.DirectoryCatalog;
 import io.lineal.table.iceberg.DroppedTables;
+import io.lineal.table.iceberg.IcebergSchemas;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.transaction.TransactionRecord;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,13 +30,12 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.util.SnapshotUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The transactions of any process that write one table and have read another. Each has an
- * announcement in the table until its job's cleanup, and then its snapshot. A drop or a procedure
- * adds no snapshot, so cleanup archives its announcement.
+ * announcement in the table, which its job's cleanup archives. Its snapshot leads to it faster, but
+ * a drop or a procedure adds none, and an expiry can remove it.
  */
 public final class InputWriters {
   /**
@@ -41,8 +43,9 @@ public final class InputWriters {
    *
    * @param readSet equal for transactions that have read the same tables
    * @param uri returns null if the transaction's announcement has been withdrawn
+   * @param isOrdered whether the table shows if the transaction's write has preceded the scan
    */
-  record Writer(String readSet, Supplier<@Nullable String> uri) {}
+  record Writer(String readSet, Supplier<@Nullable String> uri, boolean isOrdered) {}
 
   /** Hashes of table locations. They spare a request for each commit to a busy table. */
   private static final String READS_PROPERTY = "lineal.read-tables";
@@ -50,33 +53,32 @@ public final class InputWriters {
   /** An archived announcement has the name SEQUENCE_NUMBER-READ_SET-HANDLE_ID. */
   private static final String SEPARATOR = "-";
 
-  private record Archived(long sequenceNumber, Writer writer) {}
+  /** The part of the archive that is listed only if snapshots are missing, because it is large. */
+  private static final String WRITES_DIRECTORY = "/writes";
+
+  private record Archived(long sequenceNumber, String firstLaterJobId, Writer writer) {}
 
   private final Store store;
-  private final List<Writer> announced;
+  private final List<String> announcedUris;
   private final @Nullable TableMetadata table;
-  private final Supplier<List<Archived>> archived;
+  private final Supplier<List<Archived>> archivedChanges;
+  private final Supplier<List<Archived>> archivedWrites;
 
   /** An announcement is deleted after its commit and its archiving, so it is read first. */
-  InputWriters(Store store, TableScan scan) {
+  InputWriters(Store store, TableRead read) {
     this.store = store;
-    this.announced =
-        listFiles(store, JobLayout.getAnnouncementRoot(scan.location()))
+    this.announcedUris =
+        selectFiles(store.listObjects(JobLayout.getAnnouncementRoot(read.location())))
             .flatMap(object -> Stream.ofNullable(readText(object.uri())))
-            .map(uri -> new Writer(uri, () -> uri))
             .toList();
-    String catalogUrl = scan.options().get(TableScan.CATALOG_URL);
     MetadataCatalog catalog =
-        catalogUrl == null
-            ? new DirectoryCatalog(store, scan.location())
-            : new RestCatalog(catalogUrl);
+        read.catalogUrl() == null
+            ? new DirectoryCatalog(store, read.location())
+            : new RestCatalog(read.catalogUrl());
     this.table = catalog.loadMetadata();
-    this.archived =
-        Suppliers.memoize(
-            () ->
-                listFiles(store, JobLayout.getAnnouncementArchive(scan.location()))
-                    .flatMap(object -> Stream.ofNullable(parseArchived(object)))
-                    .toList());
+    String archiveUri = JobLayout.getAnnouncementArchive(read.location());
+    this.archivedChanges = Suppliers.memoize(() -> listArchive(archiveUri));
+    this.archivedWrites = Suppliers.memoize(() -> listArchive(archiveUri + WRITES_DIRECTORY));
   }
 
   /** Returns the properties that lead from a snapshot of {@code target} to its transaction. */
@@ -108,23 +110,24 @@ public final class InputWriters {
       TableTarget target,
       List<TableTarget> jobTargets,
       List<TableCommit> commits) {
-    boolean archives =
+    boolean isOnlyWrite =
         jobTargets.stream()
             .filter(other -> other.location().equals(target.location()))
             .flatMap(other -> Stream.ofNullable(other.change()))
-            .anyMatch(change -> commits.stream().anyMatch(commit -> movesBranch(change, commit)));
+            .allMatch(change -> commits.stream().allMatch(commit -> isOnlyWrite(change, commit)));
     List<String> uris =
         store.listObjects(JobLayout.getAnnouncementDirectory(target, jobId)).stream()
             .map(Store.ObjectInfo::uri)
             .toList();
-    for (String uri : archives ? uris : List.<String>of()) {
+    for (String uri : commits.isEmpty() ? List.<String>of() : uris) {
       byte[] content = AtomicFiles.isTemporaryFile(uri) ? null : store.readObject(uri);
       if (content != null) {
         long sequenceNumber =
             commits.stream().mapToLong(TableCommit::sequenceNumber).max().orElse(0);
         store.putObject(
             Uris.resolveUri(
-                JobLayout.getAnnouncementArchive(target.location()),
+                JobLayout.getAnnouncementArchive(target.location())
+                    + (isOnlyWrite ? WRITES_DIRECTORY : ""),
                 sequenceNumber + SEPARATOR + Uris.getFileName(uri)),
             List.of(ByteBuffer.wrap(content)));
       }
@@ -135,46 +138,75 @@ public final class InputWriters {
     store.deleteEmptyDirectories(JobLayout.getAnnouncementRoot(target.location()));
   }
 
-  private static boolean movesBranch(DefinitionChange change, TableCommit commit) {
-    return change.dropsTable()
-        || change.discardsHistory()
-        || commit.getChangedRefs().keySet().stream().anyMatch(change::changesRows);
+  private static boolean isOnlyWrite(DefinitionChange change, TableCommit commit) {
+    return commit.addsSnapshot()
+        && !change.changesAllRows()
+        && commit.getChangedRefs().keySet().stream().noneMatch(change::changesRows);
   }
 
-  /** Returns the writers of all branches that the table still names. */
-  List<Writer> listAllWriters() {
-    List<Writer> writers = new ArrayList<>(announced);
-    archived.get().forEach(entry -> writers.add(entry.writer()));
+  /** Returns a lower bound of the ids of the jobs that were submitted after the object's write. */
+  static String getFirstLaterJobId(Store.ObjectInfo object) {
+    long millis = object.modifiedTimeMillis();
+    // Amazon S3 truncates the time to seconds.
+    boolean isTruncated = object.uri().startsWith(Uris.S3_PREFIX) && millis % 1000 == 0;
+    return JobLayout.formatJobIdPrefix(Instant.ofEpochMilli(millis + (isTruncated ? 1000 : 1)));
+  }
+
+  /** Adds the writers of all branches that the table still names to {@link #listLaterWriters}. */
+  List<Writer> listAllWriters(TableScan scan, String jobId) {
+    List<Writer> writers = listLaterWriters(scan, jobId);
+    archivedChanges.get().forEach(entry -> writers.add(entry.writer()));
     if (table != null) {
       table.snapshots().forEach(snapshot -> addWriter(snapshot, writers));
     }
     return writers;
   }
 
-  /** Returns the writers that are committing, and those that {@code scan} may have missed. */
-  List<Writer> listLaterWriters(TableScan scan) {
-    List<Writer> writers = new ArrayList<>(announced);
-    Snapshot latest =
-        table == null ? null : TableChanges.findLatestSnapshot(table, scan.getBranch());
-    Long readId = scan.snapshotId();
-    if (table != null
-        && !DroppedTables.isDropped(table)
-        && Objects.equals(latest == null ? null : latest.snapshotId(), readId)) {
+  /** Returns the writers that are committing, and those that the job's scan may have missed. */
+  List<Writer> listLaterWriters(TableScan scan, String jobId) {
+    List<Snapshot> snapshots = new ArrayList<>();
+    long readNumber = table == null ? -1 : ReadValidator.findSequenceNumber(scan, table);
+    boolean isComplete = table != null && collectLaterSnapshots(table, scan, readNumber, snapshots);
+    List<Writer> writers = new ArrayList<>();
+    announcedUris.forEach(uri -> writers.add(new Writer(uri, () -> uri, isComplete)));
+    snapshots.forEach(snapshot -> addWriter(snapshot, writers));
+    if (table != null && isComplete && snapshots.isEmpty() && hasDefinition(table, scan)) {
       return writers;
     }
-    Snapshot read = table == null || readId == null ? null : table.snapshot(readId);
-    archived.get().stream()
-        .filter(entry -> read == null || entry.sequenceNumber() >= read.sequenceNumber())
+    Stream.concat(
+            archivedChanges.get().stream(),
+            isComplete ? Stream.empty() : archivedWrites.get().stream())
+        .filter(entry -> entry.sequenceNumber() >= readNumber)
+        .filter(entry -> jobId.compareTo(entry.firstLaterJobId()) < 0)
         .forEach(entry -> writers.add(entry.writer()));
-    if (table != null && latest != null) {
-      for (Snapshot snapshot : SnapshotUtil.ancestorsOf(latest.snapshotId(), table::snapshot)) {
-        if (Objects.equals(snapshot.snapshotId(), readId)) {
-          break;
-        }
-        addWriter(snapshot, writers);
-      }
-    }
     return writers;
+  }
+
+  /** Returns whether the snapshots are known to be all that have followed {@code scan}. */
+  private static boolean collectLaterSnapshots(
+      TableMetadata table, TableScan scan, long readNumber, List<Snapshot> snapshots) {
+    if (scan.getRead().readsMetadata()) {
+      table.snapshots().stream()
+          .filter(snapshot -> snapshot.sequenceNumber() > readNumber)
+          .forEach(snapshots::add);
+      return snapshots.size() == table.lastSequenceNumber() - readNumber;
+    }
+    boolean isComplete = true;
+    for (String branch : scan.getRead().branches()) {
+      Snapshot snapshot = TableChanges.findLatestSnapshot(table, branch);
+      while (snapshot != null && !Objects.equals(snapshot.snapshotId(), scan.snapshotId())) {
+        snapshots.add(snapshot);
+        snapshot = snapshot.parentId() == null ? null : table.snapshot(snapshot.parentId());
+      }
+      isComplete &= snapshot != null;
+    }
+    return isComplete;
+  }
+
+  private static boolean hasDefinition(TableMetadata table, TableScan scan) {
+    return !scan.getRead().readsMetadata()
+        && !DroppedTables.isDropped(table)
+        && IcebergSchemas.getFieldIds(table.schema()).equals(scan.fieldIds());
   }
 
   private static void addWriter(Snapshot snapshot, List<Writer> writers) {
@@ -182,8 +214,14 @@ public final class InputWriters {
     String uri = summary.get(MarkerProperties.URI_PROPERTY);
     String hashes = summary.get(READS_PROPERTY);
     if (uri != null && hashes != null) {
-      writers.add(new Writer(hashes, () -> uri));
+      writers.add(new Writer(hashes, () -> uri, true));
     }
+  }
+
+  private List<Archived> listArchive(String directoryUri) {
+    return selectFiles(store.listDirectory(directoryUri).objects())
+        .flatMap(object -> Stream.ofNullable(parseArchived(object)))
+        .toList();
   }
 
   private @Nullable Archived parseArchived(Store.ObjectInfo object) {
@@ -192,12 +230,13 @@ public final class InputWriters {
     return sequenceNumber == null
         ? null
         : new Archived(
-            sequenceNumber, new Writer(parts[1], Suppliers.memoize(() -> readText(object.uri()))));
+            sequenceNumber,
+            getFirstLaterJobId(object),
+            new Writer(parts[1], Suppliers.memoize(() -> readText(object.uri())), false));
   }
 
-  private static Stream<Store.ObjectInfo> listFiles(Store store, String directoryUri) {
-    return store.listObjects(directoryUri).stream()
-        .filter(object -> !AtomicFiles.isTemporaryFile(object.uri()));
+  private static Stream<Store.ObjectInfo> selectFiles(List<Store.ObjectInfo> objects) {
+    return objects.stream().filter(object -> !AtomicFiles.isTemporaryFile(object.uri()));
   }
 
   private @Nullable String readText(String uri) {
@@ -207,8 +246,8 @@ public final class InputWriters {
 
   private static String hashReads(TransactionRecord record, TableTarget target) {
     return record.inputs().stream()
-        .filter(TableScan::dependsOnSnapshot)
-        .map(TableScan::location)
+        .filter(TableScan::hasRead)
+        .map(TableScan::getTableLocation)
         .filter(location -> !location.equals(target.location()))
         .distinct()
         .map(InputWriters::hashText)

@@ -1,5 +1,6 @@
 package io.lineal.table.commit;
 
+import com.google.common.base.Suppliers;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
@@ -27,9 +28,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
@@ -163,35 +167,61 @@ public final class ReadValidator {
     if (table != null && hasSnapshotIsolation(table)) {
       return false;
     }
-    boolean isSameTable = table != null && Objects.equals(table.uuid(), commit.tableUuid());
-    if (input.change() != null && input.change().dropsTable()) {
-      // Unless the scan has read a later table of that name.
-      return changedScans.stream()
-          .anyMatch(
-              scan ->
-                  table == null
-                      || isSameTable
-                      || (scan.snapshotId() != null && table.snapshot(scan.snapshotId()) == null));
+    return changedScans.stream()
+        .anyMatch(
+            scan ->
+                table == null
+                    || scan.getRead().isRenamedBy(input)
+                    || (Objects.equals(table.uuid(), commit.tableUuid())
+                        ? precedesCommit(store, table, input, commit, scan)
+                        : !hasReadTable(scan, table)));
+  }
+
+  /** Returns whether {@code scan} is known to have read no earlier table with the same name. */
+  private static boolean hasReadTable(TableScan scan, TableMetadata table) {
+    return scan.snapshotId() == null
+        ? String.valueOf(table.uuid()).equals(scan.options().get(TableScan.TABLE_UUID))
+        : table.snapshot(scan.snapshotId()) != null;
+  }
+
+  /** Returns -1 if {@code table} does not have the version that {@code scan} has read. */
+  static long findSequenceNumber(TableScan scan, TableMetadata table) {
+    if (!hasReadTable(scan, table)) {
+      return -1;
     }
-    return table != null
-        && isSameTable
-        && changedScans.stream().anyMatch(scan -> precedesCommit(store, table, commit, scan));
+    return scan.snapshotId() == null
+        ? Long.parseLong(Objects.requireNonNull(scan.options().get(TableScan.SEQUENCE_NUMBER)))
+        : table.snapshot(scan.snapshotId()).sequenceNumber();
   }
 
   private static boolean precedesCommit(
-      Store store, TableMetadata table, TableCommit commit, TableScan scan) {
-    Long writtenId = commit.getChangedRefs().get(scan.getBranch());
-    Snapshot read = scan.snapshotId() == null ? null : table.snapshot(scan.snapshotId());
+      Store store, TableMetadata table, TableTarget input, TableCommit commit, TableScan scan) {
     // A rollback takes no sequence number, so it has that of the snapshot which it replaces.
     long firstLaterNumber = commit.sequenceNumber() + (commit.addsSnapshot() ? 0 : 1);
-    if (writtenId == null || (read != null && read.sequenceNumber() >= firstLaterNumber)) {
+    if (findSequenceNumber(scan, table) >= firstLaterNumber) {
       return false;
     }
-    Snapshot written = table.snapshot(writtenId);
-    // An expired snapshot can no longer be compared.
-    return written == null
-        || (read == null && scan.snapshotId() != null)
-        || !new ReadValidator(store, table, read, written).hasSameFiles(scan);
+    Snapshot read = scan.snapshotId() == null ? null : table.snapshot(scan.snapshotId());
+    return !isComparable(scan, input)
+        || scan.getRead().branches().stream()
+            .flatMap(branch -> Stream.ofNullable(commit.getChangedRefs().get(branch)))
+            .anyMatch(
+                writtenId -> {
+                  Snapshot written = table.snapshot(writtenId);
+                  // An expired snapshot can no longer be compared.
+                  return written == null
+                      || (read == null && scan.snapshotId() != null)
+                      || !new ReadValidator(store, table, read, written).hasSameFiles(scan);
+                });
+  }
+
+  /** Returns whether equal files show that the commit to {@code target} leaves the result alone. */
+  private static boolean isComparable(TableScan scan, TableTarget target) {
+    DefinitionChange change = target.change();
+    return !scan.getRead().readsMetadata()
+        && !scan.getRead().isRenamedBy(target)
+        && !target.mode().definesTable()
+        && (change == null || !change.changesAllRows());
   }
 
   /**
@@ -202,51 +232,55 @@ public final class ReadValidator {
     TableTarget target = request.target();
     MetadataCatalog catalog = MetadataCatalog.openForTarget(store, target);
     TableMetadata base = catalog.loadMetadata();
-    DefinitionChange change = target.change();
-    if (base == null
-        || target.mode().definesTable()
-        || (change != null
-            && (change.dropsTable() || change.discardsHistory() || change.structure() != null))) {
+    if (base == null) {
       return _ -> true;
     }
-    TableMetadata staged;
+    Supplier<Optional<TableMetadata>> staged =
+        Suppliers.memoize(() -> tryStageCommit(store, catalog, base, request));
+    // Each run of a frequent job has another snapshot, but usually the same filter.
+    Map<List<?>, Boolean> resultsByFilter = new HashMap<>();
+    return scan ->
+        !isComparable(scan, target)
+            || resultsByFilter.computeIfAbsent(
+                Arrays.asList(
+                    scan.getRead(), scan.schema(), scan.pruningPredicate(), scan.isChangeTarget()),
+                _ ->
+                    staged.get().map(table -> changesFiles(store, base, table, scan)).orElse(true));
+  }
+
+  private static Optional<TableMetadata> tryStageCommit(
+      Store store, MetadataCatalog catalog, TableMetadata base, CommitRequest request) {
     try {
-      staged =
+      return Optional.of(
           IcebergErrors.translateErrors(
               catalog.getAddress(),
               () -> {
                 SnapshotWriter writer = new SnapshotWriter(store, request, null);
-                return target.mode() == TableTarget.WriteMode.ALTER
+                return request.target().mode() == TableTarget.WriteMode.ALTER
                     ? writer.changeDefinition(catalog, base).table()
                     : writer.writeSnapshot(catalog, base, Map.of()).table();
-              });
+              }));
     } catch (LinealException e) {
       if (e.getCode().getCategory() == ErrorCode.Category.TRANSIENT) {
         throw e;
       }
       // The commit itself reports this failure, unless it is refused first.
-      return _ -> true;
+      return Optional.empty();
     }
-
-    // Each run of a frequent job has another snapshot, but usually the same filter.
-    Map<List<?>, Boolean> resultsByFilter = new HashMap<>();
-    return scan ->
-        resultsByFilter.computeIfAbsent(
-            Arrays.asList(
-                scan.getBranch(), scan.schema(), scan.pruningPredicate(), scan.isChangeTarget()),
-            _ -> changesFiles(store, base, staged, scan));
   }
 
   private static boolean changesFiles(
       Store store, TableMetadata base, TableMetadata staged, TableScan scan) {
-    String branch = scan.getBranch();
-    return (base.ref(branch) != null && staged.ref(branch) == null)
-        || !new ReadValidator(
-                store,
-                staged,
-                TableChanges.findLatestSnapshot(base, branch),
-                TableChanges.findLatestSnapshot(staged, branch))
-            .hasSameFiles(scan);
+    return scan.getRead().branches().stream()
+        .anyMatch(
+            branch ->
+                (base.ref(branch) != null && staged.ref(branch) == null)
+                    || !new ReadValidator(
+                            store,
+                            staged,
+                            TableChanges.findLatestSnapshot(base, branch),
+                            TableChanges.findLatestSnapshot(staged, branch))
+                        .hasSameFiles(scan));
   }
 
   private boolean hasSameFiles(TableScan scan) {

@@ -52,19 +52,15 @@ final class WriteSkewCheck {
     this.store = context.store();
     this.record = record;
     this.updates =
-        record.updates().stream()
-            .filter(update -> update.target().existedAtSubmit() && update.target().changesAnyRows())
-            .toList();
+        record.updates().stream().filter(update -> update.target().existedAtSubmit()).toList();
     this.targets = updates.stream().map(TableUpdate::target).toList();
-    List<TableScan> scans =
-        record.inputs().stream()
-            .filter(scan -> scan.dependsOnSnapshot() && !scan.getBranch().isEmpty())
-            .toList();
+    List<TableScan> scans = record.inputs().stream().filter(TableScan::hasRead).toList();
     this.announcementUris =
         targets.stream()
             .filter(
                 target ->
-                    scans.stream().anyMatch(scan -> !scan.location().equals(target.location())))
+                    scans.stream()
+                        .anyMatch(scan -> !scan.getTableLocation().equals(target.location())))
             .map(target -> InputWriters.formatAnnouncementUri(record, target, handleId))
             .toList();
   }
@@ -145,10 +141,9 @@ final class WriteSkewCheck {
   }
 
   private boolean changesScan(TableScan scan) {
-    return scan.dependsOnSnapshot()
-        && updates.stream()
-            .filter(update -> scan.isChangedBy(update.target()))
-            .anyMatch(update -> previews.computeIfAbsent(update, this::previewUpdate).test(scan));
+    return updates.stream()
+        .filter(update -> scan.isChangedBy(update.target()))
+        .anyMatch(update -> previews.computeIfAbsent(update, this::previewUpdate).test(scan));
   }
 
   private Predicate<TableScan> previewUpdate(TableUpdate update) {

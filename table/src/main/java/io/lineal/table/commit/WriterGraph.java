@@ -2,9 +2,6 @@ package io.lineal.table.commit;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.table.DefinitionChange;
-import io.lineal.core.table.FileList;
-import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
@@ -14,8 +11,9 @@ import io.lineal.table.SharedLoads;
 import io.lineal.table.commit.InputWriters.Writer;
 import io.lineal.transaction.TransactionDirectory;
 import io.lineal.transaction.TransactionRecord;
-import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,17 +44,16 @@ final class WriterGraph {
     final Set<Node> readers = new LinkedHashSet<>();
 
     private Node(TransactionRecord record) {
-      FileList noFiles = FileList.encodeFiles(List.of());
       uri = record.getUri();
       id = record.getId();
       jobId = record.job().jobId();
       targets = record.updates().stream().map(TableUpdate::target).toList();
       scans =
-          record.inputs().stream()
-              .filter(scan -> scan.dependsOnSnapshot() && !scan.getBranch().isEmpty())
-              .map(scan -> scan.withSplits(noFiles).withDeletes(null))
+          record.inputs().stream().filter(TableScan::hasRead).map(TableScan::removeFiles).toList();
+      otherScans =
+          scans.stream()
+              .filter(scan -> targets.stream().noneMatch(scan.getRead()::isValidatedBy))
               .toList();
-      otherScans = scans.stream().filter(scan -> !writesTable(scan)).toList();
     }
 
     List<TableTarget> listChangedInputs(Node reader) {
@@ -66,7 +63,7 @@ final class WriterGraph {
     }
 
     private boolean writesTable(TableScan scan) {
-      return targets.stream().anyMatch(target -> target.location().equals(scan.location()));
+      return targets.stream().anyMatch(target -> target.location().equals(scan.getTableLocation()));
     }
   }
 
@@ -111,30 +108,34 @@ final class WriterGraph {
   private List<Node> listSuccessors(Node reader) {
     boolean isDirect = reader == root;
     String laterJobId = isDirect ? null : findFirstLaterJobId(reader);
-    return mapConcurrently(
-            listWriters(reader.otherScans, isDirect, false), writer -> findNode(writer, isDirect))
-        .stream()
+    Function<Writer, Optional<Node>> findSuccessor =
+        writer ->
+            findNode(writer, isDirect)
+                .filter(node -> !node.jobId.equals(reader.jobId))
+                .filter(node -> laterJobId == null || node.jobId.compareTo(laterJobId) < 0)
+                .filter(node -> mayFollow(node, writer.isOrdered(), reader));
+    return mapConcurrently(listWriters(reader, reader.otherScans, false), findSuccessor).stream()
         .flatMap(Optional::stream)
-        .filter(writer -> !writer.jobId.equals(reader.jobId))
-        .filter(writer -> laterJobId == null || writer.jobId.compareTo(laterJobId) < 0)
-        .filter(
-            writer -> reader.otherScans.stream().anyMatch(scan -> mayFollow(writer, reader, scan)))
         .toList();
   }
 
-  /** The table cannot show whether a drop or a procedure has preceded the scan. */
-  private boolean mayFollow(Node writer, Node reader, TableScan scan) {
+  /** The times decide where the table cannot, as for a drop, a procedure or an expired write. */
+  private boolean mayFollow(Node writer, boolean isOrdered, Node reader) {
+    boolean isChanged = false;
     for (TableTarget target : writer.targets) {
-      if (scan.isChangedBy(target)) {
-        DefinitionChange change = target.change();
-        String laterJobId =
-            change != null && change.changesRows(scan.getBranch())
-                ? findFirstLaterJobId(writer)
-                : null;
-        return laterJobId == null || reader.jobId.compareTo(laterJobId) < 0;
+      for (TableScan scan : reader.otherScans) {
+        if (scan.isChangedBy(target)) {
+          // A rename is later than its transaction's outcome.
+          if (scan.getRead().isRenamedBy(target)
+              || (isOrdered && !scan.getRead().isChangedByDefinition(target))) {
+            return true;
+          }
+          isChanged = true;
+        }
       }
     }
-    return false;
+    String laterJobId = isChanged ? findFirstLaterJobId(writer) : null;
+    return isChanged && (laterJobId == null || reader.jobId.compareTo(laterJobId) < 0);
   }
 
   /**
@@ -143,15 +144,7 @@ final class WriterGraph {
   private @Nullable String findFirstLaterJobId(Node node) {
     String outcomeUri = new TransactionDirectory(store, node.uri).getOutcomeUri();
     return tryRead(false, () -> store.findObject(outcomeUri))
-        .map(outcome -> Instant.ofEpochMilli(outcome.modifiedTimeMillis()))
-        // Amazon S3 truncates the time to seconds.
-        .map(
-            time ->
-                time.plusMillis(
-                    outcomeUri.startsWith(Uris.S3_PREFIX) && time.toEpochMilli() % 1000 == 0
-                        ? 1000
-                        : 1))
-        .map(JobLayout::formatJobIdPrefix)
+        .map(InputWriters::getFirstLaterJobId)
         .orElse(null);
   }
 
@@ -162,25 +155,26 @@ final class WriterGraph {
   private boolean mayHaveCycle() {
     Set<String> readSets = new HashSet<>();
     Set<String> locations = new HashSet<>();
-    List<TableScan> scans = root.otherScans;
-    for (boolean isDirect = true; !scans.isEmpty(); isDirect = false) {
-      List<Node> samples = new ArrayList<>();
-      for (Writer writer : listWriters(scans, isDirect, !isDirect)) {
-        Node node =
+    Deque<Node> readers = new ArrayDeque<>(List.of(root));
+    for (Node reader = readers.poll(); reader != null; reader = readers.poll()) {
+      boolean isDirect = reader == root;
+      List<TableScan> scans =
+          isDirect
+              ? root.otherScans
+              : reader.scans.stream()
+                  .filter(scan -> locations.add(scan.getTableLocation()))
+                  .toList();
+      for (Writer writer : listWriters(reader, scans, !isDirect)) {
+        Node sample =
             readSets.contains(writer.readSet()) ? null : findNode(writer, isDirect).orElse(null);
-        if (node != null) {
+        if (sample != null) {
+          if (hasReadTarget(sample)) {
+            return true;
+          }
           readSets.add(writer.readSet());
-          samples.add(node);
+          readers.add(sample);
         }
       }
-      if (samples.stream().anyMatch(this::hasReadTarget)) {
-        return true;
-      }
-      scans =
-          samples.stream()
-              .flatMap(node -> node.scans.stream())
-              .filter(scan -> locations.add(scan.location()))
-              .toList();
     }
     return false;
   }
@@ -189,27 +183,30 @@ final class WriterGraph {
     return node.scans.stream().anyMatch(root::writesTable);
   }
 
-  private List<Writer> listWriters(List<TableScan> scans, boolean isDirect, boolean includesAll) {
+  private List<Writer> listWriters(Node reader, List<TableScan> scans, boolean includesAll) {
+    boolean isDirect = reader == root;
     Function<TableScan, List<Writer>> listing =
         scan ->
             tables
                 .loadOnce(
-                    scan.location(), () -> tryRead(isDirect, () -> new InputWriters(store, scan)))
+                    scan.getTableLocation() + " " + scan.getRead().catalogUrl(),
+                    () -> tryRead(isDirect, () -> new InputWriters(store, scan.getRead())))
                 .flatMap(
                     table ->
                         tryRead(
                             isDirect,
                             () ->
                                 includesAll
-                                    ? table.listAllWriters()
-                                    : table.listLaterWriters(scan)))
+                                    ? table.listAllWriters(scan, reader.jobId)
+                                    : table.listLaterWriters(scan, reader.jobId)))
                 .orElse(List.of());
     return mapConcurrently(scans, listing).stream().flatMap(List::stream).toList();
   }
 
   /** A request to a file is fast, and a hung one would keep the carrier of a virtual thread. */
   private <T, R> List<R> mapConcurrently(List<T> values, Function<T, R> function) {
-    return root.otherScans.stream().anyMatch(scan -> scan.location().startsWith(Uris.FILE_PREFIX))
+    return root.otherScans.stream()
+            .anyMatch(scan -> scan.getTableLocation().startsWith(Uris.FILE_PREFIX))
         ? values.stream().map(function).toList()
         : values.stream()
             .gather(Gatherers.mapConcurrent(CONCURRENT_REQUEST_COUNT, function))

@@ -34,7 +34,6 @@ import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +49,7 @@ public final class IcebergTable implements Catalog.Table {
   private final String name;
   private final TableMetadata metadata;
   private final @Nullable Snapshot snapshot;
+  private final List<String> branches;
   private final Schema visibleSchema;
   private final List<Field> schema;
   private final Map<String, Integer> fieldIds;
@@ -84,6 +84,7 @@ public final class IcebergTable implements Catalog.Table {
     this.name = name;
     this.metadata = metadata;
     this.snapshot = pinned.snapshot();
+    this.branches = pinned.branches();
     Schema fullSchema = pinned.schema();
     this.visibleSchema =
         new Schema(
@@ -94,7 +95,7 @@ public final class IcebergTable implements Catalog.Table {
     this.fieldIds = IcebergSchemas.getFieldIds(visibleSchema);
     this.scanOptions =
         VendedCredentials.addScanOptions(
-            createScanOptions(metadata, visibleSchema, pinned.branch(), catalogUrl), metadata);
+            createScanOptions(metadata, visibleSchema, catalogUrl), metadata);
     this.manifests = new Manifests(store, metadata, fullSchema, true);
     this.liveManifests = manifests.listLiveManifests(snapshot, ManifestContent.DATA);
     this.deleteManifests = manifests.listLiveManifests(snapshot, ManifestContent.DELETES);
@@ -163,21 +164,23 @@ public final class IcebergTable implements Catalog.Table {
   TableScan createScan(
       FileList files, List<Integer> columns, @Nullable Expression pruningPredicate) {
     return new TableScan(
-        name,
-        manifests.getRelocation().resolveDirectory(metadata),
-        snapshot == null ? null : snapshot.snapshotId(),
-        FileFormat.PARQUET,
-        scanOptions,
-        schema,
-        fieldIds,
-        files,
-        columns,
-        pruningPredicate,
-        null,
-        files.hasDeletes()
-            ? EqualityColumns.describeDeletes(name, metadata, visibleSchema, files.deleteGroups())
-            : null,
-        null);
+            name,
+            manifests.getRelocation().resolveDirectory(metadata),
+            snapshot == null ? null : snapshot.snapshotId(),
+            FileFormat.PARQUET,
+            scanOptions,
+            schema,
+            fieldIds,
+            files,
+            columns,
+            pruningPredicate,
+            null,
+            files.hasDeletes()
+                ? EqualityColumns.describeDeletes(
+                    name, metadata, visibleSchema, files.deleteGroups())
+                : null,
+            null)
+        .withBranches(branches);
   }
 
   /** {@code selector} gets each file that may match, on several threads, and must not keep it. */
@@ -241,7 +244,7 @@ public final class IcebergTable implements Catalog.Table {
   }
 
   private static Map<String, String> createScanOptions(
-      TableMetadata table, Schema schema, String branch, @Nullable String catalogUrl) {
+      TableMetadata table, Schema schema, @Nullable String catalogUrl) {
     String requiredIds =
         IcebergSchemas.indexFields(schema).values().stream()
             .filter(Types.NestedField::isRequired)
@@ -255,9 +258,6 @@ public final class IcebergTable implements Catalog.Table {
             .map(String::valueOf)
             .collect(Collectors.joining(",")));
     options.values().removeIf(String::isEmpty);
-    if (!branch.equals(SnapshotRef.MAIN_BRANCH)) {
-      options.put(TableScan.BRANCH, branch);
-    }
     if (catalogUrl != null) {
       options.put(TableScan.CATALOG_URL, catalogUrl);
     }

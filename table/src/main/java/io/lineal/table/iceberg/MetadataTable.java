@@ -3,6 +3,7 @@ package io.lineal.table.iceberg;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.Catalog;
+import io.lineal.core.table.TableRead;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
@@ -20,6 +21,7 @@ import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.MetadataTableType;
 import org.apache.iceberg.MetadataTableUtils;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.Table;
@@ -67,8 +69,15 @@ public final class MetadataTable implements Catalog.Table {
   private final String location;
   private final List<Field> schema;
   private final InlineFile file;
+  private final TableMetadata metadata;
+  private final TableRead read;
 
-  public MetadataTable(Store store, String name, TableMetadata metadata, MetadataTableType type) {
+  public MetadataTable(
+      Store store,
+      String name,
+      TableMetadata metadata,
+      MetadataTableType type,
+      @Nullable String catalogUrl) {
     Table base =
         new BaseTable(
             new StaticTableOperations(
@@ -84,6 +93,13 @@ public final class MetadataTable implements Catalog.Table {
       new Manifests(store, metadata).listLiveManifests(metadata.currentSnapshot());
     }
     this.name = name;
+    this.metadata = metadata;
+    read =
+        new TableRead(
+            Relocation.create(metadata).resolveDirectory(metadata),
+            catalogUrl,
+            showsAllRefs(type) ? TableRead.ALL_BRANCHES : List.of(SnapshotRef.MAIN_BRANCH),
+            true);
     location = metadata.location() + "#" + type;
     schema =
         IcebergErrors.translateErrors(
@@ -103,6 +119,13 @@ public final class MetadataTable implements Catalog.Table {
       }
       file = writer.finishFile();
     }
+  }
+
+  /** Returns whether the table also shows the commits to other branches than main. */
+  public static boolean showsAllRefs(MetadataTableType type) {
+    return type == MetadataTableType.REFS
+        || type == MetadataTableType.SNAPSHOTS
+        || type.name().startsWith("ALL_");
   }
 
   private InlineFile.Writer writeRows(Table table, InlineFile.Writer writer) throws IOException {
@@ -167,6 +190,7 @@ public final class MetadataTable implements Catalog.Table {
 
   @Override
   public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
-    return file.createScan(name, location, columns, pruningPredicate);
+    return file.createScan(name, location, columns, pruningPredicate)
+        .markAsMetadata(read, metadata.uuid(), metadata.lastSequenceNumber());
   }
 }

@@ -4,6 +4,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableVersion;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
 import org.apache.iceberg.HistoryEntry;
@@ -17,11 +18,11 @@ import org.jspecify.annotations.Nullable;
  * A snapshot and the schema to read it with.
  *
  * @param snapshot null for a table without one
- * @param branch whose head the snapshot is; empty if it was chosen by id, time or tag
+ * @param branches those that have decided the snapshot; empty if it was chosen by id, time or tag
  */
-public record PinnedSnapshot(@Nullable Snapshot snapshot, Schema schema, String branch) {
+public record PinnedSnapshot(@Nullable Snapshot snapshot, Schema schema, List<String> branches) {
   public PinnedSnapshot(@Nullable Snapshot snapshot, Schema schema) {
-    this(snapshot, schema, SnapshotRef.MAIN_BRANCH);
+    this(snapshot, schema, List.of(SnapshotRef.MAIN_BRANCH));
   }
 
   /** A branch has the table's current schema; any other version has that of its snapshot. */
@@ -40,7 +41,7 @@ public record PinnedSnapshot(@Nullable Snapshot snapshot, Schema schema, String 
                   .formatted(name, refName, new TreeSet<>(table.refs().keySet())));
         }
         yield ref.isBranch()
-            ? new PinnedSnapshot(table.snapshot(ref.snapshotId()), table.schema(), refName)
+            ? new PinnedSnapshot(table.snapshot(ref.snapshotId()), table.schema(), List.of(refName))
             : resolveId(name, table, ref.snapshotId());
       }
     };
@@ -53,7 +54,7 @@ public record PinnedSnapshot(@Nullable Snapshot snapshot, Schema schema, String 
         snapshot.schemaId() == null
             ? table.schema()
             : Objects.requireNonNull(table.schemasById().get(snapshot.schemaId())),
-        "");
+        List.of());
   }
 
   /** The log, unlike the ancestry, includes rollbacks. */

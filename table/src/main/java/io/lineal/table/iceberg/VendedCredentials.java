@@ -44,7 +44,7 @@ public final class VendedCredentials implements DelegatedAccess.Source {
     for (TableScan scan : PlanScans.listScans(plan)) {
       registerTable(
           scan.options().get(TableScan.CATALOG_URL),
-          scan.location(),
+          scan.getTableLocation(),
           scan.options().get(DATA_OPTION));
     }
     for (StagePlan stage : plan.stages()) {

@@ -22,6 +22,10 @@ class WriteSkewTest extends CatalogFixture {
       INSERT INTO a SELECT count(*) FROM b | INSERT INTO b SELECT count(*) FROM a
       INSERT INTO e SELECT 1 WHERE NOT EXISTS (TABLE f) | INSERT INTO f SELECT 1 WHERE NOT EXISTS (TABLE e)
       DELETE FROM a WHERE EXISTS (TABLE b) | DELETE FROM b WHERE EXISTS (TABLE a)
+      INSERT INTO a SELECT count(*) FROM b.files | INSERT INTO b SELECT count(*) FROM a.partitions
+      INSERT INTO e SELECT count(*) FROM f.snapshots | INSERT INTO f SELECT count(*) FROM e.history
+      INSERT INTO a SELECT count(*) FROM b.refs | SELECT assert_true(sum(id) = 1) FROM a; ALTER TABLE b CREATE TAG audited
+      INSERT INTO a TABLE b | INSERT INTO c TABLE a; ALTER TABLE b RENAME COLUMN id TO key
       """)
   void secondOfTwoJobsThatReadEachOthersTargetConflicts(String sql, String otherSql) {
     runJob(SETUP);
