@@ -134,9 +134,7 @@ final class PlannedDefinition {
     }
     TableMetadata before = Objects.requireNonNull(current);
     TableMetadata after = TableAlterer.applyAlteration(name, before, alteration);
-    if (!after.schema().sameSchema(before.schema())) {
-      snapshots.checkNoTagOfNewSnapshot(name);
-    }
+    snapshots.columnChanges.addAlteration(name, before, after);
     // A property is also set if it has that value, which another job may change before the commit.
     PropertyChange properties =
         alteration instanceof TableAlteration.ChangeProperties(PropertyChange requested)

@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 final class PlannedSnapshots {
   private static final String PLACEHOLDER_LOCATION = "planned";
 
+  final ColumnChangeOrder columnChanges = new ColumnChangeOrder();
   private final PlannedDefinition definition;
 
   /** Null before the first write or operation. Only its snapshots and references are current. */
@@ -92,6 +93,7 @@ final class PlannedSnapshots {
     earlierOperations.clear();
     laterOperations.clear();
     expiryRetentions.clear();
+ columnChanges.finishGroup();
     groupWrite = null;
     isCompactedInGroup = false;
   }
@@ -133,26 +135,6 @@ final class PlannedSnapshots {
         || writtenBranches.stream().anyMatch(branch -> !branch.equals(SnapshotRef.MAIN_BRANCH))) {
       throw createUnsupportedException(
           "Table %s is altered, replaced or dropped after a compaction or a write to a branch; use two jobs"
-              .formatted(name));
-    }
-  }
-
-  /**
-   * A commit changes the columns before it applies any operation. A tag is read with the columns of
-   * its snapshot, so one that an operation has added would get the later ones.
-   */
-  void checkNoTagOfNewSnapshot(String name) {
-    List<SnapshotOperation> operations =
-        Stream.concat(earlierOperations.stream(), laterOperations.stream()).toList();
-    if (operations.stream()
-        .dropWhile(
-            operation ->
-                !(operation instanceof SnapshotOperation.CherryPick
-                    || operation instanceof SnapshotOperation.RewriteManifests))
-        .anyMatch(
-            operation -> operation instanceof SnapshotOperation.SetRef set && !set.isBranch())) {
-      throw createUnsupportedException(
-          "The columns of table %s change after the tag of a procedure's snapshot; add COMMIT before ALTER TABLE"
               .formatted(name));
     }
   }
@@ -225,6 +207,7 @@ final class PlannedSnapshots {
         isBranch ? branches : List.of());
   }
 
+  /** The mode ALTER stands for the conversion of the written rows after ALTER TABLE. */
   void addWrite(String name, BranchWrite branch, TableTarget.WriteMode mode) {
     boolean isCompaction = mode == TableTarget.WriteMode.COMPACT;
     if (isCompacted && (isCompaction || mode == TableTarget.WriteMode.REWRITE)) {
@@ -249,6 +232,9 @@ final class PlannedSnapshots {
     if (groupWrite == null && !isCompaction) {
       addPlaceholder(branch);
     }
+    if (mode != TableTarget.WriteMode.ALTER && branch.name().equals(SnapshotRef.MAIN_BRANCH) && !branch.isStaged()) {
+      columnChanges.addSnapshot();
+    }
     groupWrite = branch;
     writtenBranches.add(branch.name());
     isCompacted |= isCompaction;
@@ -267,6 +253,8 @@ final class PlannedSnapshots {
           "Cannot change the snapshots of table %s: %s".formatted(name, e.getMessage()),
           e);
     }
+    columnChanges.addOperation(name, operation);
+    SnapshotOperator.listRestoredSnapshots(before, getPreview()).forEach(columnChanges::addRestoredSnapshot);
     (groupWrite == null ? earlierOperations : laterOperations).add(operation);
     operationCount++;
     if (operation instanceof SnapshotOperation.ExpireSnapshots) {
@@ -299,7 +287,7 @@ final class PlannedSnapshots {
     preview = table;
     switch (operation) {
       case SnapshotOperation.CherryPick pick -> {
-        var _ = SnapshotOperator.resolveSource(table, pick);
+        columnChanges.addRestoredSnapshot(table.snapshot(SnapshotOperator.resolveSource(table, pick)));
         addPlaceholder(BranchWrite.MAIN);
       }
       case SnapshotOperation.RewriteManifests rewrite -> {

@@ -44,7 +44,7 @@ final class AlteredLayout {
         catalog
             .planWrite(
                 before.name(),
-                WriteMode.APPEND,
+                WriteMode.ALTER,
                 new TableDeclaration(List.of(), Map.of(), null, properties),
                 false)
             .layout();

@@ -44,25 +44,27 @@ public record SnapshotOperator(Store store, String metadataDirectory) {
    */
   public Applied applyOperation(TableMetadata table, SnapshotOperation operation) {
     Applied applied = runOperation(table, operation);
-    TableChanges.compareRefs(table, applied.table())
-        .forEach(
-            (name, snapshotId) -> {
-              if (table.snapshot(snapshotId) != null && applied.table().ref(name).isBranch()) {
-                checkRestorable(table, snapshotId);
-              }
-            });
+    listRestoredSnapshots(table, applied.table())
+        .forEach(snapshot -> RetypedFields.checkRestorable(table, snapshot));
     return applied;
   }
 
+  /** Returns the snapshots from outside all branches to which a branch has moved. */
+  public static List<Snapshot> listRestoredSnapshots(TableMetadata before, TableMetadata after) {
+    return TableChanges.compareRefs(before, after).entrySet().stream()
+        .filter(ref -> before.snapshot(ref.getValue()) != null && after.ref(ref.getKey()).isBranch())
+        .map(ref -> before.snapshot(ref.getValue()))
+        .filter(snapshot -> !isInBranch(before, snapshot.snapshotId()))
+        .toList();
+  }
+
   /** A replacement cuts the ancestry, so a branch's ancestor lacks only what ALTER TABLE adds. */
-  private static void checkRestorable(TableMetadata table, long snapshotId) {
-    if (table.refs().values().stream()
-        .noneMatch(
+  private static boolean isInBranch(TableMetadata table, long snapshotId) {
+    return table.refs().values().stream()
+        .anyMatch(
             ref ->
                 ref.isBranch()
-                    && SnapshotUtil.isAncestorOf(ref.snapshotId(), snapshotId, table::snapshot))) {
-      RetypedFields.checkRestorable(table, table.snapshot(snapshotId));
-    }
+                    && SnapshotUtil.isAncestorOf(ref.snapshotId(), snapshotId, table::snapshot));
   }
 
   private Applied runOperation(TableMetadata table, SnapshotOperation operation) {
@@ -96,7 +98,9 @@ public record SnapshotOperator(Store store, String metadataDirectory) {
   /** Returns the id of the snapshot that {@code pick} applies. */
   public static long resolveSource(TableMetadata table, SnapshotOperation.CherryPick pick) {
     long sourceId = findSourceId(table, pick);
-    checkRestorable(table, sourceId);
+    if (!isInBranch(table, sourceId)) {
+ RetypedFields.checkRestorable(table, table.snapshot(sourceId));
+}
     return sourceId;
   }
 

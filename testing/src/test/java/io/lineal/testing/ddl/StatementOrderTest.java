@@ -72,6 +72,48 @@ class StatementOrderTest extends CatalogFixture {
         .containsOnly("{\"day\":1}", "{\"day\":2}");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO u VALUES (3, 'c'); $COMMIT $REPLACE; ALTER TABLE u CREATE TAG x",
+        "INSERT INTO u VALUES (3, 'c'); $COMMIT $REPLACE; COMMIT; ALTER TABLE u ADD COLUMN other INT; ALTER TABLE u CREATE TAG x",
+        "CALL system.publish_changes('u', 'w'); $COMMIT ALTER TABLE u DROP COLUMN note; ALTER TABLE u CREATE TAG x",
+        "CALL system.publish_changes('u', 'w'); $COMMIT $REPLACE; ALTER TABLE u CREATE TAG x"
+      })
+  void columnChangeAfterASnapshotNeedsACommitBeforeItsTag(String template) {
+    runJob("CREATE TABLE u TBLPROPERTIES ('write.wap.enabled' = true) AS SELECT 1 id, 'a' note");
+    runJob("SET spark.wap.id = w; INSERT INTO u VALUES (3, 'c')");
+    runJob("INSERT INTO u VALUES (2, 'b')");
+    String script =
+        template.replace(
+            "$REPLACE", "ALTER TABLE u DROP COLUMN note; ALTER TABLE u ADD COLUMN note STRING");
+
+    assertFailure(script.replace("$COMMIT", ""), ErrorCode.SQL_UNSUPPORTED, "add COMMIT");
+    runJob(script.replace("$COMMIT", "COMMIT;"));
+
+    assertThat(readRows("TABLE u.tag_x")).containsExactlyInAnyOrder("1|a", "2|b", "3|c");
+  }
+
+  @Test
+  void replacedColumnAfterAPublicationNeedsACommit() {
+    runJob("SET spark.wap.id = w; INSERT INTO t VALUES (5, 1)");
+    String script =
+        "CALL system.publish_changes('t', 'w'); %s ALTER TABLE t DROP COLUMN id; ALTER TABLE t ADD COLUMN id INT";
+
+    assertFailure(script.formatted(""), ErrorCode.SQL_UNSUPPORTED, "add COMMIT");
+    runJob(script.formatted("COMMIT;"));
+
+    assertThat(readRows("SELECT count(*), count(id) FROM t")).containsExactly("5|0");
+  }
+
+  @Test
+  void tagOfAWriteAfterAColumnChangeHasTheNewColumns() {
+    runJob(
+        "INSERT INTO t VALUES (5, 1); ALTER TABLE t ADD COLUMN c INT; INSERT INTO t VALUES (6, 1, 7); ALTER TABLE t ALTER COLUMN c COMMENT 'new'; ALTER TABLE t CREATE TAG x");
+
+    assertThat(readRows("SELECT count(*), sum(c) FROM t.tag_x")).containsExactly("6|7");
+  }
+
   @Test
   void statementReadsItsBranchInAnotherSpelling() {
     runJob("DELETE FROM T.branch_b WHERE id IN (SELECT id + 1 FROM t.branch_b)");
