@@ -206,23 +206,26 @@ class CommitGroupTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"a, false, false", "a, true, false", "b, false, true", "b, true, true"})
+  @CsvSource({"a, false, RUNNING", "a, true, SUCCEEDED", "b, false, FAILED", "b, true, FAILED"})
   void waiterTimesOutOnlyIfItNeedsTheStalledTable(
-      String tableName, boolean isGroupWaiting, boolean expectsTimeout) {
+      String tableName, boolean isGroupWaiting, JobState expectedState) {
     if (isGroupWaiting) {
       runStages("first", createWrites("b"));
     }
     runStages("group", createWrites("b", "a"));
     runStages(
         JOB_ID, createWrites(tableName).setSetting(RecoverySettings.PROGRESS_TIMEOUT.name(), "5"));
-    if (cluster.getLastTransaction().job().jobId().equals(JOB_ID)) {
+    boolean expectsCommit = expectedState == JobState.SUCCEEDED;
+    assertThat(cluster.getLastTransaction().job().jobId().equals(JOB_ID)).isEqualTo(expectsCommit);
+    if (expectsCommit) {
       cluster.completeCommit();
     }
 
     cluster.advanceTime(60_000);
 
+    assertThat(cluster.getStatus().state()).isEqualTo(expectedState);
     assertThat(cluster.getStatus().errorCode())
-        .isEqualTo(expectsTimeout ? ErrorCode.NO_PROGRESS : null);
+        .isEqualTo(expectedState == JobState.FAILED ? ErrorCode.NO_PROGRESS : null);
   }
 
   private static PlanBuilder createWrites(String... tableNames) {
