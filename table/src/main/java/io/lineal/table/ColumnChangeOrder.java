@@ -75,7 +75,8 @@ final class ColumnChangeOrder {
 
   private static boolean hasSameColumns(String name, Schema first, Schema second) {
     return IcebergSchemas.getFieldIds(first).equals(IcebergSchemas.getFieldIds(second))
-        && IcebergSchemas.convertSchema(name, first).equals(IcebergSchemas.convertSchema(name, second));
+        && IcebergSchemas.convertSchema(name, first)
+            .equals(IcebergSchemas.convertSchema(name, second));
   }
 
   private static LinealException createException(String name, String position) {

@@ -24,7 +24,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.SnapshotRef;
@@ -93,7 +92,7 @@ final class PlannedSnapshots {
     earlierOperations.clear();
     laterOperations.clear();
     expiryRetentions.clear();
- columnChanges.finishGroup();
+    columnChanges.finishGroup();
     groupWrite = null;
     isCompactedInGroup = false;
   }
@@ -232,7 +231,9 @@ final class PlannedSnapshots {
     if (groupWrite == null && !isCompaction) {
       addPlaceholder(branch);
     }
-    if (mode != TableTarget.WriteMode.ALTER && branch.name().equals(SnapshotRef.MAIN_BRANCH) && !branch.isStaged()) {
+    if (mode != TableTarget.WriteMode.ALTER
+        && branch.name().equals(SnapshotRef.MAIN_BRANCH)
+        && !branch.isStaged()) {
       columnChanges.addSnapshot();
     }
     groupWrite = branch;
@@ -254,7 +255,8 @@ final class PlannedSnapshots {
           e);
     }
     columnChanges.addOperation(name, operation);
-    SnapshotOperator.listRestoredSnapshots(before, getPreview()).forEach(columnChanges::addRestoredSnapshot);
+    SnapshotOperator.listRestoredSnapshots(before, getPreview())
+        .forEach(columnChanges::addRestoredSnapshot);
     (groupWrite == null ? earlierOperations : laterOperations).add(operation);
     operationCount++;
     if (operation instanceof SnapshotOperation.ExpireSnapshots) {
@@ -287,7 +289,8 @@ final class PlannedSnapshots {
     preview = table;
     switch (operation) {
       case SnapshotOperation.CherryPick pick -> {
-        columnChanges.addRestoredSnapshot(table.snapshot(SnapshotOperator.resolveSource(table, pick)));
+        columnChanges.addRestoredSnapshot(
+            table.snapshot(SnapshotOperator.resolveSource(table, pick)));
         addPlaceholder(BranchWrite.MAIN);
       }
       case SnapshotOperation.RewriteManifests rewrite -> {

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param defaultNamespace of the unqualified names in {@code sql}
  * @param properties including {@code comment}
  * @param otherDialects the SQL of other engines, by dialect
+ * @param inputColumns the columns that each table or view in {@code sql} had when the view was
+ *     defined; empty for the views of other engines, and up to release 0.4.0
  */
 public record ViewDefinition(
     String sql,
@@ -23,10 +25,12 @@ public record ViewDefinition(
     @Nullable String defaultCatalog,
     List<String> defaultNamespace,
     Map<String, String> properties,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> otherDialects) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> otherDialects,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> inputColumns) {
   public ViewDefinition {
     // The stored form omits an empty map.
     otherDialects = Objects.requireNonNullElse(otherDialects, Map.of());
+    inputColumns = Objects.requireNonNullElse(inputColumns, Map.of());
   }
 
   public ViewDefinition(
@@ -36,7 +40,15 @@ public record ViewDefinition(
       @Nullable String defaultCatalog,
       List<String> defaultNamespace,
       Map<String, String> properties) {
-    this(sql, columns, queryColumnNames, defaultCatalog, defaultNamespace, properties, Map.of());
+    this(
+        sql,
+        columns,
+        queryColumnNames,
+        defaultCatalog,
+        defaultNamespace,
+        properties,
+        Map.of(),
+        Map.of());
   }
 
   public ViewDefinition withProperties(Map<String, String> newProperties) {
@@ -47,6 +59,7 @@ public record ViewDefinition(
         defaultCatalog,
         defaultNamespace,
         newProperties,
-        otherDialects);
+        otherDialects,
+        inputColumns);
   }
 }

@@ -47,8 +47,14 @@ final class FromAnalyzer {
     Relation relation =
         commonTable != null
             ? commonTable.createRead(context.registry())
-            : context.namespace().readRelation(name, context);
+            : restoreColumnOrder(
+                Namespace.getKey(name), context.namespace().readRelation(name, context), context);
     return relation.withQualifier(name.names.getLast());
+  }
+
+  private static Relation restoreColumnOrder(String key, Relation input, QueryContext context) {
+    View view = context.namespace().getViews().findOpenView();
+    return view == null ? input : view.restoreColumnOrder(key, input);
   }
 
   static Relation createSingleRow() {
@@ -109,9 +115,11 @@ final class FromAnalyzer {
         || context.namespace().getViews().isView(table.name())) {
       throw SqlErrors.createInvalid(table.name(), "AS OF needs a table, not a CTE or view");
     }
-    return context
-        .namespace()
-        .readSnapshot(table.name(), version, context.registry())
+    Relation rows = context.namespace().readSnapshot(table.name(), version, context.registry());
+    // A branch has the table's current columns.
+    return (version instanceof TableVersion.Reference(String refName)
+            ? restoreColumnOrder(Namespace.getKey(table.name()) + "@" + refName, rows, context)
+            : rows)
         .withQualifier(table.name().names.getLast());
   }
 

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
@@ -56,6 +57,7 @@ final class View {
   final @Nullable List<String> namespace;
 
   private final @Nullable String catalogName;
+  private final Map<String, List<String>> inputColumns = new TreeMap<>();
   private final String text;
   private final List<String> columnNames;
   private final boolean isInScript;
@@ -84,6 +86,7 @@ final class View {
     this.text = definition.sql();
     this.columnNames = Lists.map(definition.columns(), ColumnDescription::name);
     this.isInScript = false;
+    this.inputColumns.putAll(definition.inputColumns());
     this.queryNames = definition.queryColumnNames();
     this.queryTypes = Lists.map(definition.columns(), ColumnDescription::type);
   }
@@ -219,7 +222,27 @@ final class View {
         originalNames,
         catalogName,
         Objects.requireNonNullElse(namespace, defaultNamespace),
-        Map.of());
+        Map.of(),
+        Map.of(),
+        inputColumns);
+  }
+
+  /**
+   * Gives the columns of a table or view the order that they had when this view was defined,
+   * because UNION, a column list and ORDER BY 1 use the positions of a star's columns.
+   */
+  Relation restoreColumnOrder(String inputKey, Relation input) {
+    if (isPersistent && isInScript) {
+      inputColumns.putIfAbsent(inputKey, input.getNames());
+    }
+    List<String> originalNames = inputColumns.get(inputKey);
+    return originalNames == null
+        ? input
+        : new Relation(
+            input.plan(),
+            Lists.select(
+                input.getVisibleColumns(),
+                ViewColumns.findOriginalOrder(originalNames, input.getNames())));
   }
 
   /** Widens the columns to their original types, and refuses a change that could lose a value. */

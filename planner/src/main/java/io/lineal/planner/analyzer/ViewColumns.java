@@ -5,9 +5,15 @@ import io.lineal.core.type.Field;
 import io.lineal.core.type.TypeKind;
 import io.lineal.functions.type.TypeCoercion;
 import io.lineal.planner.logical.Lists;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +31,28 @@ final class ViewColumns {
             && Set.copyOf(matches).size() == matches.size()
         ? Lists.map(matches, List::getFirst)
         : null;
+  }
+
+  /**
+   * Returns the indexes of {@code names} in the order of {@code originalNames}. A column with a new
+   * name takes the first position whose column is gone, as after a rename, or else the last.
+   */
+  static List<Integer> findOriginalOrder(List<String> originalNames, List<String> names) {
+    Map<String, Integer> indexesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    IntStream.range(0, names.size()).forEach(i -> indexesByName.putIfAbsent(names.get(i), i));
+    List<Optional<Integer>> matches =
+        Lists.map(originalNames, name -> Optional.ofNullable(indexesByName.remove(name)));
+    Set<Integer> newIndexes = new LinkedHashSet<>(Lists.findIndexes(names, _ -> true));
+    matches.forEach(match -> match.ifPresent(newIndexes::remove));
+    Iterator<Integer> rest = newIndexes.iterator();
+    List<Integer> indexes = new ArrayList<>();
+    for (Optional<Integer> match : matches) {
+      if (match.isPresent() || rest.hasNext()) {
+        indexes.add(match.orElseGet(rest::next));
+      }
+    }
+    rest.forEachRemaining(indexes::add);
+    return indexes;
   }
 
   /**

@@ -6,6 +6,7 @@ import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.ViewStatement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -54,7 +55,9 @@ record ViewHandler(QueryContext context, NameResolver names) {
             query.queryColumnNames(),
             null,
             query.defaultNamespace(),
-            statement.properties()));
+            statement.properties(),
+            Map.of(),
+            query.inputColumns()));
   }
 
   private void alterView(ViewStatement.Alter statement) {

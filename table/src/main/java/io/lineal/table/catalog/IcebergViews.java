@@ -1,11 +1,14 @@
 package io.lineal.table.catalog;
 
+import com.fasterxml.jackson.core.type.TypeReference;
+import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.ColumnDescription;
 import io.lineal.core.table.ViewDefinition;
 import io.lineal.table.iceberg.IcebergColumns;
+import io.lineal.table.iceberg.IcebergErrors;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -28,13 +31,14 @@ import org.jspecify.annotations.Nullable;
 public final class IcebergViews {
   private static final String DIALECT = "spark";
   private static final String QUERY_COLUMN_NAMES = "spark.query-column-names";
+  private static final String INPUT_COLUMNS = "lineal.input-columns";
   private static final String JOB_ID = "lineal.job-id";
 
   /** The highest version id that the writer of a version had seen. */
   private static final String LAST_SEEN_ID = "lineal.last-seen-version-id";
 
   /** The properties that describe one version, although they belong to the view. */
-  static final Set<String> VERSION_PROPERTIES = Set.of(JOB_ID, QUERY_COLUMN_NAMES);
+  static final Set<String> VERSION_PROPERTIES = Set.of(JOB_ID, QUERY_COLUMN_NAMES, INPUT_COLUMNS);
 
   private IcebergViews() {}
 
@@ -55,7 +59,10 @@ public final class IcebergViews {
     }
     List<ColumnDescription> columns = IcebergColumns.describeColumns(name, view.schema());
     Map<String, String> properties = new TreeMap<>(view.properties());
-    properties.remove(JOB_ID);
+    String jobId = properties.remove(JOB_ID);
+    String inputColumns = properties.remove(INPUT_COLUMNS);
+    // Another engine keeps the properties when it replaces the view.
+    boolean isOwnVersion = jobId != null && (version.versionId() == 1 || isOfJob(version, jobId));
     List<String> queryNames =
         splitNames(
             Objects.requireNonNullElse(properties.remove(QUERY_COLUMN_NAMES), ""),
@@ -67,7 +74,14 @@ public final class IcebergViews {
         version.defaultCatalog(),
         List.of(version.defaultNamespace().levels()),
         properties,
-        sqlByDialect);
+        sqlByDialect,
+        inputColumns == null || !isOwnVersion
+            ? Map.of()
+            : IcebergErrors.translateErrors(
+                name,
+                () ->
+                    Serialization.JSON.readValue(
+                        inputColumns, new TypeReference<Map<String, List<String>>>() {})));
   }
 
   private static Map<String, String> readDialects(ViewMetadata view) {
@@ -133,6 +147,9 @@ public final class IcebergViews {
     }
     Map<String, String> properties = new TreeMap<>(view.properties());
     properties.put(QUERY_COLUMN_NAMES, String.join(",", view.queryColumnNames()));
+    if (!view.inputColumns().isEmpty()) {
+      properties.put(INPUT_COLUMNS, Serialization.JSON.valueToTree(view.inputColumns()).toString());
+    }
     // The reference REST server discards the summary of a new view.
     properties.put(JOB_ID, jobId);
     Set<String> removals = new TreeSet<>(base == null ? Set.of() : base.properties().keySet());

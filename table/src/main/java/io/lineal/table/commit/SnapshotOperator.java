@@ -52,7 +52,8 @@ public record SnapshotOperator(Store store, String metadataDirectory) {
   /** Returns the snapshots from outside all branches to which a branch has moved. */
   public static List<Snapshot> listRestoredSnapshots(TableMetadata before, TableMetadata after) {
     return TableChanges.compareRefs(before, after).entrySet().stream()
-        .filter(ref -> before.snapshot(ref.getValue()) != null && after.ref(ref.getKey()).isBranch())
+        .filter(
+            ref -> before.snapshot(ref.getValue()) != null && after.ref(ref.getKey()).isBranch())
         .map(ref -> before.snapshot(ref.getValue()))
         .filter(snapshot -> !isInBranch(before, snapshot.snapshotId()))
         .toList();
@@ -99,8 +100,8 @@ public record SnapshotOperator(Store store, String metadataDirectory) {
   public static long resolveSource(TableMetadata table, SnapshotOperation.CherryPick pick) {
     long sourceId = findSourceId(table, pick);
     if (!isInBranch(table, sourceId)) {
- RetypedFields.checkRestorable(table, table.snapshot(sourceId));
-}
+      RetypedFields.checkRestorable(table, table.snapshot(sourceId));
+    }
     return sourceId;
   }
 

@@ -146,6 +146,36 @@ class CatalogViewTest extends CatalogFixture {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM items UNION ALL SELECT * FROM others",
+        "SELECT * FROM others UNION SELECT * FROM items",
+        "TABLE others UNION ALL SELECT * FROM items VERSION AS OF 'main'",
+        "SELECT * FROM (TABLE items UNION ALL TABLE others) AS x(price, cost)"
+      })
+  void viewKeepsThePositionsOfItsInputsColumns(String query) {
+    runJob(
+        "CREATE TABLE items AS SELECT 10 price, 3 cost; CREATE TABLE others AS SELECT 20 price, 4 cost; CREATE VIEW w AS "
+            + query);
+    runJob("ALTER TABLE items ALTER COLUMN cost FIRST");
+
+    assertThat(readRows("TABLE w")).containsExactlyInAnyOrder("10|3", "20|4");
+    runJob("ALTER VIEW w SET TBLPROPERTIES (k = 'v')");
+    runJob("ALTER VIEW w RENAME TO x");
+    assertThat(readRows("TABLE x")).containsExactlyInAnyOrder("10|3", "20|4");
+  }
+
+  @Test
+  void renamedColumnKeepsItsPositionInTheUnionOfAView() {
+    runJob(
+        "CREATE TABLE items AS SELECT 10 price, 3 cost; CREATE VIEW w AS SELECT 20 price, 4 cost UNION ALL TABLE items");
+    runJob(
+        "ALTER TABLE items RENAME COLUMN price TO amount; ALTER TABLE items ALTER COLUMN cost FIRST");
+
+    assertThat(readRows("TABLE w")).containsExactlyInAnyOrder("10|3", "20|4");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"VIEW", "TABLE"})
   void viewIsRefusedIfAnExpressionOfItsInputIsGone(String kind) {
     runJob("CREATE %s u AS SELECT sum(a), max(a + 1) FROM t".formatted(kind));
