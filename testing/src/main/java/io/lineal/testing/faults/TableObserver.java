@@ -12,10 +12,12 @@ import io.lineal.testing.faults.commit.LoadGate;
 import io.lineal.testing.faults.history.HistoryEvent.*;
 import io.lineal.testing.faults.history.HistoryFile;
 import io.lineal.testing.faults.workload.ReferenceEngine;
+import io.lineal.transaction.Outcome;
 import io.lineal.transaction.TransactionDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -203,9 +205,19 @@ final class TableObserver {
 
   /**
    * The objects of a transaction are permanent once it is decided. A decision without a record only
-   * prevents the start while cleanup runs, and must be deleted.
+   * prevents the start while cleanup runs, and must be deleted. An announcement stays only after a
+   * commit.
    */
   private boolean isOfDecidedTransaction(String uri) {
+    if (uri.contains(JobLayout.getAnnouncementArchive("") + "/")) {
+      byte[] content = store.readObject(uri);
+      Outcome outcome =
+          content == null
+              ? null
+              : new TransactionDirectory(store, new String(content, StandardCharsets.UTF_8))
+                  .findOutcome();
+      return outcome != null && outcome.isCommitted();
+    }
     if (!JobLayout.isTransactionObject(uri)) {
       return false;
     }

@@ -155,14 +155,22 @@ class CatalogViewTest extends CatalogFixture {
       })
   void viewKeepsThePositionsOfItsInputsColumns(String query) {
     runJob(
-        "CREATE TABLE items AS SELECT 10 price, 3 cost; CREATE TABLE others AS SELECT 20 price, 4 cost; CREATE VIEW w AS "
-            + query);
+        "CREATE TABLE items AS SELECT 10 price, 3 cost; CREATE TABLE others AS SELECT 20 price, 4 cost");
+    runJob("CREATE VIEW w AS " + query);
     runJob("ALTER TABLE items ALTER COLUMN cost FIRST");
 
     assertThat(readRows("TABLE w")).containsExactlyInAnyOrder("10|3", "20|4");
     runJob("ALTER VIEW w SET TBLPROPERTIES (k = 'v')");
     runJob("ALTER VIEW w RENAME TO x");
     assertThat(readRows("TABLE x")).containsExactlyInAnyOrder("10|3", "20|4");
+  }
+
+  @Test
+  void movedColumnWithACommaKeepsItsValues() {
+    runJob("CREATE TABLE u AS SELECT 1 `a,b`, 2 c; CREATE VIEW w (p, q) AS TABLE u");
+    runJob("CREATE OR REPLACE TABLE u AS SELECT 2 c, 1 `a,b`");
+
+    assertThat(readRows("TABLE w")).containsExactly("1|2");
   }
 
   @Test
@@ -194,7 +202,7 @@ class CatalogViewTest extends CatalogFixture {
       textBlock =
           """
       1 `unit price`, 2 c               => 3 other, 2 c
-      1 `a,b`, 2 c                      => 2 c, 1 `a,b`
+      1 `a,b`, 2 c                      => 2 c, 1 `b,a`
       7L a, 2 c                         => '007' a, 2 c
       array(DATE '2027-01-09') a, 2 c   => array('2027-01-09 23:30:00') a, 2 c
       1.5D a, 2 c                       => 1.5 a, 2 c
