@@ -10,8 +10,6 @@ import io.lineal.core.error.LinealException;
 import io.lineal.protocol.Secret;
 import io.lineal.table.TableDefinition;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -22,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -73,14 +70,15 @@ public final class ClusterSupervisor {
             FileChannel.open(
                 config.directory().resolve("lock"),
                 StandardOpenOption.CREATE,
-                StandardOpenOption.WRITE)) {
+                StandardOpenOption.WRITE);
+        PortReservations ports = new PortReservations()) {
       if (lock.tryLock() == null) {
         throw new LinealException(
             ErrorCode.INVALID_ARGUMENT, "A cluster already runs in " + config.directory());
       }
       Termination.addSignalAction(() -> stopRequest.complete(null));
-      ConnectRelay relay = bindRelay();
-      createProcesses(cluster);
+      ConnectRelay relay = bindRelay(ports);
+      createProcesses(cluster, ports);
       relay.startRelaying(createLeaderLookup());
       new LocalCredentials(List.copyOf(coordinatorsByUrl.keySet()), config.token().revealText())
           .saveCredentials();
@@ -115,14 +113,13 @@ public final class ClusterSupervisor {
         : List.of();
   }
 
-  private void createProcesses(LocalCluster cluster) throws IOException {
+  private void createProcesses(LocalCluster cluster, PortReservations ports) throws IOException {
     Secret workerSecret = config.workerSecret();
-    List<Integer> ports = findFreePorts(3 * config.coordinatorCount());
     List<String> workerArguments = new ArrayList<>(config.tlsArguments());
     for (int index = 0; index < config.coordinatorCount(); index++) {
-      String httpAddress = "127.0.0.1:" + ports.get(3 * index);
-      String controlAddress = "127.0.0.1:" + ports.get(3 * index + 1);
-      int connectPort = ports.get(3 * index + 2);
+      String httpAddress = "127.0.0.1:" + ports.reservePort();
+      String controlAddress = "127.0.0.1:" + ports.reservePort();
+      int connectPort = ports.reservePort();
       List<String> arguments =
           new ArrayList<>(
               List.of(
@@ -185,12 +182,12 @@ public final class ClusterSupervisor {
             relay.getUrl()));
   }
 
-  private ConnectRelay bindRelay() {
+  private ConnectRelay bindRelay(PortReservations ports) throws IOException {
     Integer port = config.connectPort();
     ConnectRelay relay =
         port == null ? ConnectRelay.tryBind(DEFAULT_CONNECT_PORT) : ConnectRelay.bindPort(port);
     while (relay == null) {
-      relay = ConnectRelay.tryBind(findFreePorts(1).getFirst());
+      relay = ConnectRelay.tryBind(ports.reservePort());
     }
     return relay;
   }
@@ -215,27 +212,5 @@ public final class ClusterSupervisor {
         return Optional.empty();
       }
     };
-  }
-
-  /**
-   * A coordinator keeps its ports across restarts. They lie below the ephemeral range, so that no
-   * outgoing connection takes one meanwhile.
-   */
-  private static List<Integer> findFreePorts(int count) {
-    return ThreadLocalRandom.current()
-        .ints(10_000, 32_000)
-        .distinct()
-        .filter(ClusterSupervisor::isPortFree)
-        .limit(count)
-        .boxed()
-        .toList();
-  }
-
-  private static boolean isPortFree(int port) {
-    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return socket.isBound();
-    } catch (IOException _) {
-      return false;
-    }
   }
 }
