@@ -123,6 +123,22 @@ class PartitionProbeTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"15, 20", "15, 3", "12, 3", "10, 3"})
+  void workersWithoutTheStoreDoNotMakeTheSidesAlternate(long lastIdOfFirstSide, long divisor) {
+    LongPredicate hasStore = id -> id % divisor != 1;
+    BiPredicate<Long, Long> isCut = createCutAfter(lastIdOfFirstSide);
+    runCluster(60_000, isCut, hasStore);
+    List<Long> excludedIds = listExcludedIds();
+    assertThat(excludedIds)
+        .isIn(listIds(1, lastIdOfFirstSide), listIds(lastIdOfFirstSide + 1, WORKER_COUNT));
+
+    for (int second = 0; second < 90; second++) {
+      runCluster(1000, isCut, hasStore);
+      assertThat(listExcludedIds()).as("second %d", second).isEqualTo(excludedIds);
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({"1, 13", "8, 20", "18, 20"})
   void workersThatAcceptNoConnectionAreExcludedWhateverTheirShare(long firstId, long lastId) {
     runCluster(

@@ -52,6 +52,9 @@ final class PartitionProbes {
   private boolean isExtended;
   private String storeUri = "";
 
+  /** The prober of the side that the latest probe has kept, if it reached the store. */
+  private @Nullable Worker storeProber;
+
   PartitionProbes(Outbox outbox, Timers timers, WorkerPool workers, FailureDetector detector) {
     this.outbox = outbox;
     this.timers = timers;
@@ -72,11 +75,16 @@ final class PartitionProbes {
     startProbe(reader, source);
   }
 
-  /** Takes the workers of both sides in turn, because any one may have a fault of its own. */
+  /**
+   * Takes the workers of both sides in turn, because any one may have a fault of its own. A
+   * remaining prober that reached the store stays, since one without it would change the sides.
+   */
   void repeatProbe(List<Worker> remaining, List<Worker> excluded) {
     long id = latestProbe == null ? 0 : latestProbe.id();
     startProbe(
-        remaining.get(Math.floorMod(id, remaining.size())),
+        storeProber != null && remaining.contains(storeProber)
+            ? storeProber
+            : remaining.get(Math.floorMod(id, remaining.size())),
         excluded.get(Math.floorMod(id, excluded.size())));
   }
 
@@ -87,6 +95,7 @@ final class PartitionProbes {
     long id = latestProbe == null ? nowMillis : latestProbe.id() + 1;
     latestProbe = new Probe(id, nowMillis, List.of(first, second), peers, new ArrayList<>());
     isExtended = false;
+    storeProber = null;
     sendCommand(latestProbe, first, second);
     sendCommand(latestProbe, second, first);
   }
@@ -178,16 +187,18 @@ final class PartitionProbes {
     return isAgreed && unreachable.size() < candidates.size() ? unreachable : null;
   }
 
-  private static @Nullable List<Worker> findSmallerSides(
+  private @Nullable List<Worker> findSmallerSides(
       List<Worker> peers, Side first, Side second) {
     Side remaining = selectRemainingSide(first, second);
     Side other = remaining.equals(first) ? second : first;
     List<Worker> excluded =
         peers.stream().filter(peer -> peer.isServing() && !remaining.hasMember(peer)).toList();
     boolean isOnlySideWithStore = remaining.hasStore() && !other.hasStore();
-    return isOnlySideWithStore || 2 * countSlots(remaining) >= countSlots(excluded)
-        ? excluded
-        : null;
+    if (!isOnlySideWithStore && 2 * countSlots(remaining) < countSlots(excluded)) {
+      return null;
+    }
+    storeProber = remaining.hasStore() ? remaining.prober() : null;
+    return excluded;
   }
 
   /** No job ends without the store, however many slots it has. */
