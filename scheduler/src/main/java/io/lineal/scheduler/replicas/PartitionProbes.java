@@ -187,8 +187,7 @@ final class PartitionProbes {
     return isAgreed && unreachable.size() < candidates.size() ? unreachable : null;
   }
 
-  private @Nullable List<Worker> findSmallerSides(
-      List<Worker> peers, Side first, Side second) {
+  private @Nullable List<Worker> findSmallerSides(List<Worker> peers, Side first, Side second) {
     Side remaining = selectRemainingSide(first, second);
     Side other = remaining.equals(first) ? second : first;
     List<Worker> excluded =
