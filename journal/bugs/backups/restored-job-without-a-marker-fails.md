@@ -27,4 +27,4 @@ Only the lost log differs, so every restore treats both alike. Either the first 
 | A file for each cancelled job | A failed job must leave none |
 
 - **Cost.** The restore loads each table that such a job overwrites, and lists the `metadata` or data directory of each pending job outside the backup. Not timed.
-- **Tests.** The `unmarked` methods of `RestoredStateTest`. They deny the backup its markers, and use another cluster for the commit that cannot tell. `cancelledOverwriteStaysCancelledAfterAReadOnlyBackup` is the expected failure.
+- **Tests.** The `unmarked` methods of `RestoredStateTest`. They deny the backup its markers, and use another cluster for the commit that cannot tell. Each side of the conflict has an expected failure.

@@ -6,10 +6,10 @@ Found by a model tester.
 | --- | --- | --- |
 | With `--relocate`, a cancelled overwrite replaced confirmed rows, and a key appended twice | The search for later jobs ran only for the original path | It runs whenever the state is restored. A relocated table directory counts as not restored, because jobs name the original |
 | A key appended twice if the coordinator's `--state` led through a symbolic link | A record's state URI was compared as text | The real paths of the backup's, the restore's and the pending jobs' URIs all name the cluster |
-| A key appended twice if its data directory was newer than the backup | Its transaction was in no listed directory, and a submit ignored a snapshot's key that was newer than the log | A snapshot's key counts while it is younger than the retention of keys, since the state cannot have let it expire. From another state URI it also needs the same request |
+| A key appended twice if its data directory was newer than the backup | Its transaction was in no listed directory, and a submit ignored a snapshot's key that was newer than the log | A snapshot's key counts while it is younger than the retention of keys, since the state cannot have let it expire. From another state URI it also needs the same request. For an expired snapshot, the restore reads the markers of the later table versions |
 
-- **Rejected.** Importing the keys of every cluster: two clusters may use one key for different scripts. Following each table's snapshots during the restore: the submit has loaded them anyway, and its check also covers a state that was copied by hand.
+- **Rejected.** Importing the keys of every cluster: two clusters may use one key for different scripts. Only the restore's search: the submit's check also covers a state that was copied by hand.
 - **Wrong guess.** Replaying every restored log failed a relocated restore of a backup whose log is damaged. That now only warns, because no coordinator starts on it.
-- **Cost.** A relocated restore of the state lists the original tables. A second cluster reports the job of the same key and request, where it ran that again once the table had a later commit.
-- **Remaining.** A key runs again if its transaction is outside the backup's directories and its snapshot has expired. Nothing then names the directory.
-- **Tests.** `RestoredStateTest`: `relocatedState*`, `stateBelowASymbolicLinkKnowsALaterKey` and `keyWithADataDirectoryOutsideTheBackupIsKnown`.
+- **Cost.** A relocated restore of the state lists the original tables. A restore of the state alone reads each table version that the backup lacks. Not timed. A second cluster reports the job of the same key and request, where it ran that again once the table had a later commit.
+- **Remaining.** A key runs again if its transaction is outside the backup's directories and both its snapshot and the version of its commit are gone. Nothing then names the directory.
+- **Tests.** `RestoredStateTest`: `relocatedState*`, `stateBelowASymbolicLinkKnowsALaterKey`, `keyIsKnownInAStateThatWasCopiedByHand` and `keyWithADataDirectoryOutsideTheBackupIsKnown`.

@@ -16,8 +16,11 @@ import io.lineal.scheduler.state.JobTable;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.Volumes;
+import io.lineal.table.commit.MarkerProperties;
+import io.lineal.table.iceberg.MetadataFiles;
 import io.lineal.table.iceberg.TableLocations;
 import io.lineal.transaction.JobIdentity;
+import io.lineal.transaction.Marker;
 import io.lineal.transaction.RunningJobs;
 import io.lineal.transaction.TransactionDirectory;
 import io.lineal.transaction.TransactionRecord;
@@ -31,17 +34,20 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a state directory that is restored without its tables what has happened there since. */
 final class LaterJobs {
+  static final String RECORD_SUFFIX = "/record.json";
+
   private final Store store;
   private final BackupIndex index;
   private final Sources restored;
   private final Set<String> copiedUris;
 
-  /** The records of the transactions that the backup's directories have got since. */
-  private final List<String> recordUris = new ArrayList<>();
+  /** The transaction records and table versions that the backup's directories have got since. */
+  private final List<String> laterUris = new ArrayList<>();
 
   /**
    * @param roots the location of each restored directory. Jobs name the original of a relocated
@@ -57,9 +63,9 @@ final class LaterJobs {
         .forEach(
             (name, uri) -> {
               if (!roots.containsKey(name)) {
-                recordUris.addAll(listLaterRecordUris(uri));
+                laterUris.addAll(listLaterUris(uri));
               } else if (!restored.roots().containsKey(name)) {
-                recordUris.addAll(tryListLaterRecordUris(uri));
+                laterUris.addAll(tryListLaterUris(uri));
               }
             });
   }
@@ -88,17 +94,15 @@ final class LaterJobs {
             !pendingJobs.containsKey(jobId)
                 && (jobs.containsJob(jobId) || history.findUndamagedJob(jobId) != null);
     List<TransactionRecord> records =
-        Stream.concat(readRecords(recordUris), streamExternalRecords(pendingJobs, isEndedInBackup))
+        Stream.concat(readRecords(laterUris), streamExternalRecords(pendingJobs, isEndedInBackup))
             .toList();
     Set<String> ownUris = listStateUris(stateUri, pendingJobs.values());
-    List<TransactionRecord> ownRecords =
-        records.stream()
-            .filter(
-                record -> ownUris.contains(TableLocations.resolveLinks(record.job().stateUri())))
-            .toList();
+    Predicate<TransactionRecord> isOwn =
+        record -> ownUris.contains(TableLocations.resolveLinks(record.job().stateUri()));
     // A transaction that began before the backup may precede the submit of a pending job.
     List<RunningJobs> laterJobLists =
-        ownRecords.stream()
+        records.stream()
+            .filter(isOwn)
             .filter(record -> !hasBegun(pendingJobs.get(record.job().jobId()), record.index()))
             .flatMap(record -> Stream.ofNullable(record.runningJobs()))
             .toList();
@@ -113,9 +117,12 @@ final class LaterJobs {
         restoredJobs.addMark(job.getId(), RestoredJobs.Mark.STALE);
       }
     }
-    ownRecords.stream()
-        .filter(record -> record.index() == 0 && !pendingJobs.containsKey(record.job().jobId()))
-        .forEach(record -> addKey(history, record.job()));
+    Stream.concat(records.stream(), streamMarkedRecords())
+        .filter(isOwn)
+        .map(TransactionRecord::job)
+        .distinct()
+        .filter(job -> !pendingJobs.containsKey(job.jobId()) && !isEndedInBackup.test(job.jobId()))
+        .forEach(job -> addKey(history, job));
   }
 
   /** Returns whether the log of {@code job} has the start of a transaction, or of a later one. */
@@ -163,10 +170,35 @@ final class LaterJobs {
             .map(uri -> Volumes.getParentUri(Volumes.getParentUri(uri)))
             .distinct()
             .filter(uri -> !copied.containsFile(uri))
-            .flatMap(uri -> tryListLaterRecordUris(uri).stream())
+            .flatMap(uri -> tryListLaterUris(uri).stream())
             .filter(uri -> parseJobId(uri).compareTo(firstJobId) >= 0)
             .toList();
     return readRecords(uris).filter(record -> !isEndedInBackup.test(record.job().jobId()));
+  }
+
+  /**
+   * Returns the keyed transactions outside the backup's directories, as in a new data directory.
+   * The version that a commit has written keeps its marker after the expiry of its snapshot.
+   */
+  private Stream<TransactionRecord> streamMarkedRecords() {
+    Sources copied = new Sources(index.roots());
+    return readRecords(
+        ObjectCopier.mapConcurrently(
+                laterUris.stream().filter(FileKinds::isVersion).toList(), this::listMarkers)
+            .stream()
+            .flatMap(List::stream)
+            .filter(marker -> marker.keyDigest() != null && !copied.containsFile(marker.uri()))
+            .map(marker -> marker.uri() + RECORD_SUFFIX)
+            .toList());
+  }
+
+  private List<Marker> listMarkers(String versionUri) {
+    TableMetadata table = MetadataFiles.readVersion(store, versionUri);
+    return table == null ? List.of() : MarkerProperties.listMarkers(table);
+  }
+
+  private static boolean isRecord(String uri) {
+    return JobLayout.isTransactionObject(uri) && uri.endsWith(RECORD_SUFFIX);
   }
 
   private static String parseJobId(String recordUri) {
@@ -176,25 +208,26 @@ final class LaterJobs {
 
   private Stream<TransactionRecord> readRecords(List<String> uris) {
     return uris.stream()
+        .filter(LaterJobs::isRecord)
         .distinct()
         .map(uri -> new TransactionDirectory(store, Volumes.getParentUri(uri)))
         .flatMap(directory -> Stream.ofNullable(directory.findRecord()));
   }
 
-  private List<String> listLaterRecordUris(String directoryUri) {
+  private List<String> listLaterUris(String directoryUri) {
     return new Listing()
             .addTrees(store, List.of(directoryUri), uri -> uri.endsWith("/lost+found"))
             .objects()
             .keySet()
             .stream()
-            .filter(uri -> JobLayout.isTransactionObject(uri) && uri.endsWith("/record.json"))
+            .filter(uri -> isRecord(uri) || FileKinds.isVersion(uri))
             .filter(uri -> !copiedUris.contains(uri))
             .toList();
   }
 
-  private List<String> tryListLaterRecordUris(String directoryUri) {
+  private List<String> tryListLaterUris(String directoryUri) {
     try {
-      return listLaterRecordUris(directoryUri);
+      return listLaterUris(directoryUri);
     } catch (LinealException e) {
       logFailure(e);
       return List.of();

@@ -107,7 +107,8 @@ final class UndoneJobs {
         job,
         index ->
             !LaterJobs.hasBegun(pending, index)
-                && !copiedUris.contains(job.transactionUris().get(index) + "/record.json"));
+                && !copiedUris.contains(
+                    job.transactionUris().get(index) + LaterJobs.RECORD_SUFFIX));
   }
 
   private boolean changesRestoredObject(JobRecord job, IntPredicate includesTransaction) {

@@ -8,8 +8,7 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.TableChanges;
 import io.lineal.table.iceberg.ExpiryIntents;
-import io.lineal.table.iceberg.IcebergErrors;
-import io.lineal.table.iceberg.StoreFileIO;
+import io.lineal.table.iceberg.MetadataFiles;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -19,7 +18,6 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +66,7 @@ record LostReferences(TableMetadata lastVersion, long snapshotId, Map<String, Sn
       Store store, List<String> logUris, ExpiryIntents.Removal removal, Set<Long> snapshotIds) {
     TableMetadata lastVersion = null;
     for (String uri : logUris.subList(1, logUris.size())) {
-      TableMetadata version = readVersion(store, uri);
+      TableMetadata version = MetadataFiles.readVersion(store, uri);
       if (version == null || snapshotIds.stream().anyMatch(id -> version.snapshot(id) == null)) {
         break;
       }
@@ -78,7 +76,8 @@ record LostReferences(TableMetadata lastVersion, long snapshotId, Map<String, Sn
       }
       lastVersion = version;
     }
-    TableMetadata base = lastVersion == null ? null : readVersion(store, logUris.getFirst());
+    TableMetadata base =
+        lastVersion == null ? null : MetadataFiles.readVersion(store, logUris.getFirst());
     if (lastVersion == null || base == null) {
       return null;
     }
@@ -97,19 +96,6 @@ record LostReferences(TableMetadata lastVersion, long snapshotId, Map<String, Sn
   private static boolean hasManifestList(Store store, Snapshot snapshot) {
     String uri = snapshot.manifestListLocation();
     return uri != null && store.findObject(Uris.normalizeUri(uri)) != null;
-  }
-
-  /** A catalog need not keep its metadata files where its clients can read them. */
-  private static @Nullable TableMetadata readVersion(Store store, String uri) {
-    try {
-      return IcebergErrors.translateErrors(
-          uri, () -> TableMetadataParser.read(new StoreFileIO(store), uri));
-    } catch (LinealException e) {
-      if (e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
-        throw e;
-      }
-      return null;
-    }
   }
 
   /**

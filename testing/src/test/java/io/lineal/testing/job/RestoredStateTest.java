@@ -169,6 +169,11 @@ class RestoredStateTest {
   })
   void unmarkedJobNeitherReplacesNorRepeatsAnotherWritersCommit(
       String sql, JobState expectedState, String expectedRows) throws Exception {
+    assertThat(restoreAfterAnotherWriter(sql)).isEqualTo(expectedState);
+    assertThat(fixture.queryRows("SELECT sum(id) FROM t")).isEqualTo(expectedRows);
+  }
+
+  private JobState restoreAfterAnotherWriter(String sql) throws Exception {
     String jobId = fixture.submitJob(sql, null).jobId();
     String backupUri = fixture.createBackup(RestoredStateTest::denyMarkers);
     fixture.stopCluster();
@@ -179,9 +184,22 @@ class RestoredStateTest {
 
     restoreState(backupUri);
 
-    assertThat(fixture.getService().waitForJob(jobId, BackupFixture.JOB_TIMEOUT).state())
-        .isEqualTo(expectedState);
-    assertThat(fixture.queryRows("SELECT sum(id) FROM t")).isEqualTo(expectedRows);
+    return fixture.getService().waitForJob(jobId, BackupFixture.JOB_TIMEOUT).state();
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "Only `--state` is restored, and a pending job that its backup could not mark would replace or repeat a later commit of release 0.4.0, another cluster, a standalone run or another engine",
+      effect =
+          "The job fails with `COMMIT_CONFLICT`, even if it had not been cancelled. Submit it again")
+  @ExpectedToFail(
+      value = "The backup and the tables are those of a cancelled job",
+      withExceptions = AssertionError.class)
+  void unmarkedOverwriteContinuesAfterAnotherWritersCommit() throws Exception {
+    assertThat(restoreAfterAnotherWriter("INSERT OVERWRITE t SELECT 10"))
+        .isEqualTo(JobState.SUCCEEDED);
   }
 
   @Test
@@ -212,7 +230,7 @@ class RestoredStateTest {
   void relocatedStateKnowsALaterKey() throws Exception {
     restoredStateName = "new-state";
 
-    checkKeyOutlivesRestore(fixture.createBackup((_, _) -> {}), Map.of(), APPEND_AND_EXPIRE);
+    checkKeyOutlivesRestore(fixture.createBackup((_, _) -> {}), Map.of());
   }
 
   @Test
@@ -223,27 +241,41 @@ class RestoredStateTest {
     fixture.roots.put(Backup.STATE, getUri("link/state"));
     fixture.startCoordinator();
 
-    checkKeyOutlivesRestore(backupUri, Map.of(), APPEND_AND_EXPIRE);
+    checkKeyOutlivesRestore(backupUri, Map.of());
   }
 
   @ParameterizedTest
   @CsvSource({"state", "new-state"})
-  void keyWithADataDirectoryOutsideTheBackupIsKnown(String stateName) throws Exception {
-    restoredStateName = stateName;
+  void keyIsKnownInAStateThatWasCopiedByHand(String stateName) throws Exception {
+    String backupUri = fixture.createBackup((_, _) -> {});
+    fixture.startWorker();
+    JobStatus job = fixture.waitForSuccess(fixture.submitJob(APPEND, "key"));
+    fixture.runJob("INSERT INTO t SELECT 100");
+    fixture.stopCluster();
+    Directories.deleteRecursively(directory.resolve("state"));
+    Files.move(Uris.convertToPath(backupUri).resolve("state"), directory.resolve(stateName));
+    fixture.roots.put(Backup.STATE, getUri(stateName));
+
+    fixture.startCluster();
+
+    assertThat(fixture.submitJob(APPEND, "key").jobId()).isEqualTo(job.jobId());
+  }
+
+  @Test
+  void keyWithADataDirectoryOutsideTheBackupIsKnown() throws Exception {
     Files.createDirectory(directory.resolve("bulk"));
 
     checkKeyOutlivesRestore(
         fixture.createBackup((_, _) -> {}),
-        Map.of("t", getUri("warehouse/t") + "?data_directory=" + directory.resolve("bulk")),
-        "INSERT INTO t SELECT 100");
+        Map.of("t", getUri("warehouse/t") + "?data_directory=" + directory.resolve("bulk")));
   }
 
-  private void checkKeyOutlivesRestore(
-      String backupUri, Map<String, String> tables, String laterSql) throws Exception {
+  private void checkKeyOutlivesRestore(String backupUri, Map<String, String> tables)
+      throws Exception {
     JobRequest request = new JobRequest(APPEND, tables, null).withSubmissionKey("key");
     fixture.startWorker();
     JobStatus job = fixture.waitForSuccess(fixture.getService().submitJob(request));
-    fixture.runJob(laterSql);
+    fixture.runJob(APPEND_AND_EXPIRE);
 
     restoreState(backupUri);
 
