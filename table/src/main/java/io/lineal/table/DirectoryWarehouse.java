@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import io.lineal.storage.MissingMounts;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
@@ -152,8 +153,11 @@ final class DirectoryWarehouse implements Warehouse {
           "Table name %s matches %s; choose one with --table"
               .formatted(String.join(".", parts), uris));
     }
-    return appendParts(
-        uris.size() > 1 ? exactUri : uris.getFirst(), parts.subList(partCount, parts.size()));
+    String entryUri =
+        appendParts(
+            uris.size() > 1 ? exactUri : uris.getFirst(), parts.subList(partCount, parts.size()));
+    MissingMounts.checkMounted(Uris.resolveUri(entryUri, "metadata"));
+    return entryUri;
   }
 
   /** Returns the directory with exactly this name, if there is one. Any thread may call this. */

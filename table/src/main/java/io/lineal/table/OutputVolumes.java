@@ -1,5 +1,8 @@
 package io.lineal.table;
 
+import java.util.stream.Stream;
+import io.lineal.core.table.CatalogChange;
+import io.lineal.storage.MissingMounts;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableTarget;
@@ -50,25 +53,57 @@ public final class OutputVolumes {
     return List.copyOf(outputs.volumesByRootUri.values());
   }
 
-  /** Returns the volume of a warehouse whose catalog a job changes, if it is local. */
-  public static List<Volume> pinWarehouse(Store store, String warehouse) {
+  /** Returns the volumes of a local warehouse and of the namespaces that {@code changes} write. */
+  public static List<Volume> pinWarehouse(
+      Store store, String warehouse, List<CatalogChange> changes) {
     String uri = TableDefinition.normalizeWarehouse(warehouse);
-    KnownMounts.PROCESS_MOUNTS.checkMounted(uri);
-    MountRecords.openForProcess().checkMounted(uri);
-    if (!uri.startsWith(Uris.FILE_PREFIX) || !Volumes.canPinVolume(uri)) {
+    if (!uri.startsWith(Uris.FILE_PREFIX)) {
       return List.of();
     }
-    Volume volume = new Volumes(store).tryPinVolume(uri);
-    MountRecords.openForProcess().recordVolume(volume);
-    return List.of(volume);
+    List<String> directoryUris =
+        Stream.concat(Stream.of(uri), changes.stream().map(change -> locateChange(uri, change)))
+            .filter(directoryUri -> directoryUri.startsWith(uri))
+            .distinct()
+            .toList();
+    directoryUris.forEach(MissingMounts::checkMounted);
+    Volumes volumes = new Volumes(store);
+    List<Volume> pinned =
+        directoryUris.stream()
+            .map(directoryUri -> volumes.selectRoot(uri, directoryUri))
+            .distinct()
+            .filter(Volumes::canPinVolume)
+            .map(volumes::tryPinVolume)
+            .toList();
+    // After an unmount in between, the identity is that of the mount point.
+    directoryUris.forEach(KnownMounts.PROCESS_MOUNTS::checkMounted);
+    pinned.forEach(MountRecords.openForProcess()::recordVolume);
+    return pinned;
+  }
+
+  private static String locateChange(String warehouseUri, CatalogChange change) {
+    List<String> levels =
+        switch (change) {
+          case CatalogChange.CreateNamespace creation -> creation.levels();
+          case CatalogChange.UpdateNamespace update -> update.levels();
+          case CatalogChange.DropNamespace drop -> drop.levels();
+          case CatalogChange.SetView view -> removeName(view.identifier());
+          case CatalogChange.DropView view -> removeName(view.identifier());
+          case CatalogChange.RemoveTable _, CatalogChange.RenameTable _ -> List.of();
+        };
+    return change instanceof CatalogChange.RemoveTable removal
+        ? removal.address()
+        : levels.stream().reduce(warehouseUri, Uris::resolveUri);
+  }
+
+  private static List<String> removeName(List<String> identifier) {
+    return identifier.subList(0, identifier.size() - 1);
   }
 
   private void pinDirectory(TableTarget target, String directoryUri) {
     if (!directoryUri.startsWith(Uris.FILE_PREFIX)) {
       return;
     }
-    KnownMounts.PROCESS_MOUNTS.checkMounted(directoryUri);
-    MountRecords.openForProcess().checkMounted(directoryUri);
+    MissingMounts.checkMounted(directoryUri);
     checkTableVisible(target, directoryUri);
     volumesByRootUri.computeIfAbsent(
         volumes.selectRoot(selectAncestor(target, directoryUri), directoryUri),

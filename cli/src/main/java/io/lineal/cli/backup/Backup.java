@@ -1,5 +1,6 @@
 package io.lineal.cli.backup;
 
+import io.lineal.storage.MissingMounts;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -77,7 +78,9 @@ public final class Backup {
     return new Backup(store, new Sources(roots), catalogUrl, backupUri).copyRoots();
   }
 
+  /** Throws STORE_UNAVAILABLE for a directory whose mount is missing. */
   static boolean isEmpty(Store store, String uri) {
+    MissingMounts.checkMounted(uri);
     Store.DirectoryListing listing = store.listDirectory(uri);
     // A new file system has lost+found, and the S3 console writes a marker for a new directory.
     return listing.objects().stream().allMatch(object -> object.uri().endsWith("/"))

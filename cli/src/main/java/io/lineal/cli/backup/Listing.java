@@ -1,5 +1,6 @@
 package io.lineal.cli.backup;
 
+import io.lineal.storage.MissingMounts;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
@@ -31,7 +32,7 @@ record Listing(NavigableMap<String, Store.ObjectInfo> objects, NavigableSet<Stri
     List<String> level = List.copyOf(treeUris);
     while (!level.isEmpty()) {
       List<Store.DirectoryListing> listings =
-          ObjectCopier.mapConcurrently(level, store::listDirectory);
+          ObjectCopier.mapConcurrently(level, uri -> listDirectory(store, uri));
       List<String> children = new ArrayList<>();
       for (int index = 0; index < level.size(); index++) {
         addDirectory(level.get(index), listings.get(index));
@@ -49,6 +50,15 @@ record Listing(NavigableMap<String, Store.ObjectInfo> objects, NavigableSet<Stri
   /** "0" is the character after "/". */
   static <T> SortedMap<String, T> selectTree(NavigableMap<String, T> values, String directoryUri) {
     return values.subMap(directoryUri + "/", directoryUri + "0");
+  }
+
+  /** Most directories belong to a job, which has created them, so they are no mount points. */
+  private static Store.DirectoryListing listDirectory(Store store, String uri) {
+    Store.DirectoryListing listing = store.listDirectory(uri);
+    if (!FileKinds.isInJobDirectory(uri + "/")) {
+      MissingMounts.checkMounted(uri);
+    }
+    return listing;
   }
 
   private void addDirectory(String uri, Store.DirectoryListing listing) {

@@ -1,5 +1,6 @@
 package io.lineal.cli.command;
 
+import io.lineal.cli.launch.StateMounts;
 import io.lineal.cli.backup.Backup;
 import io.lineal.cli.backup.Restore;
 import io.lineal.core.error.ErrorCode;
@@ -55,6 +56,10 @@ public final class RestoreCommand implements Runnable {
       locations.forEach((name, location) -> BackupCommand.putRoot(roots, name, location));
       if (!selectedNames.isEmpty()) {
         roots.keySet().retainAll(selectedNames);
+      }
+      String stateUri = roots.getOrDefault(Backup.STATE, "");
+      if (!isCheckOnly && stateUri.startsWith(Uris.FILE_PREFIX)) {
+        StateMounts.checkMount(stateUri);
       }
       Backup.Summary summary =
           isCheckOnly ? restore.verifyFiles(roots) : restore.restoreFiles(roots);

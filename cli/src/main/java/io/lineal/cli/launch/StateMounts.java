@@ -38,7 +38,7 @@ public final class StateMounts {
           && Files.notExists(Uris.convertToPath(new StateLayout(stateUri).getLogDirectory()))) {
         throw new LinealException(
             ErrorCode.STORE_UNAVAILABLE,
-            "--state %s has no job log, and is on the file system at %s instead of %s. Mount that again, or delete %s to start a new cluster"
+            "--state %s has no job log, and is on the file system at %s instead of %s. Mount that again, or delete %s to use the directory without it"
                 .formatted(stateUri, mountPoint, previous, recordFile));
       }
       // The root file system cannot be unmounted.

@@ -351,7 +351,7 @@ public final class JobPlanner {
         new LinkedHashSet<>(OutputVolumes.pinVolumes(store, getWarehouse(request), targets));
     CatalogUpdate update = plan.catalogUpdate();
     if (update != null && update.warehouse() != null) {
-      volumes.addAll(OutputVolumes.pinWarehouse(store, update.warehouse()));
+      volumes.addAll(OutputVolumes.pinWarehouse(store, update.warehouse(), update.changes()));
     }
     return plan.withVolumes(List.copyOf(volumes));
   }

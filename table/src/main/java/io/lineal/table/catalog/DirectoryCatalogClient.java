@@ -1,5 +1,7 @@
 package io.lineal.table.catalog;
 
+import io.lineal.core.table.Volume;
+import io.lineal.storage.MissingMounts;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
@@ -53,7 +55,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
 
   @Override
   public @Nullable Map<String, String> loadNamespace(Namespace namespace) {
-    Map<String, String> properties = openProperties(formatUri(namespace)).readProperties();
+    Map<String, String> properties = openProperties(locateDirectory(namespace)).readProperties();
     return properties == null
             && (namespace.isEmpty() || classifyDirectory(namespace) == EntryKind.NAMESPACE)
         ? Map.of()
@@ -62,7 +64,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
 
   @Override
   public boolean hasNamespaceChange(Namespace namespace, ChangeContext context) {
-    return openProperties(formatUri(namespace)).hasChange(context);
+    return openProperties(locateDirectory(namespace)).hasChange(context);
   }
 
   @Override
@@ -73,7 +75,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
   @Override
   public void createNamespace(
       Namespace namespace, Map<String, String> properties, ChangeContext context) {
-    openProperties(formatUri(namespace))
+    openProperties(locateDirectory(namespace))
         .updateProperties(
             context,
             existing -> {
@@ -87,7 +89,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
   @Override
   public void updateNamespace(
       Namespace namespace, PropertyChange properties, ChangeContext context) {
-    openProperties(formatUri(namespace))
+    openProperties(locateDirectory(namespace))
         .updateProperties(
             context,
             existing -> properties.applyTo(Objects.requireNonNullElse(existing, Map.of())));
@@ -98,8 +100,8 @@ public final class DirectoryCatalogClient implements CatalogClient {
     if (hasEntries(namespace)) {
       throw createConflict("The namespace %s is not empty".formatted(namespace));
     }
-    openProperties(formatUri(namespace)).updateProperties(context, _ -> null);
-    store.deleteEmptyDirectories(formatUri(namespace));
+    openProperties(locateDirectory(namespace)).updateProperties(context, _ -> null);
+    store.deleteEmptyDirectories(locateDirectory(namespace));
   }
 
   @Override
@@ -110,7 +112,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
   @Override
   public DirectoryCatalog openTable(TableIdentifier identifier) {
     return new DirectoryCatalog(
-        store, formatUri(CatalogNames.appendLevel(identifier.namespace(), identifier.name())));
+        store, locateDirectory(CatalogNames.appendLevel(identifier.namespace(), identifier.name())));
   }
 
   /** Like the hadoop catalog, deletes the table's files also without {@code purges}. */
@@ -136,7 +138,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
 
   @Override
   public List<String> listViews(Namespace namespace) {
-    return store.listDirectory(formatUri(namespace)).objects().stream()
+    return store.listDirectory(locateDirectory(namespace)).objects().stream()
         .map(object -> FIRST_VIEW_VERSION.matcher(Uris.getFileName(object.uri())))
         .filter(Matcher::matches)
         .map(matcher -> matcher.group(1))
@@ -172,7 +174,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
   public boolean hasClashingTable(TableIdentifier view) {
     return listChildNames(view.namespace()).stream()
         .filter(view.name()::equalsIgnoreCase)
-        .map(name -> formatUri(CatalogNames.appendLevel(view.namespace(), name)))
+        .map(name -> locateDirectory(CatalogNames.appendLevel(view.namespace(), name)))
         .anyMatch(
             uri ->
                 PendingCreations.isPending(store, uri)
@@ -216,7 +218,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
   }
 
   private EntryKind classifyDirectory(Namespace path) {
-    String uri = formatUri(path);
+    String uri = locateDirectory(path);
     Store.DirectoryListing listing = store.listDirectory(uri);
     List<String> childNames = listVisibleNames(listing.directoryUris().stream());
     if (!listVisibleNames(listing.objects().stream().map(Store.ObjectInfo::uri)).isEmpty()
@@ -232,7 +234,9 @@ public final class DirectoryCatalogClient implements CatalogClient {
         return EntryKind.EMPTY;
       }
     }
-    if (listing.directoryUris().isEmpty() && listing.objects().isEmpty()) {
+    if (listing.directoryUris().isEmpty()
+        && listing.objects().stream()
+            .allMatch(object -> object.uri().endsWith("/" + Volume.IDENTITY_FILE_NAME))) {
       // Spark's CREATE NAMESPACE makes an empty directory.
       String parentUri = uri.substring(0, uri.lastIndexOf('/'));
       return store.listDirectory(parentUri).directoryUris().contains(uri)
@@ -259,7 +263,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
   }
 
   private List<String> listChildNames(Namespace parent) {
-    return listVisibleNames(store.listDirectory(formatUri(parent)).directoryUris().stream());
+    return listVisibleNames(store.listDirectory(locateDirectory(parent)).directoryUris().stream());
   }
 
   private static List<String> listVisibleNames(Stream<String> uris) {
@@ -277,7 +281,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
     return new VersionedObject(
         store,
         Uris.resolveUri(
-            formatUri(identifier.namespace()),
+            locateDirectory(identifier.namespace()),
             VIEW_PREFIX + CatalogNames.checkName(identifier.name())));
   }
 
@@ -293,9 +297,11 @@ public final class DirectoryCatalogClient implements CatalogClient {
     return new LinealException(ErrorCode.COMMIT_CONFLICT, message);
   }
 
-  private String formatUri(Namespace namespace) {
-    return Stream.of(namespace.levels())
-        .map(CatalogNames::checkName)
-        .reduce(rootUri, Uris::resolveUri);
+  /** An empty mount point would look like a namespace without tables and views. */
+  private String locateDirectory(Namespace namespace) {
+    String uri =
+        Stream.of(namespace.levels()).map(CatalogNames::checkName).reduce(rootUri, Uris::resolveUri);
+    MissingMounts.checkMounted(uri);
+    return uri;
   }
 }

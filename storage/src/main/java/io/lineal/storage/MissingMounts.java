@@ -1,0 +1,15 @@
+package io.lineal.storage;
+
+/**
+ * Combines all evidence of a missing mount. A caller checks it before it writes to a directory, and
+ * before it concludes anything from an object that the directory lacks.
+ */
+public final class MissingMounts {
+  private MissingMounts() {}
+
+  /** Throws STORE_UNAVAILABLE if a known mount at or above a local directory is missing. */
+  public static void checkMounted(String directoryUri) {
+    KnownMounts.PROCESS_MOUNTS.checkMounted(directoryUri);
+    MountRecords.openForProcess().checkMounted(directoryUri);
+  }
+}
