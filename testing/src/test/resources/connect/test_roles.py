@@ -74,3 +74,8 @@ assert contacts.first().home.city == "x"
 counts = contacts.agg(F.count_if(F.length("email") == 4915112345678), F.count_if(F.col("email") == "o'brien@b"))
 assert list(counts.toPandas().columns) == ["_c0", "_c1"]
 assert list(contacts.groupBy("channel").pivot("email", ["a@b"]).count().toPandas().columns) == ["channel", "_c1"]
+assert list(counts.localCheckpoint().toPandas().columns) == ["_c0", "_c1"]
+transposed = contacts.select("email", "channel").transpose()
+assert transposed.columns == ["key", "a@b"]
+assert list(transposed.toPandas().columns) == ["key", "_c1"]
+assert [tuple(row) for row in transposed.transpose().collect()] == [("a@b", "email")]

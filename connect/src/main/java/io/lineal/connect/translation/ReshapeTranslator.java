@@ -1,5 +1,6 @@
 package io.lineal.connect.translation;
 
+import java.util.stream.IntStream;
 import io.lineal.core.table.ColumnDescription;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.Lists;
@@ -99,28 +100,37 @@ record ReshapeTranslator(RelationTranslator relations) {
     if (columns.isEmpty()) {
       return Step.createIdentity(input);
     }
-    String index =
-        transpose.getIndexColumnsCount() == 0
-            ? Names.quoteName(columns.getFirst().name())
-            : relations.getExpressions().translateExpression(transpose.getIndexColumns(0));
+    String index;
+    List<ColumnDescription> valueColumns;
+    if (transpose.getIndexColumnsCount() == 0) {
+      input = addPositionalNames(input, columns.size());
+      index = "c0";
+      valueColumns = columns.subList(1, columns.size());
+    } else {
+      index = relations.getExpressions().translateExpression(transpose.getIndexColumns(0));
+      valueColumns =
+          relations.describeStep(
+              relations.addStep(new Step("drop", input).addList().addList(index)));
+    }
+    List<String> names = Lists.map(valueColumns, ColumnDescription::name);
     String indexed = relations.addStep(new Step("filter", input).addList(index + " IS NOT NULL"));
     String sorted = relations.addStep(new Step("sort", indexed).addList("ORDER BY " + index));
-    List<String> names =
-        Lists.map(
-            relations.describeStep(
-                relations.addStep(new Step("drop", input).addList().addList(index))),
-            ColumnDescription::name);
-    String values = "array(" + String.join(", ", Lists.map(names, Names::quoteName)) + ")";
-    String pairs =
+    String labeled =
         relations.addStep(
-            new Step("project", sorted).addList("CAST(" + index + " AS STRING)", values));
+            new Step("project", sorted)
+                .addList("CAST(" + index + " AS STRING) AS _lineal_label", "*"));
+    String cells =
+        addPositionalNames(
+            relations.addStep(new Step("drop", labeled).addList().addList(index)), names.size() + 1);
+    String values = String.join(", ", createNames(names.size() + 1).subList(1, names.size() + 1));
+    String pairs =
+        relations.addStep(new Step("project", cells).addList("c0", "array(" + values + ")"));
     DataType type = relations.describeStep(pairs).getLast().type().getElementType();
     List<List<@Nullable Object>> rows =
         collectLimited(pairs, MAX_TRANSPOSED_ROW_COUNT, "transpose takes at most %d rows");
     List<ColumnDescription> outputColumns =
         new ArrayList<>(List.of(new ColumnDescription("key", DataType.STRING, true, null)));
-    rows.forEach(
-        row -> outputColumns.add(LocalRows.createColumn(String.valueOf(row.getFirst()), type)));
+    createNames(rows.size()).forEach(name -> outputColumns.add(LocalRows.createColumn(name, type)));
     List<List<@Nullable Object>> outputRows = new ArrayList<>();
     for (String name : names) {
       List<@Nullable Object> outputRow = new ArrayList<>(List.of(name));
@@ -130,6 +140,18 @@ record ReshapeTranslator(RelationTranslator relations) {
                   ((List<?>) Objects.requireNonNull(row.getLast())).get(outputRows.size())));
       outputRows.add(outputRow);
     }
-    return LocalRows.createStep(outputColumns, outputRows);
+    return new Step(
+            "name_by_values", relations.addStep(LocalRows.createStep(outputColumns, outputRows)))
+        .addStrings(
+            Lists.concat(List.of("key"), Lists.map(rows, row -> String.valueOf(row.getFirst()))));
+  }
+
+  /** The input's names may be values, and a redaction keeps each name in the text of a plan. */
+  private String addPositionalNames(String input, int columnCount) {
+    return relations.addStep(new Step("rename_all", input).addStrings(createNames(columnCount)));
+  }
+
+  private static List<String> createNames(int count) {
+    return IntStream.range(0, count).mapToObj(index -> "c" + index).toList();
   }
 }

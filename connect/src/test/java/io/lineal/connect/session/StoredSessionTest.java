@@ -107,6 +107,7 @@ class StoredSessionTest {
                 true,
                 null,
                 null,
+                null,
                 null),
             7,
             0);

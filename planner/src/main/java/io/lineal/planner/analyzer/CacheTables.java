@@ -64,7 +64,9 @@ final class CacheTables {
             : new Partitioning(
                 Lists.map(repartition.keys(), columns::indexOf), repartition.partitionCount()),
         IntStream.range(columns.size(), columns.size() + keyed.sourceKeyCount()).boxed().toList(),
-        keyed.rowKeys());
+        keyed.rowKeys(),
+        context.namespace().literalNames.selectNames(
+            Lists.map(rows.namedColumns(), column -> new Field(column.name(), column.column().type()))));
   }
 
   /** Changes the shared plans below {@code plan}. */

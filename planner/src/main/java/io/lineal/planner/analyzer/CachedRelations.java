@@ -111,6 +111,8 @@ final class CachedRelations {
     if (entry == null || entry.layout() == null) {
       throw CacheTables.createMissingError(key);
     }
+    Objects.requireNonNullElse(entry.layout().literalNames(), List.<String>of())
+        .forEach(context.namespace().literalNames::addName);
     return readTable(entry.location(), entry.layout(), List.of(), node, context);
   }
 

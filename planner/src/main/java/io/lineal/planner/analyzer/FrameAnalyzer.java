@@ -131,6 +131,10 @@ final class FrameAnalyzer {
       case "drop" -> FrameProjections.dropColumns(step);
       case "rename" -> FrameProjections.renameColumns(step);
       case "rename_all" -> FrameProjections.renameAllColumns(step);
+      case "name_by_values" -> {
+        step.getStrings(1).forEach(context.namespace().literalNames::addName);
+        yield FrameProjections.renameAllColumns(step);
+      }
       case "complete" -> FrameSchemas.checkComplete(step);
       case "to_schema" -> FrameSchemas.convertColumns(step);
       case "fill_nulls" -> FrameMissingValues.fillNulls(step);

@@ -1,5 +1,7 @@
 package io.lineal.planner.parser;
 
+import java.util.ArrayList;
+import java.util.List;
 import com.google.common.base.CharMatcher;
 import java.io.StringReader;
 import java.util.HashSet;
@@ -43,6 +45,9 @@ public record LiteralMask(String text, Set<String> values) {
     SparkGrammarTokenManager lexer =
         new SparkGrammarTokenManager(input, SparkGrammarConstants.BQID);
     TokenText positions = new TokenText(sql);
+    // The value of SET has no quotes. It starts after "=", and ends with the statement.
+    List<Token> statement = new ArrayList<>();
+    boolean isSetValue = false;
     try {
       for (Token token = lexer.getNextToken();
           token.kind != SparkGrammarConstants.EOF;
@@ -51,8 +56,11 @@ public record LiteralMask(String text, Set<String> values) {
         int end = positions.getEndOffset(token);
         String image = sql.substring(start, end);
         int quoteIndex = image.startsWith("`") ? -1 : findQuote(image);
+        isSetValue &= token.kind != SparkGrammarConstants.SEMICOLON;
         if (quoteIndex == image.length() - 1) {
           break;
+        } else if (isSetValue) {
+          values.add(image);
         } else if (quoteIndex >= 0) {
           masked[start + quoteIndex] = image.charAt(quoteIndex);
           masked[end - 1] = image.charAt(quoteIndex);
@@ -62,11 +70,23 @@ public record LiteralMask(String text, Set<String> values) {
         } else if (token.kind != SparkGrammarConstants.CONTINUED_COMMENT) {
           sql.getChars(start, end, masked, start);
         }
+        if (token.kind == SparkGrammarConstants.SEMICOLON) {
+          statement.clear();
+        } else if (statement.size() < 2) {
+          statement.add(token);
+        }
+        isSetValue |= token.kind == SparkGrammarConstants.EQ && assignsSetting(statement);
       }
     } catch (TokenMgrError _) {
       // The rest stays masked.
     }
     return new LiteralMask(new String(masked), values);
+  }
+
+  /** {@code tokens} are the first two of a statement. */
+  private static boolean assignsSetting(List<Token> tokens) {
+    return tokens.getFirst().kind == SparkGrammarConstants.SET
+        && !SetStatements.isVariableKeyword(tokens.getLast());
   }
 
   private static int findQuote(String image) {

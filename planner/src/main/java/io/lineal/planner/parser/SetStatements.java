@@ -54,6 +54,10 @@ public final class SetStatements {
         && (preceding.isEmpty() || preceding.getLast().kind == SparkGrammarConstants.SEMICOLON);
   }
 
+  static boolean isVariableKeyword(Token token) {
+    return token.image.matches("(?i)var|variable");
+  }
+
   /**
    * Consumes the statement that starts with {@code keyword}, and returns the tokens that replace
    * it: its terminator, which for an effective statement follows SET and strings with the key and
@@ -62,7 +66,7 @@ public final class SetStatements {
   static List<Token> readStatement(Token keyword, Supplier<Token> tokens) {
     StringBuilder text = new StringBuilder();
     Token token = tokens.get();
-    if (token.image.matches("(?i)var|variable")) {
+    if (isVariableKeyword(token)) {
       return List.of(keyword, token);
     }
     for (;

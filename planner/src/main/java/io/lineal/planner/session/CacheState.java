@@ -26,6 +26,9 @@ public record CacheState(String scope, Map<String, Entry> entries, @Nullable Str
    * The first {@code namedCount} columns are those of the relation; the others are keys. In the
    * table they are followed by {@code sourceKeyFields}, which restore the order of the source
    * files, and by {@code rowKeys}.
+   *
+   * @param literalNames the names of columns and fields that are made from literals, which a
+   *     redaction replaces; null up to release 0.4.0
    */
   public record Layout(
       List<ColumnDescription> columns,
@@ -34,7 +37,8 @@ public record CacheState(String scope, Map<String, Entry> entries, @Nullable Str
       boolean isOrderGlobal,
       @Nullable Partitioning partitioning,
       @Nullable List<Integer> sourceKeyFields,
-      @Nullable RowKeyLayout rowKeys) {}
+      @Nullable RowKeyLayout rowKeys,
+ @Nullable List<String> literalNames) {}
 
   /**
    * Describes the last {@code fieldCount} fields of a cache's table, which have the rows' keys for

@@ -19,6 +19,9 @@ class LiteralMaskTest {
       a /* it's /* x */ y */ = 'x'       | a ?? ???? ?? ? ?? ? ?? = '?'
       ~a -- it's\r\n\t= '😀' AND b~         | ~a ?? ????\r\n\t= '??' AND b~
       a = ${email} AND b = :id           | a = ${email} AND b = :id
+      SET spark.wap.id = jane-doe; a = b | SET spark.wap.id = ????????; a = b
+      /* c */ SET a.b=c=d e             | ?? ? ?? SET a.b=??? ?
+      SET VAR a = b; UPDATE t SET a = b  | SET VAR a = b; UPDATE t SET a = b
       a = 'unclosed x                    | a = ????????? ?
       """)
   void masksLiteralsAndCommentsInPlace(String sql, String expected) {
