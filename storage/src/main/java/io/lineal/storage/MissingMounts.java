@@ -1,5 +1,7 @@
 package io.lineal.storage;
 
+import io.lineal.core.error.LinealException;
+
 /**
  * Combines all evidence of a missing mount. A caller checks it before it writes to a directory, and
  * before it concludes anything from an object that the directory lacks.
@@ -11,5 +13,14 @@ public final class MissingMounts {
   public static void checkMounted(String directoryUri) {
     KnownMounts.PROCESS_MOUNTS.checkMounted(directoryUri);
     MountRecords.openForProcess().checkMounted(directoryUri);
+  }
+
+  public static boolean lacksMount(String directoryUri) {
+    try {
+      checkMounted(directoryUri);
+      return false;
+    } catch (LinealException _) {
+      return true;
+    }
   }
 }

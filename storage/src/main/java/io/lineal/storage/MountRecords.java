@@ -28,7 +28,7 @@ public final class MountRecords {
   }
 
   /** A process that has not called this keeps no records. */
-  public static void setProcessDirectory(Path directory) {
+  public static void setProcessDirectory(@Nullable Path directory) {
     processDirectory = directory;
   }
 

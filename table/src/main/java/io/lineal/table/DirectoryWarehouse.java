@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import io.lineal.storage.RestoreMarkers;
 import io.lineal.storage.MissingMounts;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -174,7 +175,7 @@ final class DirectoryWarehouse implements Warehouse {
   }
 
   private List<String> listChildren(String directoryUri) {
-    return listings.loadOnce(directoryUri, () -> store.listDirectory(directoryUri).directoryUris());
+    return listings.loadOnce(directoryUri, () -> RestoreMarkers.checkListing(store.listDirectory(directoryUri)).directoryUris());
   }
 
   Stream<String> findChildren(String directoryUri, String name) {

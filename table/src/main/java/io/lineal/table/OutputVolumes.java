@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import io.lineal.storage.RestoreMarkers;
 import java.util.stream.Stream;
 import io.lineal.core.table.CatalogChange;
 import io.lineal.storage.MissingMounts;
@@ -66,6 +67,7 @@ public final class OutputVolumes {
             .distinct()
             .toList();
     directoryUris.forEach(MissingMounts::checkMounted);
+    RestoreMarkers.checkAncestors(uri);
     Volumes volumes = new Volumes(store);
     List<Volume> pinned =
         directoryUris.stream()
@@ -104,6 +106,7 @@ public final class OutputVolumes {
       return;
     }
     MissingMounts.checkMounted(directoryUri);
+    RestoreMarkers.checkAncestors(directoryUri);
     checkTableVisible(target, directoryUri);
     volumesByRootUri.computeIfAbsent(
         volumes.selectRoot(selectAncestor(target, directoryUri), directoryUri),

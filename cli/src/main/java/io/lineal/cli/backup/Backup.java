@@ -38,6 +38,7 @@ public final class Backup {
   private final @Nullable String catalogUrl;
   private final BackupWriter writer;
   private final StoreClocks clocks;
+  private final PendingJobFiles pendingFiles;
   private Listing lastListing;
 
   private Backup(Store store, Sources sources, @Nullable String catalogUrl, String backupUri) {
@@ -46,6 +47,7 @@ public final class Backup {
     this.catalogUrl = catalogUrl;
     this.writer = new BackupWriter(store, backupUri, sources);
     this.clocks = new StoreClocks(store, sources, backupUri);
+    this.pendingFiles = new PendingJobFiles(store, sources);
     this.lastListing = addOtherTrees(new Listing(), Set.of());
   }
 
@@ -140,6 +142,9 @@ public final class Backup {
     Listing earlier = lastListing;
     Set<String> volatileUris = sources.listVolatileDirectories(earlier);
     Listing before = addOtherTrees(new Listing(), volatileUris);
+    Set<String> stagedUris = pendingFiles.listManifestDirectories();
+    before.objects().putAll(pendingFiles.listObjects(stagedUris));
+    copyTrees(before, stagedUris);
     CatalogImage.Loaded catalog = loadCatalog();
     addVolatileTrees(before, volatileUris);
     copyTrees(before, sources.listVolatileDirectories(before));
@@ -147,6 +152,7 @@ public final class Backup {
     Listing after = addVolatileTrees(new Listing(), volatileUris);
     boolean isCatalogUnchanged =
         catalog == null || catalog.image().equals(Objects.requireNonNull(loadCatalog()).image());
+    after.objects().putAll(pendingFiles.listObjects(stagedUris));
     writer.copyObjects(
         after.objects().values().stream()
             .filter(object -> !before.objects().containsKey(object.uri()))
@@ -166,6 +172,7 @@ public final class Backup {
     }
     BackupCheck check = new BackupCheck(store, sources, cut, writer);
     check.checkStandaloneKeys();
+    pendingFiles.checkCopies(check.getCopies());
     List<BackupIndex.UnfinishedVersion> unfinishedVersions = check.checkDirectoryTables();
     if (catalog != null) {
       catalog.tablesByName().forEach(check::checkCatalogTable);

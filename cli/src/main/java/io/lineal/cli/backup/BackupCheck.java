@@ -38,8 +38,6 @@ final class BackupCheck {
     }
   }
 
-  private static final System.Logger LOG = System.getLogger(BackupCheck.class.getName());
-
   private final Store store;
   private final Sources sources;
   private final Cut cut;
@@ -59,25 +57,31 @@ final class BackupCheck {
         Suppliers.memoize(
             () -> {
               Map<String, String> uris = new HashMap<>();
-              cut.listDirectories().forEach(uri -> uris.put(TableLocations.resolveLinks(uri), uri));
+              for (String uri : cut.listDirectories()) {
+                String realUri = TableLocations.resolveLinks(uri);
+                if (realUri.equals(resolveRootLinks(uri))) {
+                  uris.put(realUri, uri);
+                }
+              }
               return uris;
             });
   }
 
+  /** A restore replaces each link below a root by a directory, and does not write its target. */
+  private String resolveRootLinks(String uri) {
+    String rootUri = Objects.requireNonNull(sources.roots().get(sources.findRoot(uri)));
+    return TableLocations.resolveLinks(rootUri) + uri.substring(rootUri.length());
+  }
+
+  CopiedObjects getCopies() {
+    return copies;
+  }
+
   /** Checks the table directories, and returns their versions that have half a transaction. */
   List<BackupIndex.UnfinishedVersion> checkDirectoryTables() {
-    List<String> tableUris =
-        cut.getObjects().keySet().stream()
-            .flatMap(uri -> Stream.ofNullable(FileKinds.parseVersion(uri)))
-            .map(FileKinds.TableVersion::tableUri)
-            .distinct()
-            // A published export has deleted its staged files, and a session deletes its caches.
-            .filter(uri -> ExportDirectory.listStagingAndDestination(uri + "/").isEmpty())
-            .filter(uri -> !sources.isInState(uri))
-            .toList();
     List<BackupIndex.UnfinishedVersion> versions = new ArrayList<>();
-    for (String tableUri : tableUris) {
-      TableMetadata table = loadTable(tableUri);
+    for (String tableUri : sources.listTableUris(cut.getObjects().keySet())) {
+      TableMetadata table = new TableFiles(copies).loadTable(tableUri);
       if (table != null) {
         checkTable(tableUri, table);
         MarkerProperties.listMarkers(table).stream()
@@ -121,54 +125,17 @@ final class BackupCheck {
         .contains(true);
   }
 
-  /** A table that no job can read either is copied as it is. */
-  private @Nullable TableMetadata loadTable(String tableUri) {
-    try {
-      return new DirectoryCatalog(copies, tableUri).loadMetadata();
-    } catch (LinealException e) {
-      reportUnreadableTable(tableUri, e);
-      return null;
-    }
-  }
-
   private void checkTable(String name, TableMetadata table) {
     if (DroppedTables.isDropped(table)) {
       return;
     }
-    try {
-      Manifests manifests = new Manifests(copies, table);
-      Relocation relocation = manifests.getRelocation();
-      table.snapshots().stream()
-          .flatMap(snapshot -> Stream.ofNullable(snapshot.manifestListLocation()))
-          .forEach(location -> checkFile(name, relocation.resolveUri(location)));
-      manifests
-          .collectReachableUris(
-              table.snapshots(),
-              manifest -> {
-                checkFile(name, relocation.resolveUri(manifest.path()));
-                return true;
-              })
-          .forEach(uri -> checkFile(name, relocation.resolveUri(uri)));
-    } catch (LinealException e) {
-      reportUnreadableTable(name, e);
-    }
+    new TableFiles(copies).visitFiles(name, table, uri -> checkFile(name, uri));
     for (Marker marker : MarkerProperties.listMarkers(table)) {
       // A redaction replaces the record, which then looks like a later object.
       if (cut.getLaterUris().contains(marker.uri() + "/record.json")) {
         throw new ConcurrentChangeException(marker.uri(), "was written");
       }
     }
-  }
-
-  private static void reportUnreadableTable(String name, LinealException failure) {
-    if (failure.getCode() != ErrorCode.CORRUPT_INPUT
-        && failure.getCode() != ErrorCode.TABLE_UNSUPPORTED) {
-      throw failure;
-    }
-    LOG.log(
-        System.Logger.Level.WARNING,
-        "Copying the table %s without a check of its files: %s"
-            .formatted(name, failure.getMessage()));
   }
 
   private void checkFile(String tableName, String uri) {

@@ -18,6 +18,10 @@ record CopiedObjects(
     NavigableMap<String, ObjectInfo> objects,
     Function<String, @Nullable String> locator)
     implements Store {
+  boolean hasCopy(String uri) {
+    return locator.apply(uri) != null;
+  }
+
   @Override
   public byte @Nullable [] readObject(String uri) {
     String copyUri = locator.apply(uri);

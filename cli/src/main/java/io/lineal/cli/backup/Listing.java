@@ -1,5 +1,6 @@
 package io.lineal.cli.backup;
 
+import io.lineal.storage.RestoreMarkers;
 import io.lineal.storage.MissingMounts;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -54,7 +55,7 @@ record Listing(NavigableMap<String, Store.ObjectInfo> objects, NavigableSet<Stri
 
   /** Most directories belong to a job, which has created them, so they are no mount points. */
   private static Store.DirectoryListing listDirectory(Store store, String uri) {
-    Store.DirectoryListing listing = store.listDirectory(uri);
+    Store.DirectoryListing listing = RestoreMarkers.checkListing(store.listDirectory(uri));
     if (!FileKinds.isInJobDirectory(uri + "/")) {
       MissingMounts.checkMounted(uri);
     }

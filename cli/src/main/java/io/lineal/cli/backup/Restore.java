@@ -1,5 +1,10 @@
 package io.lineal.cli.backup;
 
+import java.util.function.Function;
+import java.util.Optional;
+import io.lineal.storage.Volumes;
+import io.lineal.storage.MissingMounts;
+import io.lineal.storage.RestoreMarkers;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.core.Digests;
 import io.lineal.core.error.ErrorCode;
@@ -33,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a backup. */
 public final class Restore {
   /** An entry of the directory {@code root}, and the URI to which it is restored. */
-  private record Target(String root, BackupIndex.Entry entry, String uri) {}
+  record Target(String root, BackupIndex.Entry entry, String uri) {}
 
   /** The order of the writes, so that an interrupted restore shows no older or partial value. */
   private enum Step {
@@ -44,9 +49,6 @@ public final class Restore {
   }
 
   private static final int OWNER_PERMISSIONS = 0700;
-
-  /** In a state directory that may lack its log or some submission keys. */
-  private static final String INCOMPLETE_NAME = ".lineal-restore-incomplete";
 
   private final Store store;
   private final String backupUri;
@@ -70,15 +72,6 @@ public final class Restore {
     index = StoredJson.decodeObject(uri, json, BackupIndex.class);
   }
 
-  /** Refuses a state directory whose restore has not ended. */
-  public static void checkComplete(Store store, String stateUri) {
-    if (store.findObject(Uris.resolveUri(stateUri, INCOMPLETE_NAME)) != null) {
-      throw Backup.createError(
-          "The restore of %s has not ended. If it was interrupted, delete what it has written, and repeat it",
-          stateUri);
-    }
-  }
-
   /** Returns the original location of each directory and of a REST catalog, by its name. */
   public Map<String, String> getRoots() {
     Map<String, String> roots = new LinkedHashMap<>(index.roots());
@@ -95,28 +88,31 @@ public final class Restore {
 
   /** Writes each directory of {@code roots} to its location there, unless the backup is damaged. */
   public Backup.Summary restoreFiles(Map<String, String> roots) {
-    roots.forEach(
-        (name, uri) -> {
-          if (index.roots().containsKey(name) && !Backup.isEmpty(store, uri)) {
-            throw Backup.createError("%s is not empty; stop its processes, and move it away", uri);
-          }
-        });
-    List<Target> targets = omitUnfinishedVersions(listTargets(roots));
+    roots.forEach(this::checkFree);
+    List<Target> targets = new ArrayList<>(omitUnfinishedVersions(listTargets(roots)));
+    Set<String> keptNames = listKeptNames(roots, targets);
+    targets.addAll(
+        listLostFiles(keptNames, files -> files.listUris(name -> !keptNames.contains(name))));
     Backup.Summary summary = verifyTargets(targets);
     CatalogImage catalog = roots.containsKey(Backup.WAREHOUSE) ? index.catalog() : null;
     if (catalog != null) {
       catalog.checkNamesAreFree(openCatalog(roots));
     }
     LaterJobs laterJobs = findLaterJobs(roots);
-    List<String> markerUris =
-        Stream.ofNullable(roots.get(Backup.STATE))
-            .map(uri -> Uris.resolveUri(uri, INCOMPLETE_NAME))
-            .toList();
+    List<String> markerUris = listMarkerUris(roots);
     markerUris.forEach(uri -> store.putObject(uri, List.of()));
     markUndoneJobs(roots);
     writeTargets(targets);
     if (catalog != null) {
       catalog.restoreCatalog(openCatalog(roots));
+      writeTargets(
+          listLostFiles(
+              keptNames,
+              files ->
+                  files.listCatalogUris(
+                      CatalogImage.loadCatalog(catalog.url(), openCatalog(roots))
+                          .tablesByName()
+                          .values())));
     }
     if (laterJobs != null) {
       laterJobs.updateState(Objects.requireNonNull(roots.get(Backup.STATE)));
@@ -124,8 +120,76 @@ public final class Restore {
     if (roots.containsKey(Backup.STATE) && !roots.containsKey(Backup.WAREHOUSE)) {
       new CatalogJobs(store, roots.get(Backup.STATE)).markPendingJobs();
     }
-    store.deleteObjects(markerUris);
+    markerUris.reversed().forEach(uri -> store.deleteObjects(List.of(uri)));
     return summary;
+  }
+
+  /** A directory may have the files that the restore of another part has added. */
+  private void checkFree(String name, String uri) {
+    if (!index.roots().containsKey(name) || Backup.isEmpty(store, uri)) {
+      return;
+    }
+    List<String> objectUris = store.listObjects(uri).stream().map(Store.ObjectInfo::uri).toList();
+    if (objectUris.isEmpty()
+        || !openExternalFiles().listUris(other -> !other.equals(name)).containsAll(objectUris)) {
+      throw Backup.createError("%s is not empty; stop its processes, and move it away", uri);
+    }
+  }
+
+  /** Returns the names of the directories that can have tables' files, and are not restored. */
+  private Set<String> listKeptNames(Map<String, String> roots, List<Target> targets) {
+    Set<String> keptNames = new HashSet<>(index.roots().keySet());
+    keptNames.removeAll(roots.keySet());
+    keptNames.removeAll(Set.of(Backup.STATE, Backup.CHECKPOINTS));
+    targets.forEach(target -> keptNames.remove(target.root()));
+    return keptNames;
+  }
+
+  /** Returns those of the files that {@code lister} names which a kept directory has lost. */
+  private List<Target> listLostFiles(
+      Set<String> keptNames, Function<ExternalFiles, Set<String>> lister) {
+    if (keptNames.isEmpty()) {
+      return List.of();
+    }
+    Set<String> uris = lister.apply(openExternalFiles());
+    List<Target> files =
+        listTargets(index.roots()).stream()
+            .filter(target -> keptNames.contains(target.root()) && uris.contains(target.uri()))
+            .toList();
+    List<Target> missingFiles =
+        ObjectCopier.mapConcurrently(
+                files, file -> Optional.of(file).filter(_ -> store.findObject(file.uri()) == null))
+            .stream()
+            .flatMap(Optional::stream)
+            .toList();
+    missingFiles.stream()
+        .map(file -> Volumes.getParentUri(file.uri()))
+        .distinct()
+        .forEach(MissingMounts::checkMounted);
+    return missingFiles;
+  }
+
+  private ExternalFiles openExternalFiles() {
+    return new ExternalFiles(store, backupUri, index, listTargets(index.roots()));
+  }
+
+  /** The state is first. If it is kept, it has a marker for each part that returns to its location. */
+  private List<String> listMarkerUris(Map<String, String> roots) {
+    String stateUri = index.roots().get(Backup.STATE);
+    List<String> uris = new ArrayList<>();
+    roots.forEach(
+        (name, uri) -> {
+          if (index.roots().containsKey(name)) {
+            uris.add(name.equals(Backup.STATE) ? 0 : uris.size(), RestoreMarkers.getUri(uri));
+          }
+          if (stateUri != null
+              && !roots.containsKey(Backup.STATE)
+              && uri.equals(getRoots().get(name))
+              && !Backup.isEmpty(store, stateUri)) {
+            uris.addFirst(RestoreMarkers.getUri(stateUri, name));
+          }
+        });
+    return uris;
   }
 
   /** Does nothing if the state returns to its original location too. */

@@ -1,6 +1,9 @@
 package io.lineal.cli.backup;
 
 import com.google.common.collect.Maps;
+import io.lineal.table.files.ExportDirectory;
+import java.util.Collection;
+import java.util.List;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.core.table.JobLayout;
 import io.lineal.table.iceberg.TableLocations;
@@ -71,6 +74,18 @@ record Sources(Map<String, String> roots) {
                 streamLayouts().flatMap(layout -> layout.listDirectories().stream()),
                 streamStateUris().flatMap(root -> JobLayout.listJobDataRoots(root).stream()))
             .anyMatch(directoryUri -> isInDirectory(uri, directoryUri));
+  }
+
+  /** Returns the directories of the tables that have a version among {@code objectUris}. */
+  List<String> listTableUris(Collection<String> objectUris) {
+    return objectUris.stream()
+        .flatMap(uri -> Stream.ofNullable(FileKinds.parseVersion(uri)))
+        .map(FileKinds.TableVersion::tableUri)
+        .distinct()
+        // A published export has deleted its staged files, and a session deletes its caches.
+        .filter(uri -> ExportDirectory.listStagingAndDestination(uri + "/").isEmpty())
+        .filter(uri -> !isInState(uri))
+        .toList();
   }
 
   /** Returns the directories of {@code listing} in which ordinary jobs delete or replace files. */

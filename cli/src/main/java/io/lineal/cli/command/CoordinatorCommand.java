@@ -1,5 +1,6 @@
 package io.lineal.cli.command;
 
+import io.lineal.storage.RestoreMarkers;
 import io.lineal.cli.ExitCodes;
 import io.lineal.cli.Logging;
 import io.lineal.cli.backup.Restore;
@@ -160,7 +161,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
       ChildProcesses.exitWithParent(() -> {});
     }
     Stores store = Stores.create();
-    Restore.checkComplete(store, config.stateUri());
+    RestoreMarkers.checkListing(store.listDirectory(config.stateUri()));
     // A signal needs no handler: all state is in the store, and a standby takes over.
     try (Coordinator coordinator = Coordinator.start(config, store);
         ConnectServer _ = startConnectServer(coordinator, config)) {

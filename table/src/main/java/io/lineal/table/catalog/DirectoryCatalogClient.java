@@ -1,5 +1,6 @@
 package io.lineal.table.catalog;
 
+import io.lineal.storage.RestoreMarkers;
 import io.lineal.core.table.Volume;
 import io.lineal.storage.MissingMounts;
 import io.lineal.core.error.ErrorCode;
@@ -138,7 +139,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
 
   @Override
   public List<String> listViews(Namespace namespace) {
-    return store.listDirectory(locateDirectory(namespace)).objects().stream()
+    return listNamespace(namespace).objects().stream()
         .map(object -> FIRST_VIEW_VERSION.matcher(Uris.getFileName(object.uri())))
         .filter(Matcher::matches)
         .map(matcher -> matcher.group(1))
@@ -250,9 +251,11 @@ public final class DirectoryCatalogClient implements CatalogClient {
 
   private boolean hasEntries(Namespace namespace) {
     return listChildNames(namespace).stream()
+            .map(name -> CatalogNames.appendLevel(namespace, name))
             .anyMatch(
-                name ->
-                    classifyDirectory(CatalogNames.appendLevel(namespace, name)) != EntryKind.EMPTY)
+                child ->
+                    MissingMounts.lacksMount(formatUri(child))
+                        || classifyDirectory(child) != EntryKind.EMPTY)
         || !listViews(namespace).isEmpty();
   }
 
@@ -263,7 +266,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
   }
 
   private List<String> listChildNames(Namespace parent) {
-    return listVisibleNames(store.listDirectory(locateDirectory(parent)).directoryUris().stream());
+    return listVisibleNames(listNamespace(parent).directoryUris().stream());
   }
 
   private static List<String> listVisibleNames(Stream<String> uris) {
@@ -299,9 +302,18 @@ public final class DirectoryCatalogClient implements CatalogClient {
 
   /** An empty mount point would look like a namespace without tables and views. */
   private String locateDirectory(Namespace namespace) {
-    String uri =
-        Stream.of(namespace.levels()).map(CatalogNames::checkName).reduce(rootUri, Uris::resolveUri);
+    String uri = formatUri(namespace);
     MissingMounts.checkMounted(uri);
     return uri;
+  }
+
+  private String formatUri(Namespace namespace) {
+    return Stream.of(namespace.levels())
+        .map(CatalogNames::checkName)
+        .reduce(rootUri, Uris::resolveUri);
+  }
+
+  private Store.DirectoryListing listNamespace(Namespace namespace) {
+    return RestoreMarkers.checkListing(store.listDirectory(locateDirectory(namespace)));
   }
 }

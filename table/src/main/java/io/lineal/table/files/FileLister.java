@@ -1,5 +1,6 @@
 package io.lineal.table.files;
 
+import io.lineal.storage.RestoreMarkers;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
@@ -163,8 +164,9 @@ public final class FileLister {
     return List.copyOf(filesByUri.values());
   }
 
-  /** Throws STORE_UNAVAILABLE if the listing enters a directory that has lost its mount. */
+  /** Refuses a listing that enters a directory which has lost its mount, or is being restored. */
   void checkMounts(String rootUri, List<String> globSegments) {
+    RestoreMarkers.checkAncestors(rootUri);
     Set<String> missingMountPoints =
         rootUri.startsWith(Uris.FILE_PREFIX) ? mounts.findMissingMountPoints() : Set.of();
     if (!missingMountPoints.isEmpty()) {

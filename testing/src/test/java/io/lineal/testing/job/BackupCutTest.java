@@ -3,6 +3,7 @@ package io.lineal.testing.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.storage.RestoreMarkers;
 import io.lineal.cli.backup.Backup;
 import io.lineal.cli.backup.Restore;
 import io.lineal.client.JobRequest;
@@ -175,7 +176,7 @@ class BackupCutTest {
 
     assertThat(listUris("copy", uri -> uri.endsWith(".metadata.json")))
         .noneMatch(uri -> uri.contains("/a/"));
-    assertThatThrownBy(() -> Restore.checkComplete(fixture.store, getUri("state-copy")))
+    assertThatThrownBy(() -> checkComplete("state-copy"))
         .hasMessageContaining("has not ended");
   }
 
@@ -284,6 +285,10 @@ class BackupCutTest {
     assertThat(memory.listObjects("s3://lake/c"))
         .extracting(Store.ObjectInfo::uri)
         .containsExactly("s3://lake/c/empty/", "s3://lake/c/t/", "s3://lake/c/t/0.csv");
+  }
+
+  private void checkComplete(String name) {
+    RestoreMarkers.checkListing(fixture.store.listDirectory(getUri(name)));
   }
 
   private String createBackup() {
