@@ -1,9 +1,9 @@
 package io.lineal.table;
 
-import io.lineal.storage.RestoreMarkers;
-import io.lineal.storage.MissingMounts;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.storage.MissingMounts;
+import io.lineal.storage.RestoreMarkers;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.catalog.CatalogClient;
@@ -175,7 +175,9 @@ final class DirectoryWarehouse implements Warehouse {
   }
 
   private List<String> listChildren(String directoryUri) {
-    return listings.loadOnce(directoryUri, () -> RestoreMarkers.checkListing(store.listDirectory(directoryUri)).directoryUris());
+    return listings.loadOnce(
+        directoryUri,
+        () -> RestoreMarkers.checkListing(store.listDirectory(directoryUri)).directoryUris());
   }
 
   Stream<String> findChildren(String directoryUri, String name) {

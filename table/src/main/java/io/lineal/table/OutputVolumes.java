@@ -1,15 +1,14 @@
 package io.lineal.table;
 
-import io.lineal.storage.RestoreMarkers;
-import java.util.stream.Stream;
-import io.lineal.core.table.CatalogChange;
-import io.lineal.storage.MissingMounts;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.Volume;
 import io.lineal.storage.KnownMounts;
+import io.lineal.storage.MissingMounts;
 import io.lineal.storage.MountRecords;
+import io.lineal.storage.RestoreMarkers;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.Volumes;
@@ -20,6 +19,7 @@ import java.nio.file.LinkOption;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package io.lineal.cli.backup;
 
-import io.lineal.storage.MissingMounts;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.storage.MissingMounts;
 import io.lineal.storage.Store;
 import io.lineal.table.TableDefinition;
 import io.lineal.table.catalog.CatalogImage;

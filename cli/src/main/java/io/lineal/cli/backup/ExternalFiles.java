@@ -1,12 +1,10 @@
 package io.lineal.cli.backup;
 
 import com.google.common.collect.Sets;
-import java.util.stream.Collectors;
-import java.util.Collection;
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.CatalogImage;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExternalFiles {
   private final Sources sources;
-  
+
   /** The current metadata files of the tables of a REST catalog. */
   private final Set<String> metadataUris;
 
@@ -36,11 +35,12 @@ final class ExternalFiles {
   /** {@code targets} has the backup's entries at their original locations. */
   ExternalFiles(Store store, String backupUri, BackupIndex index, List<Restore.Target> targets) {
     this.sources = new Sources(index.roots());
-    this.metadataUris = Stream.ofNullable(index.catalog())
-        .flatMap(catalog -> catalog.namespaces().stream())
-        .flatMap(namespace -> namespace.metadataLocations().values().stream())
-        .map(Uris::normalizeUri)
-        .collect(Collectors.toSet());
+    this.metadataUris =
+        Stream.ofNullable(index.catalog())
+            .flatMap(catalog -> catalog.namespaces().stream())
+            .flatMap(namespace -> namespace.metadataLocations().values().stream())
+            .map(Uris::normalizeUri)
+            .collect(Collectors.toSet());
     for (Restore.Target target : targets) {
       BackupIndex.Entry entry = target.entry();
       if (!entry.describesDirectory()) {

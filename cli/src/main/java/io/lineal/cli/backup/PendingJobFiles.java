@@ -1,13 +1,13 @@
 package io.lineal.cli.backup;
 
-import io.lineal.core.error.ErrorCode;
-import io.lineal.storage.ObjectChangedException;
 import io.lineal.coordinator.standalone.OpenCommits;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.OutputManifest;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.state.DurableJob;
+import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.manifest.OutputManifests;

@@ -1,9 +1,7 @@
 package io.lineal.cli.command;
 
-import io.lineal.storage.RestoreMarkers;
 import io.lineal.cli.ExitCodes;
 import io.lineal.cli.Logging;
-import io.lineal.cli.backup.Restore;
 import io.lineal.cli.launch.ChildProcesses;
 import io.lineal.cli.launch.ClusterSupervisor;
 import io.lineal.cli.launch.LocalCredentials;
@@ -22,6 +20,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.protocol.Addresses;
 import io.lineal.protocol.Secret;
 import io.lineal.protocol.TransportSecurity;
+import io.lineal.storage.RestoreMarkers;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;

@@ -1,8 +1,8 @@
 package io.lineal.cli.command;
 
-import io.lineal.cli.launch.StateMounts;
 import io.lineal.cli.backup.Backup;
 import io.lineal.cli.backup.Restore;
+import io.lineal.cli.launch.StateMounts;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Stores;

@@ -1,12 +1,12 @@
 package io.lineal.connect.translation;
 
-import java.util.stream.IntStream;
 import io.lineal.core.table.ColumnDescription;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.apache.spark.connect.proto.Aggregate;
 import org.apache.spark.connect.proto.StatCrosstab;
 import org.apache.spark.connect.proto.Tail;
@@ -121,7 +121,8 @@ record ReshapeTranslator(RelationTranslator relations) {
                 .addList("CAST(" + index + " AS STRING) AS _lineal_label", "*"));
     String cells =
         addPositionalNames(
-            relations.addStep(new Step("drop", labeled).addList().addList(index)), names.size() + 1);
+            relations.addStep(new Step("drop", labeled).addList().addList(index)),
+            names.size() + 1);
     String values = String.join(", ", createNames(names.size() + 1).subList(1, names.size() + 1));
     String pairs =
         relations.addStep(new Step("project", cells).addList("c0", "array(" + values + ")"));

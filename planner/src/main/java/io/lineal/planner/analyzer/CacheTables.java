@@ -65,8 +65,13 @@ final class CacheTables {
                 Lists.map(repartition.keys(), columns::indexOf), repartition.partitionCount()),
         IntStream.range(columns.size(), columns.size() + keyed.sourceKeyCount()).boxed().toList(),
         keyed.rowKeys(),
-        context.namespace().literalNames.selectNames(
-            Lists.map(rows.namedColumns(), column -> new Field(column.name(), column.column().type()))));
+        context
+            .namespace()
+            .literalNames
+            .selectNames(
+                Lists.map(
+                    rows.namedColumns(),
+                    column -> new Field(column.name(), column.column().type()))));
   }
 
   /** Changes the shared plans below {@code plan}. */

@@ -1,10 +1,10 @@
 package io.lineal.planner.parser;
 
-import java.util.ArrayList;
-import java.util.List;
 import com.google.common.base.CharMatcher;
 import java.io.StringReader;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 

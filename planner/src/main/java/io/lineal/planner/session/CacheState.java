@@ -38,7 +38,7 @@ public record CacheState(String scope, Map<String, Entry> entries, @Nullable Str
       @Nullable Partitioning partitioning,
       @Nullable List<Integer> sourceKeyFields,
       @Nullable RowKeyLayout rowKeys,
- @Nullable List<String> literalNames) {}
+      @Nullable List<String> literalNames) {}
 
   /**
    * Describes the last {@code fieldCount} fields of a cache's table, which have the rows' keys for

@@ -1,13 +1,13 @@
 package io.lineal.table.catalog;
 
-import io.lineal.storage.RestoreMarkers;
-import io.lineal.core.table.Volume;
-import io.lineal.storage.MissingMounts;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.PropertyChange;
+import io.lineal.core.table.Volume;
+import io.lineal.storage.MissingMounts;
+import io.lineal.storage.RestoreMarkers;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.PendingCreations;
@@ -113,7 +113,8 @@ public final class DirectoryCatalogClient implements CatalogClient {
   @Override
   public DirectoryCatalog openTable(TableIdentifier identifier) {
     return new DirectoryCatalog(
-        store, locateDirectory(CatalogNames.appendLevel(identifier.namespace(), identifier.name())));
+        store,
+        locateDirectory(CatalogNames.appendLevel(identifier.namespace(), identifier.name())));
   }
 
   /** Like the hadoop catalog, deletes the table's files also without {@code purges}. */

@@ -1,11 +1,11 @@
 package io.lineal.table.files;
 
-import io.lineal.storage.RestoreMarkers;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
 import io.lineal.storage.KnownMounts;
 import io.lineal.storage.ObjectChangedException;
+import io.lineal.storage.RestoreMarkers;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.util.ArrayList;

@@ -3,13 +3,13 @@ package io.lineal.testing.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lineal.storage.RestoreMarkers;
 import io.lineal.cli.backup.Backup;
 import io.lineal.cli.backup.Restore;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobStatus;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.MemoryStore;
+import io.lineal.storage.RestoreMarkers;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
@@ -176,8 +176,7 @@ class BackupCutTest {
 
     assertThat(listUris("copy", uri -> uri.endsWith(".metadata.json")))
         .noneMatch(uri -> uri.contains("/a/"));
-    assertThatThrownBy(() -> checkComplete("state-copy"))
-        .hasMessageContaining("has not ended");
+    assertThatThrownBy(() -> checkComplete("state-copy")).hasMessageContaining("has not ended");
   }
 
   @Test

@@ -4,12 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lineal.testing.faults.workload.FunctionJars;
-import io.lineal.testing.faults.CrashFunctions;
 import io.lineal.cli.backup.Backup;
 import io.lineal.cli.backup.Restore;
 import io.lineal.client.JobRequest;
-import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.MountRecords;
@@ -18,6 +15,8 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
 import io.lineal.table.iceberg.RestClient;
+import io.lineal.testing.faults.CrashFunctions;
+import io.lineal.testing.faults.workload.FunctionJars;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -126,7 +125,8 @@ class BackupFilesTest {
             new JobRequest("DROP VIEW IF EXISTS v", Map.of(), null),
             new JobRequest(
                 "INSERT INTO t SELECT 2 AS id", Map.of("t", getUri("warehouse/a")), getUri("w")),
-            new JobRequest("SELECT * FROM t", Map.of("t", getUri("warehouse/logs")), getUri("w")))) {
+            new JobRequest(
+                "SELECT * FROM t", Map.of("t", getUri("warehouse/logs")), getUri("w")))) {
       assertThatThrownBy(() -> fixture.getService().submitJob(request), request.sql())
           .hasMessageContaining("has not ended");
     }
