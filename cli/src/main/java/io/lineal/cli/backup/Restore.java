@@ -1,17 +1,15 @@
 package io.lineal.cli.backup;
 
-import java.util.function.Function;
-import java.util.Optional;
-import io.lineal.storage.Volumes;
-import io.lineal.storage.MissingMounts;
-import io.lineal.storage.RestoreMarkers;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.core.Digests;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.JsonEnvelope;
+import io.lineal.storage.MissingMounts;
+import io.lineal.storage.RestoreMarkers;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.storage.Volumes;
 import io.lineal.table.TableDefinition;
 import io.lineal.table.catalog.CatalogImage;
 import io.lineal.table.catalog.RestCatalogClient;
@@ -29,8 +27,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -173,7 +173,9 @@ public final class Restore {
     return new ExternalFiles(store, backupUri, index, listTargets(index.roots()));
   }
 
-  /** The state is first. If it is kept, it has a marker for each part that returns to its location. */
+  /**
+   * The state is first. If it is kept, it has a marker for each part that returns to its location.
+   */
   private List<String> listMarkerUris(Map<String, String> roots) {
     String stateUri = index.roots().get(Backup.STATE);
     List<String> uris = new ArrayList<>();

@@ -1,13 +1,13 @@
 package io.lineal.cli.backup;
 
 import com.google.common.collect.Maps;
-import io.lineal.table.files.ExportDirectory;
-import java.util.Collection;
-import java.util.List;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.core.table.JobLayout;
+import io.lineal.table.files.ExportDirectory;
 import io.lineal.table.iceberg.TableLocations;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
