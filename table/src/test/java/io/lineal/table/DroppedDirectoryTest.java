@@ -20,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -27,6 +28,9 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.Namespace;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,13 +51,17 @@ class DroppedDirectoryTest {
     location = Uris.convertToUri(directory.resolve("t"));
   }
 
-  @Test
-  void delayedVersionDoesNotRestoreTheTable() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delayedVersionDoesNotRestoreTheTable(boolean isHintDelayed) throws IOException {
     warehouse.commitRow(CREATE, "a", 1);
     byte[] content = Files.readAllBytes(getPath("v1.metadata.json"));
     dropTable();
 
     Files.write(getPath("v1.metadata.json"), content);
+    if (isHintDelayed) {
+      Files.writeString(getPath("version-hint.text"), "1");
+    }
 
     assertThat(warehouse.createCatalog().findTable("t", null)).isNull();
     assertThat(listTables()).isEmpty();
@@ -75,20 +83,60 @@ class DroppedDirectoryTest {
     assertThat(version).doesNotExist();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void restoredTableOrThatOfAnotherEngineMayReuseNumbers(boolean isRestored) throws IOException {
+  @Test
+  void tableOfAnotherEngineMayReuseNumbers() throws IOException {
     warehouse.commitRow(CREATE, "a", 1);
     String json = Files.readString(getPath("v1.metadata.json"));
     dropTable();
 
     // Only Lineal ends a file with a checksum, which is whitespace.
-    Files.writeString(getPath("v1.metadata.json"), isRestored ? json : json.strip());
-    if (isRestored) {
-      Files.writeString(getPath("version-hint.text"), "1");
+    Files.writeString(getPath("v1.metadata.json"), json.strip());
+
+    assertThat(listTables()).containsExactly("t");
+  }
+
+  @Test
+  void restoredTableMayReuseNumbers() throws IOException {
+    warehouse.commitRow(CREATE, "a", 1);
+    Map<Path, byte[]> contentsByPath = new HashMap<>();
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.filter(Files::isRegularFile).toList()) {
+        contentsByPath.put(path, Files.readAllBytes(path));
+      }
+    }
+    dropTable();
+
+    for (Map.Entry<Path, byte[]> file : contentsByPath.entrySet()) {
+      Files.createDirectories(file.getKey().getParent());
+      Files.write(file.getKey(), file.getValue());
     }
 
     assertThat(listTables()).containsExactly("t");
+    assertThat(warehouse.readIds()).containsExactly(1L);
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "A gateway delays both the metadata file and the version hint of a directory's table without snapshots until after `DROP TABLE`",
+      effect = "The empty table exists again")
+  @ExpectedToFail(
+      value = "A restore of that table writes the same two objects",
+      withExceptions = AssertionError.class)
+  void delayedVersionAndHintDoNotRestoreATableWithoutSnapshots() throws IOException {
+    TableMetadata table =
+        TableMetadata.newTableMetadata(
+            new Schema(), PartitionSpec.unpartitioned(), location, Map.of());
+    assertThat(new DirectoryCatalog(warehouse.store, location).tryCommit(null, table, _ -> true))
+        .isTrue();
+    byte[] content = Files.readAllBytes(getPath("v1.metadata.json"));
+    dropTable();
+
+    Files.write(getPath("v1.metadata.json"), content);
+    Files.writeString(getPath("version-hint.text"), "1");
+
+    assertThat(listTables()).isEmpty();
   }
 
   /** A hadoop catalog deletes the hint before it writes the next, and can die between the two. */

@@ -2,12 +2,18 @@ package io.lineal.table.iceberg;
 
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 
 /**
  * The metadata files in a table's directory. {@code version-hint.text} cannot replace the listing:
@@ -57,13 +63,13 @@ public record VersionListing(
     }
 
     // A delayed request can create a version again after DROP TABLE has deleted it. Such low
-    // numbers are valid only in a restored table, which has a hint, or in another engine's, to
-    // which Lineal may have added the last version.
+    // numbers are valid only in a restored table, which has a hint and its snapshots' files, or in
+    // another engine's, to which Lineal may have added the last version.
     long lastDroppedVersion = DroppedTables.findLastVersion(listing);
     boolean isStale =
-        !hasHint
-            && !urisByVersion.isEmpty()
+        !urisByVersion.isEmpty()
             && urisByVersion.lastKey() <= lastDroppedVersion
+            && (!hasHint || lacksSnapshotFiles(store, metadataDirectory, urisByVersion.lastEntry()))
             && !isForeignFile(store, urisByVersion.lastEntry().getValue())
             && !isForeignFile(store, urisByVersion.firstEntry().getValue());
     return new VersionListing(
@@ -82,6 +88,33 @@ public record VersionListing(
 
   boolean hasObject(String uri, long size) {
     return objects.stream().anyMatch(object -> object.uri().equals(uri) && object.size() == size);
+  }
+
+  /** Returns whether {@code version} is the last one, and has snapshots but none of their files. */
+  private static boolean lacksSnapshotFiles(
+      Store store, String metadataDirectory, Map.Entry<Long, String> version) {
+    byte[] content = store.readObject(version.getValue());
+    if (content == null || !MetadataChecksum.hasChecksum(content)) {
+      return false;
+    }
+    MetadataChecksum.verifyChecksum(version.getValue(), content);
+    TableMetadata table = TableMetadataParser.fromJson(new String(content, StandardCharsets.UTF_8));
+    // A copy of the table can be in another directory than the one that its metadata names.
+    String originalDirectory = Uris.resolveUri(table.location(), "metadata");
+    Predicate<String> isMissing =
+        uri ->
+            uri != null
+                && uri.startsWith(originalDirectory)
+                && store.findObject(metadataDirectory + uri.substring(originalDirectory.length()))
+                    == null;
+    return !table.snapshots().isEmpty()
+        && table.snapshots().reversed().stream()
+            .map(Snapshot::manifestListLocation)
+            .allMatch(isMissing)
+        // An expiry since the listing has committed a version before it has deleted the files.
+        && store.findObject(
+                "%s/v%d.metadata.json".formatted(metadataDirectory, version.getKey() + 1))
+            == null;
   }
 
   private static boolean isForeignFile(Store store, String uri) {
