@@ -19,6 +19,11 @@ public final class CommitBlockedException extends LinealException {
     this.mayHaveApplied = mayHaveApplied;
   }
 
+  @Override
+  public boolean provesState(ErrorCode expectedCode) {
+    return false;
+  }
+
   /** Returns this failure for an attempt that has sent nothing that could publish the table. */
   CommitBlockedException copyAsUnapplied() {
     return new CommitBlockedException(getCode(), String.valueOf(getMessage()), false);

@@ -50,7 +50,7 @@ record TableFiles(Store copies) {
 
   private static void reportUnreadableTable(String name, LinealException failure) {
     if (failure.getCode() != ErrorCode.CORRUPT_INPUT
-        && failure.getCode() != ErrorCode.TABLE_UNSUPPORTED) {
+        && !failure.provesState(ErrorCode.TABLE_UNSUPPORTED)) {
       throw failure;
     }
     System.getLogger(TableFiles.class.getName())

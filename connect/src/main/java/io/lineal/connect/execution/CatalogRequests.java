@@ -311,7 +311,7 @@ record CatalogRequests(Operation operation) {
     try {
       return createValue(!lookup.get().isEmpty());
     } catch (LinealException e) {
-      if (e.getCode() != ErrorCode.TABLE_NOT_FOUND) {
+      if (!e.provesState(ErrorCode.TABLE_NOT_FOUND)) {
         throw e;
       }
       return createValue(false);

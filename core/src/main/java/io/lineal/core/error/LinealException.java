@@ -20,6 +20,14 @@ public class LinealException extends RuntimeException {
     return code;
   }
 
+  /**
+   * Returns whether this failure shows a table to be in the state that {@code expectedCode} names,
+   * such as missing. A gateway's reply has a code too, but shows nothing.
+   */
+  public boolean provesState(ErrorCode expectedCode) {
+    return code == expectedCode;
+  }
+
   public ErrorSite getSite() {
     return site;
   }

@@ -158,7 +158,8 @@ record InspectionHandler(QueryContext context, NameResolver names) {
     try {
       return findRelation(name).formatInformation();
     } catch (LinealException e) {
-      if (e.getCode() != ErrorCode.TABLE_UNSUPPORTED && e.getCode() != ErrorCode.TABLE_NOT_FOUND) {
+      if (!e.provesState(ErrorCode.TABLE_UNSUPPORTED)
+          && !e.provesState(ErrorCode.TABLE_NOT_FOUND)) {
         throw e;
       }
       return "Error: " + SqlErrors.getProblem(e) + "\n";

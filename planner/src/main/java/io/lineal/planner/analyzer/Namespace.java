@@ -174,7 +174,7 @@ final class Namespace {
       return findTable(name, registry) != null;
     } catch (LinealException e) {
       // A table that cannot be read, such as one with a uuid column, exists and can be replaced.
-      if (e.getCode() != ErrorCode.TABLE_UNSUPPORTED) {
+      if (!e.provesState(ErrorCode.TABLE_UNSUPPORTED)) {
         throw e;
       }
       return true;

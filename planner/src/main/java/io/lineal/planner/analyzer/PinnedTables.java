@@ -61,7 +61,7 @@ final class PinnedTables {
       return findStoredTable(name).isPresent();
     } catch (LinealException e) {
       // The catalog throws for a table whose defined path has nothing.
-      if (e.getCode() != ErrorCode.TABLE_NOT_FOUND) {
+      if (!e.provesState(ErrorCode.TABLE_NOT_FOUND)) {
         throw e;
       }
       recordName(name);

@@ -196,7 +196,9 @@ final class View {
       Relation rows = selectColumns(QueryAnalyzer.analyzeQuery(query, viewContext));
       return castColumns(rows, context).withNames(columnNames, name);
     } catch (LinealException e) {
-      if (isInScript || e.getCode().getCategory() != ErrorCode.Category.USAGE) {
+      if (isInScript
+          || e.getCode().getCategory() != ErrorCode.Category.USAGE
+          || !e.provesState(e.getCode())) {
         throw e;
       }
       // The position of the error is beyond the script's last line.

@@ -45,7 +45,8 @@ public final class SqlErrors {
       return action.get();
     } catch (LinealException e) {
       if (e.getCode().getCategory() != ErrorCode.Category.USAGE
-          || e instanceof PositionedException) {
+          || e instanceof PositionedException
+          || !e.provesState(e.getCode())) {
         throw e;
       }
       throw create(e.getCode(), getPosition(node), String.valueOf(e.getMessage()));

@@ -1,23 +1,20 @@
 package io.lineal.testing.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.fixtures.FaultyProxy;
-import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Stores;
-import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.ExpiryIntents;
 import io.lineal.table.iceberg.RestClient;
 import io.lineal.table.iceberg.StoreFileIO;
 import io.lineal.table.maintenance.TableMaintenance;
-import io.lineal.testing.tables.LinealWarehouse;
 import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -30,46 +27,15 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A gateway stands before the REST catalog. A second engine bypasses it. */
-class CatalogReplyTest extends CatalogFixture {
+/** What the replies of a REST catalog and of its gateway prove. */
+class CatalogReplyTest extends GatewayFixture {
   private static final String EXPIRY = "CALL system.expire_snapshots('t', TIMESTAMP '2100-01-01')";
-
-  private FaultyProxy gateway;
-  private LinealWarehouse otherEngine;
-
-  @Override
-  @BeforeAll
-  void startEngine(@TempDir Path classDirectory) throws Exception {
-    directory = classDirectory;
-    server = new RestCatalogServer(Uris.convertToUri(directory.resolve("rest")));
-    gateway = new FaultyProxy(server.getUrl());
-    String query = "?namespace=" + RestCatalogServer.NAMESPACE;
-    warehouse = new LinealWarehouse(directory, gateway.getUrl() + query);
-    otherEngine = new LinealWarehouse(directory.resolve("other"), server.getUrl() + query);
-  }
-
-  @AfterAll
-  void stopGateway() throws IOException {
-    otherEngine.close();
-    gateway.close();
-  }
-
-  @Override
-  @BeforeEach
-  void createNamespace() {
-    gateway.setInterceptor((_, _, _) -> null);
-    super.createNamespace();
-  }
 
   /** The gateway replaces the reply to one of the rename's two requests, and may forward it. */
   @ParameterizedTest
@@ -93,6 +59,36 @@ class CatalogReplyTest extends CatalogFixture {
 
     assertThat(requestCount).hasValueGreaterThanOrEqualTo(2);
     assertThat(readRows("SHOW TABLES")).containsExactly("$N|u|false");
+  }
+
+  /** The gateway answers one load of the table, in turn at each position of the planning. */
+  @ParameterizedTest
+  @CsvSource({
+    "400, CREATE OR REPLACE VIEW v AS SELECT 1 a, v",
+    "421, CREATE TABLE IF NOT EXISTS v (a INT), v",
+    "404, DROP TABLE IF EXISTS t, t"
+  })
+  void replyOfAGatewayDoesNotShowWhetherATableExists(int status, String sql, String name) {
+    for (int position = 1; position <= 3; position++) {
+      createNamespace();
+      runJob("CREATE TABLE t AS SELECT 1 a");
+      AtomicInteger remainingCount = new AtomicInteger(position);
+      server.setGate(
+          request ->
+              request.path().endsWith("/tables/" + name) && remainingCount.decrementAndGet() == 0
+                  ? status
+                  : 0);
+
+      Throwable failure = catchThrowable(() -> runJob(sql));
+
+      server.setGate(_ -> 0);
+      if (failure == null) {
+        assertThat(readRows("SHOW TABLE EXTENDED LIKE '%s'".formatted(name)))
+            .hasSize(sql.startsWith("DROP") ? 0 : 1);
+      } else {
+        assertThat(failure).hasMessageContaining("HTTP " + status);
+      }
+    }
   }
 
   @Test
