@@ -52,6 +52,11 @@ public interface CatalogClient {
 
   List<String> listTables(Namespace namespace);
 
+  /** Like {@link #listTables}, but may include placeholders, and so needs no request for each. */
+  default List<String> listTablesAndPlaceholders(Namespace namespace) {
+    return listTables(namespace);
+  }
+
   MetadataCatalog openTable(TableIdentifier identifier);
 
   /**
@@ -67,6 +72,14 @@ public interface CatalogClient {
       Predicate<TableMetadata> isExpected,
       TableIdentifier destination,
       ChangeContext context);
+
+  /**
+   * Runs {@code action}, which applies {@code change}. No new table gets a name that is swapped.
+   */
+  default void guardNames(
+      CatalogChange change, List<CatalogChange> laterChanges, String jobId, Runnable action) {
+    action.run();
+  }
 
   List<String> listViews(Namespace namespace);
 

@@ -61,7 +61,9 @@ public record CatalogNames(CatalogClient client) {
     List<Namespace> namespaces = listSpellings(parts.subList(0, parts.size() - 1));
     // A token may be permitted to list tables but not namespaces.
     return searchNamespaces(
-        exact, namespaces.isEmpty() ? List.of(exact.namespace()) : namespaces, client::listTables);
+        exact,
+        namespaces.isEmpty() ? List.of(exact.namespace()) : namespaces,
+        client::listTablesAndPlaceholders);
   }
 
   public TableIdentifier findView(Namespace namespace, String name) {

@@ -65,8 +65,13 @@ public final class CatalogUpdater {
                 store, requestDirectory, jobId, i, leadershipCheck, progressDirectory + "/" + i);
         if (!context.hasStep(ChangeContext.Step.APPLIED)) {
           leadershipCheck.run();
-          applyChange(
-              changes.get(i), changes.subList(i + 1, changes.size()), isFirstAttempt, context);
+          CatalogChange change = changes.get(i);
+          List<CatalogChange> laterChanges = changes.subList(i + 1, changes.size());
+          client.guardNames(
+              change,
+              laterChanges,
+              jobId,
+              () -> applyChange(change, laterChanges, isFirstAttempt, context));
           context.recordStep(ChangeContext.Step.APPLIED);
         }
         progressListener.run();

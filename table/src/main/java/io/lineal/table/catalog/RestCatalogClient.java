@@ -1,7 +1,6 @@
 package io.lineal.table.catalog;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -15,10 +14,9 @@ import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.table.iceberg.RestClient;
 import io.lineal.table.iceberg.RestClient.Meaning;
 import io.lineal.table.iceberg.RestClient.Response;
+import io.lineal.table.iceberg.RestPages;
 import io.lineal.transaction.CreationAttempts;
-import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -65,7 +63,9 @@ public final class RestCatalogClient implements CatalogClient {
 
     String apiUrl = Uris.resolveUri(catalogUrl, "v1/");
     configUrl =
-        apiUrl + "config" + (warehouse == null ? "" : "?warehouse=" + encodeText(warehouse));
+        apiUrl
+            + "config"
+            + (warehouse == null ? "" : "?warehouse=" + RestPages.encodeText(warehouse));
     String body = RestClient.fetchResource(configUrl).getSuccessBody();
     ConfigResponse reply =
         IcebergErrors.translateErrors(configUrl, () -> ConfigResponseParser.fromJson(body));
@@ -92,7 +92,7 @@ public final class RestCatalogClient implements CatalogClient {
       return null;
     }
     Map<String, String> properties = new TreeMap<>();
-    parseBody(response)
+    RestPages.parsePage(response)
         .path("properties")
         .properties()
         .forEach(entry -> properties.put(entry.getKey(), entry.getValue().asText()));
@@ -151,6 +151,12 @@ public final class RestCatalogClient implements CatalogClient {
         deleteResource(formatUrl(TableIdentifier.of(namespace, name), "tables"));
       }
     }
+    for (String name : listNames(namespace, "views")) {
+      if (TransitName.matchesName(name)) {
+        context.leadershipCheck().run();
+        deleteView(TableIdentifier.of(namespace, name));
+      }
+    }
     new RequestRecords(context)
         .sendAtMostOnce(
             () -> loadNamespace(namespace) != null,
@@ -166,10 +172,15 @@ public final class RestCatalogClient implements CatalogClient {
         .toList();
   }
 
+  @Override
+  public List<String> listTablesAndPlaceholders(Namespace namespace) {
+    return listNames(namespace, "tables");
+  }
+
   private boolean isHidden(Namespace namespace, String name) {
     return CreationAttempts.isTransitName(name)
         || (TransitName.matchesName(name)
-            && TransitName.isPlaceholder(
+            && Placeholders.isPlaceholder(
                 openTable(TableIdentifier.of(namespace, name)).loadMetadata()));
   }
 
@@ -181,7 +192,12 @@ public final class RestCatalogClient implements CatalogClient {
   @Override
   public void removeTable(
       String address, @Nullable String uuid, boolean purges, ChangeContext context) {
-    TableIdentifier source = new RestCatalog(address).parseIdentifier(levelSeparator);
+    TableIdentifier source = parseAddress(address);
+    if (isHidden(source.namespace(), source.name())) {
+      // No later table has such a name.
+      deleteResource(address);
+      return;
+    }
     Predicate<TableMetadata> isExpected =
         table -> DroppedTables.isDropped(table) && (uuid == null || uuid.equals(table.uuid()));
     checkNameIsUnreserved(source, isExpected, context);
@@ -204,6 +220,16 @@ public final class RestCatalogClient implements CatalogClient {
     transit.checkNotUndone(
         () -> Optional.ofNullable(openTable(source).loadMetadata()).filter(isExpected).isPresent());
     return transit.moveTable(isExpected, name -> renameObject("tables", name, destination));
+  }
+
+  @Override
+  public void guardNames(
+      CatalogChange change, List<CatalogChange> laterChanges, String jobId, Runnable action) {
+    new NameSwaps(this, jobId).applyChange(change, laterChanges, action);
+  }
+
+  TableIdentifier parseAddress(String tableUrl) {
+    return new RestCatalog(tableUrl).parseIdentifier(levelSeparator);
   }
 
   private void checkNameIsUnreserved(
@@ -233,20 +259,15 @@ public final class RestCatalogClient implements CatalogClient {
             Map.of("name", identifier.name(), "metadata-location", metadataLocation)));
   }
 
-  void createEmptyTable(TableIdentifier identifier, Map<String, String> properties) {
-    Map<String, Object> field = Map.of("id", 1, "name", "unused", "type", "int", "required", false);
-    checkApplied(
-        postJson(
-            formatUrl(identifier.namespace()) + "/tables",
-            Map.of(
-                "name", identifier.name(),
-                "schema", Map.of("type", "struct", "fields", List.of(field)),
-                "properties", properties)));
+  boolean advertisesEndpoint(Endpoint endpoint) {
+    return endpoints.contains(endpoint);
   }
 
   @Override
   public List<String> listViews(Namespace namespace) {
-    return listNames(namespace, "views");
+    return listNames(namespace, "views").stream()
+        .filter(name -> !TransitName.matchesName(name))
+        .toList();
   }
 
   @Override
@@ -292,7 +313,7 @@ public final class RestCatalogClient implements CatalogClient {
     deleteResource(formatUrl(identifier, "views"));
   }
 
-  private List<String> listNames(Namespace namespace, String kind) {
+  List<String> listNames(Namespace namespace, String kind) {
     return namespace.isEmpty()
         ? List.of()
         : listEntries(
@@ -322,33 +343,16 @@ public final class RestCatalogClient implements CatalogClient {
   }
 
   private List<JsonNode> listEntries(String url, String field, Endpoint endpoint) {
-    List<JsonNode> entries = new ArrayList<>();
     Response response = fetchIfPresent(url, endpoint);
-    while (response != null) {
-      JsonNode page = parseBody(response);
-      page.path(field).forEach(entries::add);
-      String token = page.path("next-page-token").asText("");
-      response =
-          token.isEmpty()
-              ? null
-              : RestClient.fetchResource(
-                  url + (url.contains("?") ? "&" : "?") + "pageToken=" + encodeText(token));
-    }
-    return entries;
+    return response == null ? List.of() : RestPages.readEntries(response, field);
   }
 
-  private static JsonNode parseBody(Response response) {
-    String body = response.getSuccessBody();
-    return IcebergErrors.translateErrors(
-        response.url(), () -> Serialization.JSON.readValue(body, ObjectNode.class));
-  }
-
-  private static Response postJson(String url, Map<String, Object> request) {
+  static Response postJson(String url, Map<String, Object> request) {
     return RestClient.postRequest(
         url, Serialization.JSON.valueToTree(request).toString().getBytes(StandardCharsets.UTF_8));
   }
 
-  private static void deleteResource(String url) {
+  static void deleteResource(String url) {
     Response response = RestClient.deleteResource(url);
     if (!response.isCatalogError(404)) {
       checkApplied(response);
@@ -369,7 +373,11 @@ public final class RestCatalogClient implements CatalogClient {
   }
 
   String formatUrl(TableIdentifier identifier, String kind) {
-    return formatUrl(identifier.namespace()) + "/" + kind + "/" + encodeText(identifier.name());
+    return formatUrl(identifier.namespace())
+        + "/"
+        + kind
+        + "/"
+        + RestPages.encodeText(identifier.name());
   }
 
   String formatUrl(Namespace namespace) {
@@ -378,11 +386,7 @@ public final class RestCatalogClient implements CatalogClient {
 
   private String encodeNamespace(Namespace namespace) {
     return Stream.of(namespace.levels())
-        .map(RestCatalogClient::encodeText)
+        .map(RestPages::encodeText)
         .collect(Collectors.joining(levelSeparator));
-  }
-
-  private static String encodeText(String text) {
-    return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
   }
 }

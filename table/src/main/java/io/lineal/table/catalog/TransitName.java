@@ -2,7 +2,6 @@ package io.lineal.table.catalog;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.table.iceberg.DroppedTables;
 import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.table.iceberg.RestClient.Response;
 import io.lineal.transaction.CommitBlockedException;
@@ -29,10 +28,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A delayed request that frees this name would also remove its placeholder. A table therefore
  * leaves such a name by a rename to the next transit name, which is protected in the same way.
+ *
+ * <p>A reply does not prove that a gateway has no second copy, so after an answered rename this
+ * name gets one of the expiring {@link Placeholders}.
  */
 final class TransitName {
   private static final String PREFIX = "_lineal_";
-  private static final String PLACEHOLDER_PROPERTY = "lineal.placeholder";
 
   private final RestCatalogClient client;
   private final RequestRecords requests;
@@ -56,10 +57,6 @@ final class TransitName {
     return RestCatalog.CHANGE_TRANSIT_NAME.matcher(name).matches();
   }
 
-  static boolean isPlaceholder(@Nullable TableMetadata table) {
-    return table != null && table.properties().containsKey(PLACEHOLDER_PROPERTY);
-  }
-
   /**
    * Renames the source table if {@code isExpected} accepts it, and then passes this name to {@code
    * action}, which must free it. Returns whether it called {@code action}.
@@ -70,7 +67,7 @@ final class TransitName {
         source,
         name -> {
           TableMetadata table = client.openTable(name).loadMetadata();
-          return table == null || isPlaceholder(table) ? null : table;
+          return table == null || Placeholders.isPlaceholder(table) ? null : table;
         },
         isExpected,
         action);
@@ -181,6 +178,14 @@ final class TransitName {
         client.renameObject(kind, identifier, origin);
       }
       occupyIfUnanswered();
+      if (!requests.hasUnansweredRequest()
+          && (response != null || isMoved || context.hasStep(ChangeContext.Step.IN_TRANSIT))
+          && !new Placeholders(client).tryOccupyName(identifier, kind)
+          && loader.apply(identifier) != null) {
+        // The repetition gives the object its name back.
+        throw new LinealException(
+            ErrorCode.STORE_UNAVAILABLE, "a second copy of the rename has moved a later object");
+      }
     } catch (LinealException e) {
       throw CatalogUpdater.replaceMessage(
           CommitBlockedException.translateReadFailure(e),
@@ -220,9 +225,9 @@ final class TransitName {
 
   private void occupyIfUnanswered() {
     if (requests.hasUnansweredRequest()
-        && !isPlaceholder(client.openTable(identifier).loadMetadata())) {
-      client.createEmptyTable(
-          identifier, Map.of(DroppedTables.PROPERTY, "true", PLACEHOLDER_PROPERTY, "true"));
+        && !Placeholders.isPlaceholder(client.openTable(identifier).loadMetadata())
+        && !new Placeholders(client).hasPlaceholderView(identifier)) {
+      RestCatalogClient.checkApplied(new Placeholders(client).createTable(identifier, Map.of()));
     }
   }
 }

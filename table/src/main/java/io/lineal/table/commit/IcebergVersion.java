@@ -18,6 +18,7 @@ import io.lineal.table.iceberg.DroppedTables;
 import io.lineal.table.iceberg.ExpiryIntents;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.table.iceberg.NameReservations;
 import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.table.iceberg.RestCreation;
 import io.lineal.transaction.CommitBlockedException;
@@ -295,6 +296,9 @@ final class IcebergVersion implements LoadedTable {
    */
   private void announceCreation(TransactionRecord record) {
     PendingCreations.writeMarker(store, record, target);
+    if (catalog instanceof RestCatalog rest) {
+      NameReservations.checkUnreserved(rest);
+    }
     if (catalog instanceof DirectoryCatalog && target.warehouse() != null) {
       String view = new TableResolver(store, Map.of(), target.warehouse()).findView(target.name());
       // A job drops its views after its commits.

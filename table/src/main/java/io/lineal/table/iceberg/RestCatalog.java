@@ -118,11 +118,7 @@ public final class RestCatalog implements MetadataCatalog {
     Stream<String> parentUris =
         namespaceLocation != null
             ? Stream.of(namespaceLocation)
-            : RestClient.fetchResource(getNamespaceUrl() + "/tables")
-                .parseBody()
-                .path("identifiers")
-                .valueStream()
-                .map(identifier -> identifier.path("name").asText())
+            : listSiblingNames().stream()
                 .filter(name -> name.matches("\\w+"))
                 .limit(MAX_SIBLING_COUNT)
                 .flatMap(name -> Stream.ofNullable(openSibling(name).loadMetadata()))
@@ -132,6 +128,21 @@ public final class RestCatalog implements MetadataCatalog {
         .map(uri -> Uris.resolveUri(Uris.normalizeUri(uri), getName()))
         .distinct()
         .toList();
+  }
+
+  /** Returns the tables of this namespace, or none if the catalog or the token lists none. */
+  List<String> listSiblingNames() {
+    Response response = RestClient.fetchResource(getNamespaceUrl() + "/tables");
+    if (response.status() == 403 || response.getMeaning() == RestClient.Meaning.REFUSAL) {
+      return List.of();
+    }
+    try {
+      return RestPages.readEntries(response, "identifiers").stream()
+          .map(identifier -> identifier.path("name").asText())
+          .toList();
+    } catch (LinealException e) {
+      throw CommitBlockedException.translateReadFailure(e);
+    }
   }
 
   /**
@@ -268,7 +279,7 @@ public final class RestCatalog implements MetadataCatalog {
     return response.isSuccess() || response.isCatalogError(409);
   }
 
-  private String getName() {
+  String getName() {
     return TableDefinition.decodePercentEscapes(Uris.getFileName(tableUrl));
   }
 

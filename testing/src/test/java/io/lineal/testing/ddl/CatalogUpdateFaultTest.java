@@ -31,7 +31,8 @@ class CatalogUpdateFaultTest extends CatalogFixture {
 
   /** The last change drops the namespace; see {@link DelayedCatalogRequestTest} for its failure. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14})
+  @ValueSource(
+      ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22})
   void updateThatIsRepeatedAfterAnyChangeAppliesOnce(int failingChange) {
     runJob(
         "CREATE TABLE a AS SELECT 1 x; CREATE TABLE b AS SELECT 2 x; CREATE TABLE c AS SELECT 3 x; CREATE VIEW old AS SELECT 1; CREATE NAMESPACE $N.sub");
@@ -53,7 +54,9 @@ class CatalogUpdateFaultTest extends CatalogFixture {
         DROP VIEW old; CREATE VIEW v AS SELECT a.x a, b.x b, c.x c FROM a, b, c; DROP NAMESPACE $N.sub""");
 
     // A table whose move from its own name was not answered passes a second transit name.
-    assertThat(changeCount).hasValue(List.of(3, 5, 7, 9, 11).contains(failingChange) ? 17 : 16);
+    // After the failed deletion of a reservation, the placeholder is requested again.
+    assertThat(changeCount)
+        .hasValue(List.of(3, 6, 9, 10, 13, 14, 17, 20).contains(failingChange) ? 25 : 24);
     assertThat(readRows("TABLE v")).containsExactly("2|1|4");
     assertThat(readRows("SHOW TABLES")).containsExactly("$N|a|false", "$N|b|false", "$N|c|false");
   }
