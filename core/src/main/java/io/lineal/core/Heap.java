@@ -84,10 +84,21 @@ public final class Heap {
 
   /** Runs {@code allocation}, which takes at most {@code byteCount} bytes of the heap. */
   public static <T> T allocateObject(long byteCount, Supplier<T> allocation) {
+    return allocateObject(
+        "A large row or group, such as a SEQUENCE or COLLECT_LIST,", byteCount, allocation);
+  }
+
+  /** Throws unless there is room for the small objects, of {@code byteCount}, that follow. */
+  public static void checkAvailableBytes(String subject, long byteCount) {
+    allocateObject(subject, byteCount, () -> true);
+  }
+
+  /** {@code subject} starts the error message, and names what needs the memory. */
+  public static <T> T allocateObject(String subject, long byteCount, Supplier<T> allocation) {
     if (byteCount < LARGE_BYTES) {
       return allocation.get();
     }
-    Reservations.reserveBytes(byteCount);
+    Reservations.reserveBytes(subject, byteCount);
     try {
       return allocation.get();
     } finally {
@@ -166,12 +177,13 @@ public final class Heap {
     /** Reserved, but not yet allocated. */
     private static long pendingBytes;
 
-    static synchronized void reserveBytes(long byteCount) {
+    static synchronized void reserveBytes(String subject, long byteCount) {
       if (!hasAvailableBytes(byteCount)) {
         throw new LinealException(
             ErrorCode.OUT_OF_MEMORY,
-            "A large row or group, such as a SEQUENCE or COLLECT_LIST, needs another %d MiB, and %d MiB of the heap's %d MiB are available"
+            "%s needs another %d MiB, and %d MiB of the heap's %d MiB are available"
                 .formatted(
+                    subject,
                     Math.ceilDiv(byteCount, 1 << 20),
                     Math.max(LIMIT_BYTES - getUsedBytes(), 0) >> 20,
                     MAX_BYTES >> 20));

@@ -22,7 +22,9 @@ import io.lineal.format.scan.ScanMemory;
 import io.lineal.shuffle.api.ExchangeSource;
 import io.lineal.shuffle.api.StageExchange;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -39,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchInputs implements AutoCloseable {
   private record OpenScan(TableScan scan, TaskInput input) {}
+
+  /** Each fetch has a connection and a buffer per source, and a union has hundreds of inputs. */
+  private static final int MAX_CONCURRENT_FETCHES = 8;
 
   private final CoordinatorMessage.RunBatch command;
 
@@ -60,6 +65,12 @@ final class BatchInputs implements AutoCloseable {
 
   /** Resolved at once, so that an attempt that is dropped later is not created again. */
   private final Map<Integer, StageExchange> producers = new HashMap<>();
+
+  /** The last partitioned inputs that were started. All earlier ones are fetched or closed. */
+  private final Deque<ExchangeSource> recentFetches = new ArrayDeque<>();
+
+  /** The inputs beyond {@link #MAX_CONCURRENT_FETCHES}, which the prefetch has not started. */
+  private final List<PlanNode.ShuffleRead> deferredReads = new ArrayList<>();
 
   private boolean isPrefetching;
 
@@ -89,8 +100,8 @@ final class BatchInputs implements AutoCloseable {
   }
 
   /**
-   * Starts to fetch all partitioned inputs and remote files, so that they arrive while other work
-   * runs.
+   * Starts to fetch the first partitioned inputs and remote files, so that they arrive while other
+   * work runs.
    */
   void prefetchInputs() {
     if (!isPrefetching) {
@@ -107,12 +118,16 @@ final class BatchInputs implements AutoCloseable {
     return new CountingInput(input != null ? input : startScan(scan));
   }
 
+  @SuppressWarnings("ReferenceEquality") // Equal reads in one plan are separate inputs.
   TaskInput openShuffle(PlanNode.ShuffleRead read) {
+    deferredReads.removeIf(deferred -> deferred == read);
     ExchangeSource input = prefetched.remove(read);
     return new CountingInput(input != null ? input : startShuffleRead(read));
   }
 
   @Nullable ShuffleSize awaitShuffleSize() {
+    deferredReads.forEach(read -> prefetched.computeIfAbsent(read, this::startShuffleRead));
+    deferredReads.clear();
     return prefetched.values().stream().map(this::awaitSize).reduce(ShuffleSize::add).orElse(null);
   }
 
@@ -191,7 +206,11 @@ final class BatchInputs implements AutoCloseable {
 
   private void prefetchNode(PlanNode node) {
     if (node instanceof PlanNode.ShuffleRead read) {
-      prefetched.computeIfAbsent(read, this::startShuffleRead);
+      if (recentFetches.size() < MAX_CONCURRENT_FETCHES) {
+        prefetched.computeIfAbsent(read, this::startShuffleRead);
+      } else {
+        deferredReads.add(read);
+      }
     } else if (node instanceof PlanNode.Scan scan) {
       prefetchedScans.computeIfAbsent(scan.scan(), this::startScan);
     }
@@ -210,6 +229,11 @@ final class BatchInputs implements AutoCloseable {
   }
 
   private ExchangeSource startShuffleRead(PlanNode.ShuffleRead read) {
+    if (recentFetches.size() == MAX_CONCURRENT_FETCHES) {
+      long startNanos = System.nanoTime();
+      recentFetches.removeFirst().awaitFetch();
+      log.recordShuffleWait(System.nanoTime() - startNanos);
+    }
     StageExchange producer = getProducer(read.stageId());
     SkewSplit split = command.skewSplit();
     TaskRange producerTasks =
@@ -218,8 +242,14 @@ final class BatchInputs implements AutoCloseable {
             : plan.getStage(read.stageId()).hasAlignedOutput(producer.getAllTasks().end())
                 ? producer.widenToSegments(command.getPartitions())
                 : producer.getAllTasks();
-    return startRead(
-        read.stageId(), producerTasks, command.getPartitions(), read.columns(), read.outputTypes());
+    recentFetches.add(
+        startRead(
+            read.stageId(),
+            producerTasks,
+            command.getPartitions(),
+            read.columns(),
+            read.outputTypes()));
+    return recentFetches.getLast();
   }
 
   private ExchangeSource startRead(

@@ -203,11 +203,7 @@ final class JobSubmitter {
                             inputs.shareTime(submitTime),
                             preset,
                             listener));
-    Leader leader = leadership.findLeader();
-    EarlierTransactions.Verdict verdict =
-        leader == null
-            ? planning.get()
-            : leader.getPlanningGuard().runPlanning(requestDigest, planning);
+    EarlierTransactions.Verdict verdict = leadership.guardPlanning(requestDigest, planning);
     return switch (verdict) {
       case EarlierTransactions.Attach(JobRecord job) -> {
         leadership.recordRecoveredJob(leaderSupplier.get(), job);

@@ -11,6 +11,7 @@ import io.lineal.coordinator.access.Caller;
 import io.lineal.coordinator.access.Permissions;
 import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.coordinator.history.IndexedJob;
+import io.lineal.coordinator.history.JobAttachment;
 import io.lineal.coordinator.history.JobRecord;
 import io.lineal.coordinator.history.Redaction;
 import io.lineal.coordinator.leader.Leader;
@@ -141,7 +142,12 @@ public final class LocalJobService implements SessionJobService {
 
   @Override
   public ScriptAnalysis analyzeScript(JobRequest request, SessionState session) {
-    return planner.analyzeScript(permissions.admitRequest(request), session);
+    JobRequest admitted = permissions.admitRequest(request);
+    return guardPlanning(admitted, () -> planner.analyzeScript(admitted, session));
+  }
+
+  private <T> T guardPlanning(JobRequest request, Supplier<T> planning) {
+    return leadership.guardPlanning(JobAttachment.digestRequest(request), planning);
   }
 
   @Override
@@ -250,8 +256,9 @@ public final class LocalJobService implements SessionJobService {
 
   @Override
   public String explainJob(JobRequest request, ExplainFormat format) {
-    return planner.explainRequest(
-        permissions.admitRequest(request), format, getPlanningSlotCount());
+    JobRequest admitted = permissions.admitRequest(request);
+    return guardPlanning(
+        admitted, () -> planner.explainRequest(admitted, format, getPlanningSlotCount()));
   }
 
   @Override

@@ -49,13 +49,14 @@ public final class AvroSampler {
     List<Field> schema = new ArrayList<>();
     for (FileSchema sample : samples) {
       String uri = sample.summary().uri();
-      for (Field field : new AvroTypes(uri, unions).convertSchema(sample.record(), "").children()) {
-        if (!TypeWidening.mergeField(schema, field)) {
-          throw new LinealException(
-              ErrorCode.CORRUPT_INPUT,
-              "The column '%s' has the type %s in %s, which conflicts with its type in other files"
-                  .formatted(field.name(), field.type(), uri));
-        }
+      Field field =
+          TypeWidening.mergeFields(
+              schema, new AvroTypes(uri, unions).convertSchema(sample.record(), "").children());
+      if (field != null) {
+        throw new LinealException(
+            ErrorCode.CORRUPT_INPUT,
+            "The column '%s' has the type %s in %s, which conflicts with its type in other files"
+                .formatted(field.name(), field.type(), uri));
       }
     }
     return schema;

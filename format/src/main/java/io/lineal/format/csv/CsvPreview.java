@@ -163,7 +163,7 @@ final class CsvPreview {
   }
 
   List<String> decodeCells(Row row) {
-    return IntStream.range(0, row.fieldCount()).mapToObj(i -> decodeCell(row, i)).toList();
+    return CsvTokenizer.decodeRow(row.fieldCount(), i -> decodeCell(row, i));
   }
 
   /** Returns the number of leading rows that fit the first row's columns. */

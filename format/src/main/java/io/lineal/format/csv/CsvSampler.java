@@ -1,5 +1,6 @@
 package io.lineal.format.csv;
 
+import io.lineal.core.Heap;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.BytesColumnBuilder;
 import io.lineal.core.error.ErrorCode;
@@ -10,6 +11,7 @@ import io.lineal.core.table.InputFile;
 import io.lineal.core.table.SchemaGuesses;
 import io.lineal.core.table.SchemaGuesses.LayoutGuess;
 import io.lineal.core.table.SchemaGuesses.MixedText;
+import io.lineal.core.task.Cancellation;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.Layout;
@@ -17,6 +19,7 @@ import io.lineal.core.type.TypeKind;
 import io.lineal.format.csv.TypeDetector.Spelling;
 import io.lineal.format.scan.PinnedFile;
 import io.lineal.format.scan.ReadOptions;
+import io.lineal.format.scan.SampleMemory;
 import io.lineal.format.schema.FileSummary;
 import io.lineal.format.schema.ParallelReads;
 import io.lineal.format.schema.TableSample;
@@ -36,15 +39,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Infers the schema and the spellings of CSV files from samples of their rows. */
 public final class CsvSampler {
-  /** The sampled values of a file as text, by field. */
+  /** The sampled values of one field as text, and their size before any was truncated. */
+  private record SampledColumn(BytesColumn values, long byteCount) {}
+
+  /** {@code columnsByName} ignores case. */
   private record FileRows(
-      String uri, List<String> names, List<BytesColumn> columns, TextSampling.Extent extent) {
-    Stream<BytesColumn> findColumn(String name) {
-      return IntStream.range(0, names.size())
-          .filter(i -> names.get(i).equalsIgnoreCase(name))
-          .mapToObj(columns::get);
+      String uri,
+      List<String> names,
+      Map<String, List<SampledColumn>> columnsByName,
+      TextSampling.Extent extent) {
+    Stream<SampledColumn> findColumn(String name) {
+      Cancellation.checkCancelled();
+      return columnsByName.getOrDefault(name, List.of()).stream();
     }
   }
+
+  /** The heap that a column takes while its file is sampled, without its values. */
+  private static final int COLUMN_BYTES = 2 << 10;
 
   private final CsvLayout layout;
   private final ReadOptions options;
@@ -93,6 +104,11 @@ public final class CsvSampler {
           options.hasDeclaredSchema()
               ? ColumnMatcher.matchNames(input, layout.names(), tableLayout, options, List.of())
               : layout.names();
+      SampleMemory.reserveForGrowth((long) COLUMN_BYTES * names.size());
+      Heap.checkAvailableBytes(
+          "The sample of %d columns of %s".formatted(names.size(), file.getUri()),
+          (long) COLUMN_BYTES * names.size());
+      long[] byteCounts = new long[names.size()];
       CsvRecords records = new CsvRecords(input, layout, options);
       RowChecker checker = new RowChecker(input, layout, records, options);
       List<CsvColumn> columns =
@@ -114,19 +130,38 @@ public final class CsvSampler {
                         .filter(row -> !input.getMalformedRecords().containsKey(row))
                         .toArray();
                 for (int i = 0; i < columns.size(); i++) {
-                  builders
-                      .get(i)
-                      .appendRows(
-                          columns.get(i).convertRows(input, records, rowCount),
-                          rows,
-                          0,
-                          rows.length);
+                  byteCounts[i] +=
+                      appendValues(
+                          builders.get(i),
+                          (BytesColumn) columns.get(i).convertRows(input, records, rowCount),
+                          rows);
                 }
                 checker.checkTotals(rowCount);
               });
-      return new FileRows(
-          file.getUri(), names, builders.stream().map(BytesColumnBuilder::build).toList(), extent);
+      Map<String, List<SampledColumn>> columnsByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+      for (int i = 0; i < names.size(); i++) {
+        columnsByName
+            .computeIfAbsent(names.get(i), _ -> new ArrayList<>(1))
+            .add(new SampledColumn(builders.get(i).build(), byteCounts[i]));
+      }
+      return new FileRows(file.getUri(), names, columnsByName, extent);
     }
+  }
+
+  /** Appends the start of each of {@code rows}, and returns their whole size. */
+  private static long appendValues(BytesColumnBuilder builder, BytesColumn values, int[] rows) {
+    long byteCount = 0;
+    for (int row : rows) {
+      int start = values.offsets()[row];
+      int length = values.offsets()[row + 1] - start;
+      if (values.isNull(row)) {
+        builder.appendNull();
+      } else {
+        builder.appendBytes(values.bytes(), start, Math.min(length, TextSampling.MAX_VALUE_BYTES));
+        byteCount += length;
+      }
+    }
+    return byteCount;
   }
 
   private static FileLayout readHeader(
@@ -209,9 +244,8 @@ public final class CsvSampler {
             "The headers of %s and %s share no name. Give every file the same header, or set the option header=false"
                 .formatted(samples.getFirst().uri(), sample.uri()));
       }
-      sample
-          .names()
-          .forEach(name -> TypeWidening.mergeField(fields, new Field(name, DataType.STRING)));
+      TypeWidening.mergeFields(
+          fields, sample.names().stream().map(name -> new Field(name, DataType.STRING)).toList());
     }
     while (fields.size() > 1
         && layout.hasHeader()
@@ -224,7 +258,10 @@ public final class CsvSampler {
   }
 
   private List<BytesColumn> collectValues(String name) {
-    return samples.stream().flatMap(sample -> sample.findColumn(name)).toList();
+    return samples.stream()
+        .flatMap(sample -> sample.findColumn(name))
+        .map(SampledColumn::values)
+        .toList();
   }
 
   private static FileSummary summarizeFile(FileRows sample, List<Field> schema) {
@@ -234,10 +271,7 @@ public final class CsvSampler {
             .map(
                 field ->
                     field.type().getLayout() == Layout.BYTES
-                        ? sample
-                                .findColumn(field.name())
-                                .mapToLong(part -> part.offsets()[part.rowCount()])
-                                .sum()
+                        ? sample.findColumn(field.name()).mapToLong(SampledColumn::byteCount).sum()
                             + Integer.BYTES * rowCount
                         : Long.BYTES * rowCount)
             .map(byteCount -> new Catalog.ColumnStatistics(byteCount, null, null, null))

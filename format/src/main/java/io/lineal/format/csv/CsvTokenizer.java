@@ -1,10 +1,13 @@
 package io.lineal.format.csv;
 
+import io.lineal.core.Heap;
 import io.lineal.core.table.CsvDialect;
 import io.lineal.format.text.ByteSearch;
 import io.lineal.format.text.TextInput;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** Finds the fields of records in a {@link TextInput} window, and collects their byte ranges. */
 final class CsvTokenizer {
@@ -23,6 +26,9 @@ final class CsvTokenizer {
   static final byte UNQUOTED = 0;
   static final byte QUOTED = 1;
   static final byte ESCAPED = 2;
+
+  /** The heap of a short String, and of the references to it. */
+  private static final int CELL_BYTES = 64;
 
   private final CsvDialect dialect;
   private final boolean trimsTabs;
@@ -159,8 +165,8 @@ final class CsvTokenizer {
 
   private void reserveField() {
     if (fieldCount == kinds.length) {
-      kinds = Arrays.copyOf(kinds, 2 * fieldCount);
-      ranges = Arrays.copyOf(ranges, 4 * fieldCount);
+      kinds = Heap.copyArray(kinds, 2 * fieldCount);
+      ranges = Heap.copyArray(ranges, 4 * fieldCount);
     }
   }
 
@@ -181,7 +187,7 @@ final class CsvTokenizer {
   /** Returns a field's value without its escapes. */
   byte[] decodeField(byte[] bytes, int field) {
     int end = getEnd(field);
-    byte[] value = new byte[end - getStart(field)];
+    byte[] value = Heap.allocateBytes(end - getStart(field));
     int length = 0;
     for (int position = getStart(field); position < end; position++) {
       position +=
@@ -190,12 +196,25 @@ final class CsvTokenizer {
               : 0;
       value[length++] = bytes[position];
     }
-    return Arrays.copyOf(value, length);
+    return length == value.length ? value : Heap.copyArray(value, length);
   }
 
   /** Returns a field's value as text, without surrounding white space. */
   String decodeCell(byte[] bytes, int field) {
-    return new String(decodeField(bytes, field), StandardCharsets.UTF_8).strip();
+    return decodeText(bytes, field).strip();
+  }
+
+  String decodeText(byte[] bytes, int field) {
+    byte[] value = decodeField(bytes, field);
+    return Heap.allocateObject(4L * value.length, () -> new String(value, StandardCharsets.UTF_8));
+  }
+
+  /** Returns the results of {@code decoder} for the field indexes 0 to {@code count} - 1. */
+  static List<String> decodeRow(int count, IntFunction<String> decoder) {
+    return Heap.allocateObject(
+        "A CSV row of " + count + " fields",
+        (long) CELL_BYTES * count,
+        () -> IntStream.range(0, count).mapToObj(decoder).toList());
   }
 
   private int parseUnquotedField(byte[] bytes, int start) {

@@ -1,6 +1,9 @@
 package io.lineal.format.csv;
 
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CsvDialect;
+import io.lineal.format.text.TextSampling;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -20,6 +23,15 @@ record FileLayout(
     boolean hasTrailingDelimiter,
     boolean mayHaveLiteralQuotes,
     long dataOffset) {
+  static void checkInferredWidth(String uri, int fieldCount) {
+    if (fieldCount > TextSampling.MAX_COLUMN_COUNT) {
+      throw new LinealException(
+          ErrorCode.TABLE_UNSUPPORTED,
+          "The first row of %s has %d fields; the limit is %d columns. Put each row on its own line, or read the file with the format text"
+              .formatted(uri, fieldCount, TextSampling.MAX_COLUMN_COUNT));
+    }
+  }
+
   static String createDefaultName(int index) {
     return "_c" + index;
   }

@@ -120,6 +120,9 @@ final class LayoutDetector {
       CsvPreview preview =
           new DialectDetector(input, options).detectDialect(FilePrefix.skipPrefix(input, options));
       preview.checkFirstRows(input);
+      if (!options.hasDeclaredSchema()) {
+        FileLayout.checkInferredWidth(file.getUri(), preview.getColumnCount());
+      }
       HeaderRule rule = new HeaderRule(preview, options);
       rule.checkTitle(input);
       RowKind kind = options.getFlag("header", false) ? RowKind.HEADER : RowKind.DATA;

@@ -8,7 +8,6 @@ import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.schema.ParallelReads;
 import io.lineal.format.text.TextInput;
 import io.lineal.storage.Store;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -66,6 +65,7 @@ final class SparkLayout {
     try (TextInput input = new TextInput(file, options)) {
       SparkLayout reader = new SparkLayout(input, layout, options);
       List<String> cells = reader.peekRow().cells();
+      FileLayout.checkInferredWidth(file.getUri(), cells.size());
       return layout.hasHeader()
           ? reader.createNames(cells)
           : FileLayout.createDefaultNames(cells.size());
@@ -183,9 +183,7 @@ final class SparkLayout {
             input, tokenizer, end < 0 ? end : tokenizer.getQuoteError());
       } else if (!CsvRecords.isBlankLine(bytes, start, end)) {
         return new Row(
-            IntStream.range(0, tokenizer.getFieldCount())
-                .mapToObj(i -> new String(tokenizer.decodeField(bytes, i), StandardCharsets.UTF_8))
-                .toList(),
+            CsvTokenizer.decodeRow(tokenizer.getFieldCount(), i -> tokenizer.decodeText(bytes, i)),
             end);
       }
       distance = end - input.getPosition();

@@ -33,8 +33,12 @@ public final class JsonSampler {
   }
 
   private static final class Observer implements TolerantLines.RowSink {
-    final ObservedType types = new ObservedType("");
+    final ObservedType types;
     boolean hasMalformedLine;
+
+    Observer(ReadOptions options) {
+      types = ObservedType.createRoot(options.findSchema());
+    }
 
     @Override
     public void readObject(JsonScanner scanner) {
@@ -59,7 +63,7 @@ public final class JsonSampler {
     List<FileTypes> samples =
         ParallelReads.readFiles(
             store, files, file -> observeFile(file, options, byteCounts.applyAsLong(file)));
-    ObservedType merged = new ObservedType("");
+    ObservedType merged = ObservedType.createRoot(options.findSchema());
     samples.forEach(sample -> merged.mergeType(sample.types()));
     Map<String, String> detected = new TreeMap<>();
     List<Field> schema =
@@ -123,7 +127,7 @@ public final class JsonSampler {
   }
 
   private static FileTypes observeFile(PinnedFile file, ReadOptions options, long byteCount) {
-    Observer observer = new Observer();
+    Observer observer = new Observer(options);
     try (TextInput input = new TextInput(file, options)) {
       JsonRecords records =
           options.toleratesMalformedRows()

@@ -1,5 +1,6 @@
 package io.lineal.format.json;
 
+import io.lineal.core.Heap;
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.codec.LittleEndian;
 import io.lineal.format.text.ByteSearch;
@@ -133,7 +134,11 @@ final class JsonScanner {
   }
 
   String decodeText() {
-    return new String(text, textStart, textEnd - textStart, StandardCharsets.UTF_8);
+    int length = textEnd - textStart;
+    return length < Heap.LARGE_BYTES
+        ? new String(text, textStart, length, StandardCharsets.UTF_8)
+        : Heap.convertValue(
+            length, () -> new String(text, textStart, length, StandardCharsets.UTF_8));
   }
 
   /** Skips whitespace and returns the next byte without consuming it. */

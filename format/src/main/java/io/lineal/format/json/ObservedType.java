@@ -1,5 +1,6 @@
 package io.lineal.format.json;
 
+import io.lineal.core.Heap;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.SchemaGuesses.MixedText;
@@ -7,8 +8,10 @@ import io.lineal.core.task.Cancellation;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.TypeKind;
+import io.lineal.format.scan.SampleMemory;
 import io.lineal.format.schema.TextProfile;
 import io.lineal.format.text.NumberText;
+import io.lineal.format.text.TextSampling;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -34,8 +37,6 @@ final class ObservedType {
   /** An object with more distinct keys is a map, and stays JSON text. */
   private static final int MAX_FIELD_COUNT = 2000;
 
-  private static final int MAX_COLUMN_COUNT = 100_000;
-
   private static final int MAX_SAFE_LONG_DIGITS = 18;
   private static final int BIGINT_PRECISION = 20;
 
@@ -51,6 +52,38 @@ final class ObservedType {
   }
 
   private static final Set<Kind> NUMBERS = EnumSet.of(Kind.LONG, Kind.WIDE_INTEGER, Kind.DOUBLE);
+
+  /** Charges the growth of one tree of types to the heap. */
+  private static final class TreeMemory {
+    /** The size of a type with its collections. */
+    private static final int KEY_BYTES = 1 << 10;
+
+    private static final long CHECK_INTERVAL_BYTES = 256 << 10;
+
+    private long byteCount;
+    private long checkedBytes;
+
+    void addBytes(long addedBytes) {
+      byteCount += addedBytes;
+      if (byteCount - checkedBytes >= CHECK_INTERVAL_BYTES) {
+        checkedBytes = byteCount;
+        Cancellation.checkCancelled();
+        SampleMemory.reserveForGrowth(byteCount);
+        Heap.checkAvailableBytes(
+            "The schema of JSON objects with so many distinct keys, unless the option schema declares it,",
+            Runtime.getRuntime().maxMemory() / 16);
+      }
+    }
+  }
+
+  /** The size of an entry of {@link #predecessors} or {@link #fieldsBySpelling}. */
+  private static final int ENTRY_BYTES = 64;
+
+  private final TreeMemory memory;
+  private final boolean isRoot;
+
+  /** Whether further keys are skipped: the object is a map, or the schema is declared. */
+  private boolean ignoresNewKeys;
 
   private final String name;
   private final Set<Kind> kinds = EnumSet.noneOf(Kind.class);
@@ -69,8 +102,21 @@ final class ObservedType {
   /** The first value other than a number, null and "". */
   private @Nullable String firstNonNumber;
 
-  ObservedType(String name) {
+  private ObservedType(String name, TreeMemory memory, boolean isRoot) {
     this.name = name;
+    this.memory = memory;
+    this.isRoot = isRoot;
+    memory.addBytes(TreeMemory.KEY_BYTES + 2L * name.length());
+  }
+
+  /** Returns the type of a table's rows, which has only the fields of a declared schema. */
+  static ObservedType createRoot(@Nullable List<Field> declaredSchema) {
+    ObservedType root = new ObservedType("", new TreeMemory(), true);
+    if (declaredSchema != null) {
+      declaredSchema.forEach(field -> root.findOrAddField(field.name()));
+      root.ignoresNewKeys = true;
+    }
+    return root;
   }
 
   void observeValue(JsonScanner scanner) {
@@ -105,10 +151,20 @@ final class ObservedType {
     firstNonNumber = firstNonNumber == null ? other.firstNonNumber : firstNonNumber;
     firstRoundedInteger =
         firstRoundedInteger == null ? other.firstRoundedInteger : firstRoundedInteger;
-    other.children.values().forEach(child -> getField(child.name).mergeType(child));
+    if (other.ignoresNewKeys && !isRoot) {
+      convertToMap();
+    }
     for (ObservedType child : other.children.values()) {
-      child.predecessors.forEach(
-          before -> getField(child.name).predecessors.add(getField(before.name)));
+      ObservedType field = findOrAddField(child.name);
+      if (field != null) {
+        field.mergeType(child);
+      }
+    }
+    for (ObservedType child : other.children.values()) {
+      ObservedType field = findOrAddField(child.name);
+      if (field != null) {
+        child.predecessors.forEach(before -> field.addPredecessor(findOrAddField(before.name)));
+      }
     }
     if (other.element != null) {
       getElement().mergeType(other.element);
@@ -116,17 +172,7 @@ final class ObservedType {
   }
 
   List<Field> inferFields() {
-    checkColumnCount();
     return sortChildren().stream().map(child -> new Field(child.name, child.inferType())).toList();
-  }
-
-  private void checkColumnCount() {
-    if (children.size() > MAX_COLUMN_COUNT) {
-      throw new LinealException(
-          ErrorCode.TABLE_UNSUPPORTED,
-          "The sampled JSON objects have %d distinct keys; the limit is %d. Declare the columns with the option schema"
-              .formatted(children.size(), MAX_COLUMN_COUNT));
-    }
   }
 
   /**
@@ -134,7 +180,6 @@ final class ObservedType {
    * objects, whose paths after {@code prefix} go to {@code omissionListener}.
    */
   List<Field> inferSparkFields(String prefix, Consumer<String> omissionListener) {
-    checkColumnCount();
     List<Field> fields = new ArrayList<>();
     for (ObservedType child : children.values()) {
       DataType type = child.inferSparkType(prefix + child.name, omissionListener);
@@ -149,7 +194,7 @@ final class ObservedType {
   }
 
   private @Nullable DataType inferSparkType(String path, Consumer<String> omissionListener) {
-    if (kinds.equals(Set.of(Kind.OBJECT)) && children.size() <= MAX_FIELD_COUNT) {
+    if (kinds.equals(Set.of(Kind.OBJECT)) && !ignoresNewKeys) {
       List<Field> fields = inferSparkFields(path + ".", omissionListener);
       return fields.isEmpty() ? null : DataType.createStruct(fields);
     } else if (kinds.equals(Set.of(Kind.ARRAY))) {
@@ -240,10 +285,7 @@ final class ObservedType {
       case DOUBLE -> firstRoundedInteger != null ? DataType.STRING : DataType.DOUBLE;
       case STRING -> DataType.STRING;
       case ARRAY -> DataType.createArray(getElement().inferType());
-      case OBJECT ->
-          children.isEmpty() || children.size() > MAX_FIELD_COUNT
-              ? DataType.STRING
-              : DataType.createStruct(inferFields());
+      case OBJECT -> children.isEmpty() ? DataType.STRING : DataType.createStruct(inferFields());
     };
   }
 
@@ -252,11 +294,13 @@ final class ObservedType {
     ObservedType previous = null;
     for (boolean hasItem = scanner.startItems('}'); hasItem; hasItem = scanner.continueItems('}')) {
       scanner.readKey();
-      ObservedType field = fieldsBySpelling.computeIfAbsent(scanner.decodeText(), this::getField);
-      if (previous != null) {
-        field.predecessors.add(previous);
+      ObservedType field = ignoresNewKeys && !isRoot ? null : findSpelling(scanner.decodeText());
+      if (field == null) {
+        scanner.skipValue();
+      } else {
+        field.addPredecessor(previous);
+        field.observeValue(scanner);
       }
-      field.observeValue(scanner);
       previous = field;
     }
   }
@@ -265,7 +309,9 @@ final class ObservedType {
   private void observeString(JsonScanner scanner) {
     scanner.readString();
     if (scanner.getTextStart() < scanner.getTextEnd()) {
-      observeNonNumber(Kind.STRING, scanner.decodeText());
+      observeNonNumber(
+          Kind.STRING,
+          decodeStart(scanner.getText(), scanner.getTextStart(), scanner.getTextEnd()));
     } else {
       profile.addValue("");
     }
@@ -276,7 +322,7 @@ final class ObservedType {
     int start = scanner.getPosition();
     JsonScanner.Scalar scalar = scanner.readScalar();
     int end = scanner.getPosition();
-    String text = new String(bytes, start, end - start, StandardCharsets.US_ASCII);
+    String text = decodeStart(bytes, start, end);
     switch (scalar) {
       case NULL -> {}
       case BOOLEAN -> observeNonNumber(Kind.BOOLEAN, text);
@@ -300,6 +346,7 @@ final class ObservedType {
     profile.addValue(text);
     if (firstNonNumber == null) {
       firstNonNumber = text;
+      memory.addBytes(text.length());
     }
   }
 
@@ -316,14 +363,59 @@ final class ObservedType {
         : Kind.WIDE_INTEGER;
   }
 
-  private ObservedType getField(String fieldName) {
-    return children.computeIfAbsent(
-        fieldName.toLowerCase(Locale.ROOT), _ -> new ObservedType(fieldName));
+  private static String decodeStart(byte[] bytes, int start, int end) {
+    int length = Math.min(end - start, TextSampling.MAX_VALUE_BYTES);
+    return new String(bytes, start, length, StandardCharsets.UTF_8);
+  }
+
+  private void addPredecessor(@Nullable ObservedType previous) {
+    if (previous != null && predecessors.add(previous)) {
+      memory.addBytes(ENTRY_BYTES);
+    }
+  }
+
+  private @Nullable ObservedType findSpelling(String key) {
+    ObservedType field = fieldsBySpelling.get(key);
+    if (field == null) {
+      field = findOrAddField(key);
+      if (field != null) {
+        fieldsBySpelling.put(key, field);
+        memory.addBytes(ENTRY_BYTES + 2L * key.length());
+      }
+    }
+    return field;
+  }
+
+  /** Returns null for a key that is skipped. */
+  private @Nullable ObservedType findOrAddField(String fieldName) {
+    String key = fieldName.toLowerCase(Locale.ROOT);
+    ObservedType field = children.get(key);
+    if (field != null || ignoresNewKeys) {
+      return field;
+    } else if (isRoot && children.size() == TextSampling.MAX_COLUMN_COUNT) {
+      throw new LinealException(
+          ErrorCode.TABLE_UNSUPPORTED,
+          "The sampled JSON objects have at least %d distinct keys; the limit is %d. Declare the columns with the option schema"
+              .formatted(children.size() + 1, TextSampling.MAX_COLUMN_COUNT));
+    } else if (!isRoot && children.size() == MAX_FIELD_COUNT) {
+      convertToMap();
+      return null;
+    }
+    field = new ObservedType(fieldName, memory, false);
+    children.put(key, field);
+    return field;
+  }
+
+  /** A map stays JSON text, so the types of its values are of no use. */
+  private void convertToMap() {
+    ignoresNewKeys = true;
+    children.clear();
+    fieldsBySpelling.clear();
   }
 
   private ObservedType getElement() {
     if (element == null) {
-      element = new ObservedType("element");
+      element = new ObservedType("element", memory, false);
     }
     return element;
   }

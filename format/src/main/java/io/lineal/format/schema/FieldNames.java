@@ -1,8 +1,11 @@
 package io.lineal.format.schema;
 
+import io.lineal.core.task.Cancellation;
 import io.lineal.core.type.Field;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,16 @@ public final class FieldNames {
       }
     }
     return -1;
+  }
+
+  /** Returns the result of {@link #findField} by name, for many searches in the same fields. */
+  public static Map<String, Integer> indexFields(List<Field> fields) {
+    Cancellation.checkCancelled();
+    Map<String, Integer> indexes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (int i = 0; i < fields.size(); i++) {
+      indexes.putIfAbsent(fields.get(i).name(), i);
+    }
+    return indexes;
   }
 
   /** Returns a name that occurs twice, or null. */

@@ -1,8 +1,10 @@
 package io.lineal.format.schema;
 
 import io.lineal.core.table.InputFile;
+import io.lineal.core.task.Cancellation;
 import io.lineal.format.scan.ParallelTasks;
 import io.lineal.format.scan.PinnedFile;
+import io.lineal.format.scan.SampleMemory;
 import io.lineal.storage.Store;
 import java.util.List;
 import java.util.function.Function;
@@ -15,11 +17,17 @@ public final class ParallelReads {
 
   /**
    * Returns the results in the order of {@code files}, or throws the failure of the first file that
-   * has one.
+   * has one. The reads share the {@link SampleMemory}, and end with the caller's cancellation.
    */
   public static <T> List<T> readFiles(
       Store store, List<InputFile> files, Function<PinnedFile, T> reader) {
+    Runnable check = Cancellation.getCheck();
     return ParallelTasks.mapAll(
-        files, MAX_CONCURRENT_READS, file -> reader.apply(new PinnedFile(store, file)));
+        files,
+        MAX_CONCURRENT_READS,
+        file ->
+            Cancellation.runWithCheck(
+                check,
+                () -> SampleMemory.runRead(() -> reader.apply(new PinnedFile(store, file)))));
   }
 }

@@ -6,6 +6,7 @@ import io.lineal.core.type.Layout;
 import io.lineal.core.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The lossless conversions between the types that different files of a table give one column. */
@@ -54,9 +55,7 @@ public final class TypeWidening {
     }
     if (left.kind() == TypeKind.STRUCT && right.kind() == TypeKind.STRUCT) {
       List<Field> fields = new ArrayList<>(left.children());
-      return right.children().stream().allMatch(field -> mergeField(fields, field))
-          ? DataType.createStruct(fields)
-          : null;
+      return mergeFields(fields, right.children()) == null ? DataType.createStruct(fields) : null;
     }
     if (!left.isNumeric() || !right.isNumeric()) {
       return null;
@@ -74,20 +73,24 @@ public final class TypeWidening {
   }
 
   /**
-   * Widens the field of the same name, or appends {@code field}. Returns false if the types
-   * conflict.
+   * For each of {@code additions}, widens the field of the same name or appends it. Returns the
+   * first one whose type conflicts, or null.
    */
-  public static boolean mergeField(List<Field> fields, Field field) {
-    int index = FieldNames.findField(fields, field.name());
-    if (index < 0) {
-      fields.add(field);
-      return true;
-    }
-    DataType type = findCommonType(fields.get(index).type(), field.type());
-    if (type != null) {
+  public static @Nullable Field mergeFields(List<Field> fields, List<Field> additions) {
+    Map<String, Integer> indexes = FieldNames.indexFields(fields);
+    for (Field field : additions) {
+      Integer index = indexes.putIfAbsent(field.name(), fields.size());
+      if (index == null) {
+        fields.add(field);
+        continue;
+      }
+      DataType type = findCommonType(fields.get(index).type(), field.type());
+      if (type == null) {
+        return field;
+      }
       fields.set(index, new Field(fields.get(index).name(), type));
     }
-    return type != null;
+    return null;
   }
 
   private static int getIntegerDigits(DataType type) {

@@ -1,9 +1,11 @@
 package io.lineal.format.text;
 
+import io.lineal.core.Heap;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.format.scan.PinnedFile;
 import io.lineal.format.scan.ReadOptions;
+import io.lineal.format.scan.SampleMemory;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
@@ -137,7 +139,10 @@ public final class TextInput implements AutoCloseable {
   public void markMalformed(int recordIndex) {
     int start = clampOffset(recordOffsets[recordIndex]);
     int length = LINE_ENDS.findNext(bytes, start) - start;
-    markMalformed(recordIndex, new String(bytes, start, length, StandardCharsets.UTF_8));
+    markMalformed(
+        recordIndex,
+        Heap.allocateObject(
+            3L * length, () -> new String(bytes, start, length, StandardCharsets.UTF_8)));
   }
 
   /** Returns the lines of the last group's malformed records, by record index. */
@@ -213,7 +218,11 @@ public final class TextInput implements AutoCloseable {
     }
     byte[] source = bytes;
     if (remaining > (bytes.length - PADDING) / 2) {
-      bytes = new byte[Math.min(2 * bytes.length, MAX_RECORD_BYTES + PADDING)];
+      int length = Math.min(2 * bytes.length, MAX_RECORD_BYTES + PADDING);
+      SampleMemory.reserveForGrowth(length);
+      bytes =
+          Heap.allocateObject(
+              "A long record of " + getFile().getUri(), length, () -> new byte[length]);
     }
     System.arraycopy(source, position, bytes, 0, remaining);
     windowOffset += position;

@@ -1,6 +1,7 @@
 package io.lineal.format.text;
 
 import io.lineal.core.table.InputFile;
+import io.lineal.core.task.Cancellation;
 import io.lineal.format.scan.PinnedFile;
 import io.lineal.format.scan.ReadOptions;
 import java.util.List;
@@ -11,10 +12,16 @@ import java.util.function.ToLongFunction;
 /** Reads the parts of a text file from which its schema and size are estimated. */
 public final class TextSampling {
   /** The share of each file in the sample is at least this, unless the whole sample is smaller. */
-  private static final long MIN_FILE_BYTES = 64 << 10;
+  private static final long MIN_FILE_BYTES = 664 << 10;
 
   private static final int MAX_WHOLE_FILE_COUNT = 256;
   private static final Set<String> SAMPLE_OPTIONS = Set.of("sample_files", "sample_bytes");
+
+  /** The most columns that an inferred schema has. */
+  public static final int MAX_COLUMN_COUNT = 100_000;
+
+  /** A longer value is text, so a sample keeps only its start. */
+  public static final int MAX_VALUE_BYTES = 4 << 10;
 
   /** The records of a sample, and the number of stored bytes that they take. */
   public record Extent(long recordCount, long storedBytes) {}
@@ -67,6 +74,7 @@ public final class TextSampling {
       for (int count = records.readRecords(endOffset);
           count > 0;
           count = records.readRecords(endOffset)) {
+        Cancellation.checkCancelled();
         recordCount += count;
         consumer.accept(count);
       }

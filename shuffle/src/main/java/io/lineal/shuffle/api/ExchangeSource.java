@@ -41,6 +41,11 @@ public final class ExchangeSource implements TaskInput {
     return input.awaitSize();
   }
 
+  /** Waits until the source is fetched or closed. */
+  public void awaitFetch() {
+    input.awaitFetch();
+  }
+
   /** Bounds {@link #getRetainedBytes}. It must precede the first read. */
   public void setMemoryLimit(long byteCount) {
     input.setMemoryLimit(byteCount);

@@ -1,11 +1,11 @@
 package io.lineal.format.parquet.read;
 
+import io.lineal.format.parquet.read.FooterDecoder.Footer;
 import io.lineal.format.scan.PinnedFile;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
-import org.apache.parquet.format.FileMetaData;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,14 +15,14 @@ import org.jspecify.annotations.Nullable;
 final class FooterCache {
   private static final int MIN_FOOTER_BYTES = 32 << 10;
 
-  /** A parsed footer takes about ten times its stored size. */
+  /** A footer takes its stored size, and ten times the size of its schema. */
   private static final int MAX_TOTAL_BYTES = 4 << 20;
 
   private static final int COMPARED_BYTES = 4 << 10;
 
-  private record Footer(FileMetaData metadata, int storedBytes, ByteBuffer fileEnd) {}
+  private record Entry(Footer footer, int storedBytes, ByteBuffer fileEnd) {}
 
-  private final SequencedMap<PinnedFile.Identity, Footer> footers =
+  private final SequencedMap<PinnedFile.Identity, Entry> footers =
       new LinkedHashMap<>(16, 0.75f, true);
   private long totalBytes;
 
@@ -30,26 +30,25 @@ final class FooterCache {
    * Compares the file's last bytes with the cached ones. A scan without columns reads nothing else,
    * and must also notice a deleted or replaced file.
    */
-  @Nullable FileMetaData findFooter(PinnedFile file) {
-    Footer footer;
+  @Nullable Footer findFooter(PinnedFile file) {
+    Entry entry;
     synchronized (this) {
-      footer = footers.get(file.getIdentity());
+      entry = footers.get(file.getIdentity());
     }
-    if (footer == null) {
+    if (entry == null) {
       return null;
     }
     ByteBuffer fileEnd = ByteBuffer.allocate(COMPARED_BYTES);
     file.readRange(file.getSize() - COMPARED_BYTES, fileEnd);
-    return fileEnd.equals(footer.fileEnd()) ? footer.metadata() : null;
+    return fileEnd.equals(entry.fileEnd()) ? entry.footer() : null;
   }
 
   /** {@code tail} has at least the file's last {@code storedBytes} bytes. */
-  synchronized void addFooter(
-      PinnedFile file, FileMetaData metadata, int storedBytes, byte[] tail) {
+  synchronized void addFooter(PinnedFile file, Footer footer, int storedBytes, byte[] tail) {
     if (storedBytes >= MIN_FOOTER_BYTES) {
       ByteBuffer fileEnd =
           ByteBuffer.wrap(Arrays.copyOfRange(tail, tail.length - COMPARED_BYTES, tail.length));
-      Footer replaced = footers.put(file.getIdentity(), new Footer(metadata, storedBytes, fileEnd));
+      Entry replaced = footers.put(file.getIdentity(), new Entry(footer, storedBytes, fileEnd));
       totalBytes += storedBytes - (replaced == null ? 0 : replaced.storedBytes());
       while (totalBytes > MAX_TOTAL_BYTES && footers.size() > 1) {
         totalBytes -= footers.pollFirstEntry().getValue().storedBytes();

@@ -1,13 +1,15 @@
 package io.lineal.format.parquet.read;
 
+import io.lineal.core.Heap;
 import io.lineal.core.codec.LittleEndian;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.format.parquet.encoding.MalformedDataException;
 import io.lineal.format.parquet.encoding.MetadataChecksums;
+import io.lineal.format.parquet.read.FooterDecoder.Footer;
 import io.lineal.format.scan.DecodingErrors;
 import io.lineal.format.scan.PinnedFile;
-import java.io.ByteArrayInputStream;
+import io.lineal.format.scan.SampleMemory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -17,11 +19,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.Util;
 
 /** A pinned Parquet file with its footer. */
 final class ParquetFile {
@@ -33,6 +33,7 @@ final class ParquetFile {
 
   private final PinnedFile file;
   private final FileMetaData metadata;
+  private final long[] rowGroupBytes;
   private final List<FileField> fields;
   private final SparkSchema sparkSchema;
   private final ArrowDurations durations;
@@ -40,8 +41,10 @@ final class ParquetFile {
   ParquetFile(PinnedFile file) {
     this.file = file;
     try {
-      FileMetaData cached = FOOTERS.findFooter(file);
-      metadata = cached != null ? cached : readFooter();
+      Footer cached = FOOTERS.findFooter(file);
+      Footer footer = cached != null ? cached : readFooter();
+      metadata = footer.metadata();
+      rowGroupBytes = footer.rowGroupBytes();
       fields = SchemaConverter.convertSchema(metadata.getSchema());
       sparkSchema = SparkSchema.parse(getProperties());
       durations = new ArrowDurations(getProperties(), fields);
@@ -102,6 +105,11 @@ final class ParquetFile {
     return metadata.getRow_groups();
   }
 
+  /** Returns the compressed size of a row group's column chunks. */
+  long getRowGroupBytes(int rowGroupIndex) {
+    return rowGroupBytes[rowGroupIndex];
+  }
+
   /** See {@link PageBoundaries#findRows}. */
   NavigableSet<Long> findPageBoundaries(int rowGroupIndex) {
     try {
@@ -125,7 +133,7 @@ final class ParquetFile {
         failure);
   }
 
-  private FileMetaData readFooter() throws IOException {
+  private Footer readFooter() throws IOException {
     if (file.getSize() < MIN_FILE_BYTES) {
       throw new MalformedDataException("it has only " + file.getSize() + " bytes");
     }
@@ -144,6 +152,7 @@ final class ParquetFile {
     int prefixedBytes = Math.addExact(footerBytes, MetadataChecksums.PREFIX_BYTES);
     int tailBytes = (int) Math.min(file.getSize(), Math.addExact(prefixedBytes, TRAILER_BYTES));
     if (tailBytes > tail.length) {
+      SampleMemory.reserveBytes(tailBytes);
       tail = readTail(tailBytes);
     }
     int prefixOffset = tail.length - TRAILER_BYTES - prefixedBytes;
@@ -151,15 +160,19 @@ final class ParquetFile {
       MetadataChecksums.verifyStructure(
           "the footer", ByteBuffer.wrap(tail, prefixOffset, prefixedBytes));
     }
-    FileMetaData footer =
-        Util.readFileMetaData(
-            new ByteArrayInputStream(tail, tail.length - TRAILER_BYTES - footerBytes, footerBytes));
+    Footer footer =
+        FooterDecoder.decodeFooter(
+            tail, tail.length - TRAILER_BYTES - footerBytes, footerBytes, describeFooter());
     FOOTERS.addFooter(file, footer, footerBytes, tail);
     return footer;
   }
 
+  private String describeFooter() {
+    return "The footer of " + file.getUri();
+  }
+
   private byte[] readTail(int length) {
-    byte[] tail = new byte[length];
+    byte[] tail = Heap.allocateObject(describeFooter(), length, () -> new byte[length]);
     file.readVerifiedRange(file.getSize() - length, ByteBuffer.wrap(tail));
     return tail;
   }
@@ -172,14 +185,6 @@ final class ParquetFile {
         throw new MalformedDataException(
             "a row group has %d rows and %d of %d columns"
                 .formatted(rowGroup.getNum_rows(), rowGroup.getColumnsSize(), leafCount));
-      }
-      for (ColumnChunk chunk : rowGroup.getColumns()) {
-        if (!chunk.isSetMeta_data()
-            || chunk.isSetCrypto_metadata()
-            || (chunk.isSetFile_path() && !chunk.getFile_path().isEmpty())) {
-          throw new MalformedDataException(
-              "encrypted columns and columns in other files are not supported");
-        }
       }
       rowCount += rowGroup.getNum_rows();
     }

@@ -76,23 +76,22 @@ public final class ParquetSampler {
   private static List<Field> mergeSchemas(List<FileSummary> summaries) {
     List<Field> schema = new ArrayList<>();
     for (FileSummary summary : summaries) {
-      for (Field field : summary.fields()) {
-        if (!TypeWidening.mergeField(schema, field)) {
-          FileSummary first =
-              summaries.stream()
-                  .filter(other -> FieldNames.findField(other.fields(), field.name()) >= 0)
-                  .findFirst()
-                  .orElseThrow();
-          throw new LinealException(
-              ErrorCode.CORRUPT_INPUT,
-              "Column '%s' has the type %s in %s, but %s in %s. Rewrite one of the files, or leave the column out with the option schema"
-                  .formatted(
-                      field.name(),
-                      field.type(),
-                      summary.uri(),
-                      first.fields().get(FieldNames.findField(first.fields(), field.name())).type(),
-                      first.uri()));
-        }
+      Field field = TypeWidening.mergeFields(schema, summary.fields());
+      if (field != null) {
+        FileSummary first =
+            summaries.stream()
+                .filter(other -> FieldNames.findField(other.fields(), field.name()) >= 0)
+                .findFirst()
+                .orElseThrow();
+        throw new LinealException(
+            ErrorCode.CORRUPT_INPUT,
+            "Column '%s' has the type %s in %s, but %s in %s. Rewrite one of the files, or leave the column out with the option schema"
+                .formatted(
+                    field.name(),
+                    field.type(),
+                    summary.uri(),
+                    first.fields().get(FieldNames.findField(first.fields(), field.name())).type(),
+                    first.uri()));
       }
     }
     return schema;

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.RowGroup;
 
 /**
@@ -43,11 +42,7 @@ final class RowLocator {
     firstBytes = new long[rowGroups.size() + 1];
     firstRows = new long[rowGroups.size() + 1];
     for (int i = 0; i < rowGroups.size(); i++) {
-      long byteCount = 0;
-      for (ColumnChunk chunk : rowGroups.get(i).getColumns()) {
-        byteCount += chunk.getMeta_data().getTotal_compressed_size();
-      }
-      firstBytes[i + 1] = firstBytes[i] + Math.clamp(byteCount, 1, fileBytes);
+      firstBytes[i + 1] = firstBytes[i] + Math.clamp(file.getRowGroupBytes(i), 1, fileBytes);
       firstRows[i + 1] = firstRows[i] + rowGroups.get(i).getNum_rows();
     }
   }

@@ -23,6 +23,16 @@ public final class BlockArena {
     return new ByteRange(currentBlock, offset, length);
   }
 
+  /** Returns the size of the block that {@link #allocateRange} would add; 0 if it needs none. */
+  public int getGrowthBytes(int length) {
+    if (length <= currentBlock.length - position) {
+      return 0;
+    }
+    return blocks.isEmpty() && length <= FIRST_BLOCK_BYTES
+        ? FIRST_BLOCK_BYTES
+        : Math.max(length, BlockPool.BLOCK_BYTES);
+  }
+
   public ByteRange copyRange(byte[] source, int offset, int length) {
     ByteRange range = allocateRange(length);
     System.arraycopy(source, offset, range.bytes(), range.offset(), length);
@@ -64,11 +74,8 @@ public final class BlockArena {
   }
 
   private void addBlock(int minLength) {
-    if (blocks.isEmpty() && minLength <= FIRST_BLOCK_BYTES) {
-      currentBlock = new byte[FIRST_BLOCK_BYTES];
-    } else {
-      currentBlock = minLength <= BlockPool.BLOCK_BYTES ? pool.takeBlock() : new byte[minLength];
-    }
+    int length = getGrowthBytes(minLength);
+    currentBlock = length == BlockPool.BLOCK_BYTES ? pool.takeBlock() : new byte[length];
     blocks.add(currentBlock);
     position = 0;
     retainedBytes += currentBlock.length;

@@ -97,11 +97,21 @@ final class FetchBuffer implements AutoCloseable {
     fetchedBytes += pageBytes;
     budget.forceReserve(EXTENT_OVERHEAD_BYTES);
     reservedBytes += EXTENT_OVERHEAD_BYTES;
-    if (!budget.tryReserve(length)) {
-      return null;
+    int blockBytes = arena.getGrowthBytes(length);
+    // Hundreds of small inputs would otherwise fill the budget with nearly empty blocks.
+    boolean usesArena =
+        blockBytes <= Math.max(length, fetchedBytes)
+            || budget.getReservedBytes() + blockBytes <= budget.getLimitBytes() / 2;
+    if (usesArena && tryReserve(blockBytes)) {
+      return arena.allocateRange(length);
     }
-    reservedBytes += length;
-    return arena.allocateRange(length);
+    return tryReserve(length) ? new ByteRange(new byte[length], 0, length) : null;
+  }
+
+  private boolean tryReserve(int byteCount) {
+    boolean isReserved = byteCount == 0 || budget.tryReserve(byteCount);
+    reservedBytes += isReserved ? byteCount : 0;
+    return isReserved;
   }
 
   synchronized Extent.OnDisk spillFrames(ByteRange frames) {

@@ -114,6 +114,13 @@ public final class ShuffleInput implements TaskInput {
     return new ShuffleSize(buffer.getFetchedBytes(), fetchers.getFirst().countSlices());
   }
 
+  /** Waits until this input has no more requests to send. */
+  public void awaitFetch() {
+    if (!closed) {
+      group.awaitSteps(cancellationCheck);
+    }
+  }
+
   private PartitionSource openPart(int taskIndex) {
     while (partIndex + 1 < parts.size() && taskIndex >= parts.get(partIndex).partitions().end()) {
       partIndex++;

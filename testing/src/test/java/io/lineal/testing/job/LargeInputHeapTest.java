@@ -1,0 +1,145 @@
+package io.lineal.testing.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.testing.process.LinealCommand;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Properties;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Inputs whose metadata, samples or buffers would exceed the heap if all were held at once. */
+class LargeInputHeapTest {
+  private static final LinealCommand COMMAND =
+      new LinealCommand(Map.of("LINEAL_JAVA_OPTIONS", "-Xmx192m"));
+
+  @TempDir Path directory;
+
+  @Test
+  void readsParquetFilesWithLargeFooters() throws IOException, SQLException {
+    writeRepeatedRowGroup(directory.resolve("0.parquet"), 500, 200);
+    linkFirstFile("parquet", 32);
+    assertResult("SELECT sum(c3) FROM parquet.`%s`".formatted(directory), 32 * 200 * 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"text|%s", "json|{\"a\":\"%s\"}", "csv|1,%s"})
+  void samplesFilesWithLongLines(String format, String pattern) throws IOException {
+    Files.writeString(directory.resolve("0." + format), pattern.formatted("x".repeat(10 << 20)));
+    linkFirstFile(format, 16);
+    String options = format.equals("csv") ? "?header=false" : "";
+    assertResult("SELECT count(*) FROM %s.`%s%s`".formatted(format, directory, options), 16);
+  }
+
+  @Test
+  void infersTextForJsonObjectsWithIdsAsKeys() throws IOException {
+    for (int file = 0; file < 8; file++) {
+      String users = joinItems(30_000, ",", ("\"u" + file + "_%d\":{\"clicks\":1}")::formatted);
+      Files.writeString(directory.resolve(file + ".json"), "{\"users\":{" + users + "}}\n");
+    }
+    assertResult(
+        "SELECT count(*) FROM json.`%s` WHERE users LIKE '{\"u%%'".formatted(directory), 8);
+  }
+
+  @Test
+  void refusesJsonWhoseSchemaExceedsTheHeap() throws IOException {
+    String inner = joinItems(1000, ",", "\"k%d\":1"::formatted);
+    String outer = joinItems(1000, ",", index -> "\"k%d\":{%s}".formatted(index, inner));
+    Files.writeString(directory.resolve("0.json"), "{" + outer + "}\n");
+    assertRefusal("json.`%s`".formatted(directory), "OUT_OF_MEMORY", "distinct keys");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100_001, 500_000})
+  void refusesACsvRowWithTooManyFields(int fieldCount) throws IOException {
+    Files.writeString(directory.resolve("0.csv"), joinItems(fieldCount, ",", Integer::toString));
+    assertRefusal("csv.`%s`".formatted(directory), "TABLE_UNSUPPORTED", fieldCount + " fields");
+  }
+
+  @Test
+  void readsAUnionOfManyShuffles() {
+    String union =
+        joinItems(
+            150,
+            " UNION ALL ",
+            "SELECT xxhash64(id + %d) AS k, count(*) AS n FROM range(0, 40000, 1, 4) GROUP BY 1"
+                ::formatted);
+    assertResult("SELECT sum(n) FROM (%s)".formatted(union), 150 * 40_000);
+  }
+
+  private static String joinItems(int count, String separator, IntFunction<String> items) {
+    return IntStream.range(0, count).mapToObj(items).collect(Collectors.joining(separator));
+  }
+
+  private void linkFirstFile(String extension, int fileCount) throws IOException {
+    for (int index = 1; index < fileCount; index++) {
+      Files.createLink(
+          directory.resolve(index + "." + extension), directory.resolve("0." + extension));
+    }
+  }
+
+  /** Writes one row, in which column {@code cN} is N, and lists its row group repeatedly. */
+  private static void writeRepeatedRowGroup(Path path, int columnCount, int rowGroupCount)
+      throws IOException, SQLException {
+    Properties properties = new Properties();
+    properties.setProperty("autoinstall_known_extensions", "false");
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:", properties);
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "COPY (SELECT %s) TO '%s'"
+              .formatted(joinItems(columnCount, ",", "%1$d::BIGINT AS c%1$d"::formatted), path));
+    }
+    byte[] bytes = Files.readAllBytes(path);
+    ByteBuffer trailer =
+        ByteBuffer.wrap(bytes).slice(bytes.length - 8, 8).order(ByteOrder.LITTLE_ENDIAN);
+    int footerStart = bytes.length - 8 - trailer.getInt(0);
+    FileMetaData footer =
+        Util.readFileMetaData(new ByteArrayInputStream(bytes, footerStart, trailer.getInt(0)));
+    footer.setRow_groups(Collections.nCopies(rowGroupCount, footer.getRow_groups().getFirst()));
+    footer.setNum_rows(rowGroupCount);
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    output.write(bytes, 0, footerStart);
+    Util.writeFileMetaData(footer, output);
+    trailer.putInt(0, output.size() - footerStart);
+    output.write(bytes, bytes.length - 8, 8);
+    Files.write(path, output.toByteArray());
+  }
+
+  private static void assertResult(String query, long expected) {
+    assertThat(runQuery(query).getCheckedOutput().lines())
+        .last()
+        .isEqualTo(Long.toString(expected));
+  }
+
+  private static void assertRefusal(String table, String... messageParts) {
+    assertThat(runQuery("SELECT count(*) FROM " + table).errorOutput())
+        .contains(messageParts)
+        .doesNotContain("OutOfMemoryError");
+  }
+
+  private static LinealCommand.Result runQuery(String query) {
+    return COMMAND.runCommand("query", query, "--worker-cores=2", "--format=csv");
+  }
+}
