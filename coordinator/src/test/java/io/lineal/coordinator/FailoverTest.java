@@ -8,6 +8,7 @@ import static io.lineal.coordinator.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
@@ -171,6 +172,19 @@ class FailoverTest {
     assertThatThrownBy(() -> client.submitJob(request)).hasMessageContaining("full heap");
     assertThat(client.submitJob(request).state()).isEqualTo(JobState.RUNNING);
     assertThat(cluster.listFiles("state/planning-markers-v1")).isEmpty();
+  }
+
+  @Test
+  void nextLeaderRefusesOnceToExplainSuchAScript() throws InterruptedException {
+    JobRequest request = createRequest(WRITE_SQL);
+    leader.close();
+    String markerName = "state/planning-markers-v1/" + JobAttachment.digestRequest(request);
+    cluster.createStore().asStore().putObject(cluster.getUri(markerName), List.of());
+    JobService successor = cluster.startLeader(cluster.createStore()).getJobService();
+
+    assertThatThrownBy(() -> successor.explainJob(request, ExplainFormat.TEXT))
+        .hasMessageContaining("full heap");
+    assertThat(successor.explainJob(request, ExplainFormat.TEXT)).isNotEmpty();
   }
 
   /** The markers are those that {@code HeapExhaustionGuard} leaves when a leader dies. */

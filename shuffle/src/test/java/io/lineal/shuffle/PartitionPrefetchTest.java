@@ -3,6 +3,7 @@ package io.lineal.shuffle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.core.BufferPool;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
@@ -109,7 +110,7 @@ class PartitionPrefetchTest {
     checkRows(new TaskRange(1, 6), OWNED_PARTITIONS, PREFETCHED_COLUMNS);
   }
 
-  /** Each extent is charged beside its bytes, so one per page would add 4%. */
+  /** Each extent is charged beside the arena's two blocks, so one per page would add 4%. */
   @Test
   void adjacentPagesShareOneExtent() throws InterruptedException {
     prefetchAllSegments();
@@ -117,7 +118,8 @@ class PartitionPrefetchTest {
     try (ShuffleInput input =
         fixture.openInput(owner, ALL_TASKS, OWNED_PARTITIONS, PREFETCHED_COLUMNS, prefetches)) {
       long pageBytes = input.awaitSize().byteCount();
-      assertThat(owner.budget.getReservedBytes()).isBetween(pageBytes, pageBytes * 102 / 100);
+      long blockBytes = (16 << 10) + BufferPool.BLOCK_BYTES;
+      assertThat(owner.budget.getReservedBytes() - blockBytes).isBetween(0L, pageBytes * 2 / 100);
     }
   }
 

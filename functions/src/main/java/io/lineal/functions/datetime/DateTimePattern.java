@@ -4,6 +4,7 @@ import io.lineal.core.text.SparkDateTimeFormat;
 import io.lineal.core.text.TextBuffer;
 import io.lineal.core.time.Dates;
 import io.lineal.core.time.ZoneConverter;
+import io.lineal.functions.kernel.CompiledArgument;
 import io.lineal.functions.kernel.RowErrors;
 import io.lineal.functions.kernel.Slice;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ final class DateTimePattern {
   private final @Nullable FixedWidthPattern fixedWidth;
 
   DateTimePattern(String pattern, boolean isForParsing) {
+    CompiledArgument.checkPatternMemory(pattern);
     try {
       format = new SparkDateTimeFormat(pattern, isForParsing);
     } catch (IllegalArgumentException e) {

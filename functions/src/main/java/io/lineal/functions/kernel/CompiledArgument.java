@@ -1,5 +1,6 @@
 package io.lineal.functions.kernel;
 
+import io.lineal.core.Heap;
 import io.lineal.core.plan.Expression;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,11 +12,17 @@ import org.jspecify.annotations.Nullable;
 public final class CompiledArgument<T> {
   private static final int MAX_CACHED_COUNT = 256;
 
+  /** The most heap that a character of a pattern takes, as a node of its compiled form. */
+  private static final int BYTES_PER_CHARACTER = 256;
+
+  private static final int MAX_CACHED_BYTES = 256 << 10;
+
   private final int argument;
   private final boolean isConstant;
   private final Function<Slice, String> decoder;
   private final BiFunction<String, Arguments, T> compiler;
   private final Map<String, T> cache = new HashMap<>();
+  private long cachedBytes;
   private byte[] lastText = new byte[0];
   private @Nullable T lastValue;
 
@@ -51,10 +58,16 @@ public final class CompiledArgument<T> {
     return new CompiledArgument<>(site, argument, Slice::toString, compiler);
   }
 
+  /** Throws unless the heap has room for a compiled form of {@code pattern} with many objects. */
+  public static void checkPatternMemory(String pattern) {
+    Heap.checkAvailableBytes("A long pattern", (long) BYTES_PER_CHARACTER * pattern.length());
+  }
+
   public T getValue(Arguments row) {
     if (lastValue == null || (!isConstant && !row.getSlice(argument).hasSameBytes(lastText))) {
-      if (cache.size() == MAX_CACHED_COUNT) {
+      if (cache.size() == MAX_CACHED_COUNT || cachedBytes > MAX_CACHED_BYTES) {
         cache.clear();
+        cachedBytes = 0;
       }
       lastValue =
           cache.computeIfAbsent(
@@ -66,6 +79,7 @@ public final class CompiledArgument<T> {
 
   /** A {@code try_} variant absorbs a malformed value, but not a malformed pattern or time zone. */
   private T compileText(String text, Arguments row) {
+    cachedBytes += text.length();
     try {
       return compiler.apply(text, row);
     } catch (RuntimeException e) {

@@ -286,7 +286,12 @@ public final class MapFunctions {
       CallSite site, int argument, String defaultText) {
     Pattern defaultPattern = Pattern.compile(defaultText);
     return argument < site.getArgumentCount()
-        ? new CompiledArgument<>(site, argument, Pattern::compile)::getValue
+        ? new CompiledArgument<>(site, argument, MapFunctions::compileDelimiter)::getValue
         : _ -> defaultPattern;
+  }
+
+  private static Pattern compileDelimiter(String source) {
+    CompiledArgument.checkPatternMemory(source);
+    return Pattern.compile(source);
   }
 }

@@ -1,5 +1,7 @@
 package io.lineal.functions.regex;
 
+import io.lineal.core.Heap;
+import io.lineal.functions.kernel.CompiledArgument;
 import io.lineal.functions.kernel.RowErrors;
 import io.lineal.functions.kernel.Slice;
 import io.lineal.functions.string.MalformedUtf8;
@@ -16,9 +18,12 @@ final class Regex implements RegexMatcher {
   private RegexMatcher matcher;
 
   Regex(String source) {
-    pattern = Pattern.compile(source);
-    groupCount = pattern.matcher("").groupCount();
     LiteralMatcher literalMatcher = LiteralMatcher.compilePattern(source);
+    if (literalMatcher == null) {
+      CompiledArgument.checkPatternMemory(source);
+    }
+    pattern = Heap.convertValue(2L * source.length(), () -> Pattern.compile(source));
+    groupCount = pattern.matcher("").groupCount();
     generalMatcher = literalMatcher == null ? new JavaRegexMatcher(pattern) : literalMatcher;
     RegexStep firstStep = literalMatcher == null ? RegexCompiler.compilePattern(source) : null;
     utf8Matcher = firstStep == null ? null : new Utf8RegexMatcher(firstStep, groupCount);

@@ -32,6 +32,27 @@ final class Formatting {
   private static final Set<TypeKind> OTHER_FORMATTED_KINDS =
       Set.of(TypeKind.NULL, TypeKind.BOOLEAN, TypeKind.STRING);
 
+  /** Only a conversion such as {@code %1$s} or {@code %<s} can repeat an argument. */
+  private static final Pattern INDEXED_CONVERSION = Pattern.compile("%[^a-zA-Z%$<]*[$<]");
+
+  /** The length that is charged for a number, or for the object of its conversion. */
+  private static final int CONVERSION_LENGTH = 32;
+
+  /** {@code fixedLength} includes the widths and precisions. */
+  private record FormatSize(long fixedLength, long repetitionCount) {
+    long estimateResultBytes(Arguments row) {
+      long totalBytes = 0;
+      long maxBytes = 0;
+      for (int i = 1; i < row.getArgumentCount(); i++) {
+        if (row.getSite().getType(i).kind() == TypeKind.STRING && !row.isNull(i)) {
+          totalBytes += row.getSlice(i).getLength();
+          maxBytes = Math.max(maxBytes, row.getSlice(i).getLength());
+        }
+      }
+      return fixedLength + totalBytes + repetitionCount * maxBytes;
+    }
+  }
+
   private Formatting() {}
 
   static void defineFunctions(FunctionFamily family) {
@@ -67,6 +88,7 @@ final class Formatting {
   }
 
   private static DecimalFormat createDecimalFormat(String pattern) {
+    CompiledArgument.checkPatternMemory(pattern);
     return new DecimalFormat(
         pattern.isEmpty() ? "#,##0" : pattern, DecimalFormatSymbols.getInstance(Locale.US));
   }
@@ -85,13 +107,13 @@ final class Formatting {
 
   private static Kernel createFormatter(CallSite site) {
     CompiledArgument<String> format = new CompiledArgument<>(site, 0, Formatting::checkConversions);
-    CompiledArgument<Long> widthSum = new CompiledArgument<>(site, 0, Formatting::sumWidths);
+    CompiledArgument<FormatSize> size = new CompiledArgument<>(site, 0, Formatting::measureFormat);
     return Kernels.computeObject(
         row ->
             row.isNull(0)
                 ? null
                 : Heap.convertValue(
-                    widthSum.getValue(row),
+                    size.getValue(row).estimateResultBytes(row),
                     () ->
                         String.format(
                             Locale.US,
@@ -101,14 +123,18 @@ final class Formatting {
                                 .toArray())));
   }
 
-  /** Sums the widths and precisions, by which a short format can have a long result. */
-  private static long sumWidths(String format) {
-    return CONVERSION
-        .matcher(format)
-        .results()
-        .flatMap(conversion -> NUMBER.matcher(conversion.group()).results())
-        .mapToLong(number -> Long.parseLong(number.group()))
-        .sum();
+  private static FormatSize measureFormat(String format) {
+    long widthSum =
+        CONVERSION
+            .matcher(format)
+            .results()
+            .flatMap(conversion -> NUMBER.matcher(conversion.group()).results())
+            .mapToLong(number -> Long.parseLong(number.group()))
+            .sum();
+    long conversionCount = CONVERSION.matcher(format).results().count();
+    long repetitionCount = INDEXED_CONVERSION.matcher(format).results().count();
+    return new FormatSize(
+        format.length() + widthSum + CONVERSION_LENGTH * conversionCount, repetitionCount);
   }
 
   /** %h shows a Java hash code, and %t depends on the time zone of the worker's JVM. */

@@ -4,6 +4,7 @@ import static io.lineal.functions.catalog.FunctionProperties.FALLIBLE;
 import static io.lineal.functions.catalog.FunctionProperties.TOTAL;
 
 import com.google.common.base.Ascii;
+import io.lineal.core.Heap;
 import io.lineal.functions.catalog.FunctionFamily;
 import io.lineal.functions.kernel.Arguments;
 import io.lineal.functions.kernel.Kernels;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class TextCodes {
   /** The digit of each letter from A to Z; 0 for a vowel, and 7 for H and W. */
   private static final String SOUNDEX_DIGITS = "01230127022455012623017202";
+
+  /** A word or a space of one character is a String in a list. */
+  private static final int SENTENCE_BYTES_PER_BYTE = 96;
 
   private TextCodes() {}
 
@@ -74,6 +78,8 @@ final class TextCodes {
         index -> index < row.getArgumentCount() && !row.isNull(index) ? row.getString(index) : "";
     Locale locale =
         option.apply(1).isEmpty() ? Locale.US : Locale.of(option.apply(1), option.apply(2));
+    Heap.checkAvailableBytes(
+        "The result of SENTENCES", (long) SENTENCE_BYTES_PER_BYTE * row.getSlice(0).getLength());
     return splitText(row.getString(0), BreakIterator.getSentenceInstance(locale)).stream()
         .map(
             sentence ->

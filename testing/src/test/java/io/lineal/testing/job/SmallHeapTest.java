@@ -101,6 +101,22 @@ class SmallHeapTest {
         .isEqualTo(Long.toString(rowCount / 2 + 2L * values.size() * rowCount));
   }
 
+  /** The dependence on {@code id} keeps the planner from evaluating the call. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "format_string(repeat('%1$s', 1000), repeat(CAST(id AS STRING), 1000000))",
+        "format_string(repeat('%%', 5000000 + CAST(id AS INT)))",
+        "'a' RLIKE repeat('[ab]', 3000000 + CAST(id AS INT))",
+        "date_format(TIMESTAMP '2024-01-01 00:00:00', repeat('d-', 5000000 + CAST(id AS INT)))",
+        "sentences(repeat('a ', 5000000 + CAST(id AS INT)))"
+      })
+  void refusesACallThatExpandsBeyondTheHeap(String call) {
+    assertThat(runQuery("SELECT hash(%s) FROM range(1)".formatted(call)).errorOutput())
+        .contains("OUT_OF_MEMORY")
+        .doesNotContain("OutOfMemoryError");
+  }
+
   @Test
   void namesAGroupThatExceedsTheHeap() {
     LinealCommand.Result result = runQuery(LONG_ROWS + "SELECT size(collect_list(s)) FROM t");
