@@ -19,6 +19,6 @@ An export or expiry that exhausts the heap was repeated by each leader in turn (
 Commits had no guard at first, because a decided transaction must be finished. The next leader now revokes it, which stages nothing unless a table is already published. In that case it publishes the rest under a second guard, and a third leader ends the job with `OUTCOME_UNKNOWN`.
 The next job on those tables then finishes the transaction, and can exhaust the heap again. `FailoverTest.nextLeaderDoesNotRepeatACommitThatEndedInAFullHeap` plants the markers.
 
-Planning checks the heap itself, except while it lists files, and a client's resend then ended the next leader too. `PlanningGuard` leaves a marker by the request's digest, and the next leader refuses that request once. `explain` and the analysis of a DataFrame have no guard.
+Planning checks the heap itself, except while it lists files, and a client's resend then ended the next leader too. `PlanningGuard` leaves a marker by the request's digest, and the next leader refuses that request once. `explain` and the analysis of a DataFrame had no guard at first, and now use the same (`FailoverTest.nextLeaderRefusesOnceToExplainSuchAScript`).
 
 The cost is one request to the store per export, expiry or inherited commit, one listing per term, and one thread per running step. `HeapExhaustionGuardTest` simulates the heap; no test exhausts a real one.
