@@ -17,7 +17,7 @@ public final class SampleMemory {
   private static final int UNRESERVED_BYTES = 1 << 20;
 
   private static final int LIMIT_MIB =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 16 >> 20, 1, Integer.MAX_VALUE);
+      Math.clamp((Runtime.getRuntime().maxMemory() / 16) >> 20, 1, Integer.MAX_VALUE);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
