@@ -11,5 +11,5 @@ Found by a model tester.
 - **Rejected.** Importing the keys of every cluster: two clusters may use one key for different scripts. Only the restore's search: the submit's check also covers a state that was copied by hand.
 - **Wrong guess.** Replaying every restored log failed a relocated restore of a backup whose log is damaged. That now only warns, because no coordinator starts on it.
 - **Cost.** A relocated restore of the state lists the original tables. A restore of the state alone reads each table version that the backup lacks. Not timed. A second cluster reports the job of the same key and request, where it ran that again once the table had a later commit.
-- **Remaining.** A key runs again if its transaction is outside the backup's directories and both its snapshot and the version of its commit are gone. Nothing then names the directory.
+- **Remaining.** A key runs again if its transaction is outside the backup's directories its snapshot has expired, and the version of its commit is gone or outside too. Nothing that the restore reads then names the directory. It has an expected failure.
 - **Tests.** `RestoredStateTest`: `relocatedState*`, `stateBelowASymbolicLinkKnowsALaterKey`, `keyIsKnownInAStateThatWasCopiedByHand` and `keyWithADataDirectoryOutsideTheBackupIsKnown`.

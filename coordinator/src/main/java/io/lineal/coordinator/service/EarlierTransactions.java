@@ -212,14 +212,21 @@ final class EarlierTransactions {
         && job.requestDigest().equals(requestDigest);
   }
 
-  /** Returns whether {@code marker} is in an export that has outlasted the restore of its job. */
+  /**
+   * Returns whether {@code marker} is in an export that has outlasted the restore of its job. A
+   * marker of {@link #listMarkersOfLostState} names no table, and has a record.
+   */
   private boolean isUndoneExport(Marker marker, @Nullable JobPlan plan) {
     return plan != null
         && marker.state() == Marker.State.PUBLISHED
         && streamTargets(plan)
             .filter(LostCommits::replacesExport)
             .map(TableTarget::base)
-            .anyMatch(base -> base != null && Objects.equals(base.uuid(), marker.tableUuid()))
+            .anyMatch(
+                base ->
+                    base != null
+                        && (marker.tableUuid() == null
+                            || Objects.equals(base.uuid(), marker.tableUuid())))
         && LostCommits.hasLeftOnlyExports(context.store(), marker.uri());
   }
 

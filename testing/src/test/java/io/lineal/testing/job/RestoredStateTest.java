@@ -270,6 +270,23 @@ class RestoredStateTest {
         Map.of("t", getUri("warehouse/t") + "?data_directory=" + directory.resolve("bulk")));
   }
 
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "Only `--state` is restored, a later job with a submission key has its transaction outside the backup's directories, its snapshot has expired, and its table is outside too or has lost that version",
+      effect = "The key runs again. Back up each table and data directory with `--include`")
+  @ExpectedToFail(
+      value = "Nothing that the restore reads names the transaction",
+      withExceptions = AssertionError.class)
+  void keyOfAnExpiredSnapshotOutsideTheBackupIsKnown() throws Exception {
+    String warehouseUri = fixture.roots.remove(Backup.WAREHOUSE);
+    String backupUri = fixture.createBackup((_, _) -> {});
+    fixture.roots.put(Backup.WAREHOUSE, warehouseUri);
+
+    checkKeyOutlivesRestore(backupUri, Map.of());
+  }
+
   private void checkKeyOutlivesRestore(String backupUri, Map<String, String> tables)
       throws Exception {
     JobRequest request = new JobRequest(APPEND, tables, null).withSubmissionKey("key");

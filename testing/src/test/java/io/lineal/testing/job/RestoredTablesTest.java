@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.cli.backup.Backup;
+import io.lineal.client.JobRequest;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
+import io.lineal.testsupport.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,11 +21,15 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repeats submission keys after their tables were restored, or while those are missing. */
 @Timeout(120)
 class RestoredTablesTest {
   private static final String APPEND = "INSERT INTO t SELECT 2";
+
+  /** A transaction is beside its first table, so this puts it outside the warehouse. */
+  private static final String EXTERNAL_WRITE = "INSERT INTO e SELECT 2";
 
   @TempDir private Path directory;
   @AutoClose private BackupFixture fixture;
@@ -34,6 +40,7 @@ class RestoredTablesTest {
     Files.createFile(Files.createDirectory(directory.resolve("external")).resolve("file"));
     fixture.startCluster();
     fixture.runJob("CREATE TABLE t AS SELECT 1 AS id");
+    runKeyedJob("CREATE TABLE e AS SELECT 1 AS id");
   }
 
   @ParameterizedTest
@@ -53,8 +60,8 @@ class RestoredTablesTest {
             "CALL system.fast_forward('t', 'main', 'audit')",
             "CREATE TABLE n TBLPROPERTIES ('write.data.path' = '%s') AS SELECT 1 AS id"
                 .formatted(getUri("external/n")),
-            formatExport() + "; CREATE TABLE m AS SELECT 1 AS id",
-            formatExport() + "; CREATE VIEW v AS SELECT 1 AS id");
+            EXTERNAL_WRITE + "; CREATE TABLE m AS SELECT 1 AS id",
+            EXTERNAL_WRITE + "; CREATE VIEW v AS SELECT 1 AS id");
     scripts.forEach(this::runKeyedJob);
 
     restoreWarehouse(backupUri);
@@ -68,11 +75,33 @@ class RestoredTablesTest {
   void keyDoesNotReportAnAlterationWhoseTransactionIsOutsideTheWarehouse(boolean backupHasState)
       throws Exception {
     String backupUri = createBackup(backupHasState);
-    String sql = formatExport() + "; ALTER TABLE t ADD COLUMN name STRING";
+    String sql = EXTERNAL_WRITE + "; ALTER TABLE t ADD COLUMN name STRING";
     runKeyedJob(sql);
     checkKeyReportsSuccess(sql);
+    String jobName = "lineal-" + submitKeyedJob(sql).jobId();
+    assertThat(directory.resolve("external/e/metadata/" + jobName + "/_transaction-0")).exists();
 
     restoreWarehouse(backupUri);
+
+    checkKeyIsRefused(sql);
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "The warehouse is restored from a backup without `--state`, a later job with a submission key has altered a table in a transaction outside the warehouse, and that table gets another commit",
+      effect = "The key still reports success. Back up `--state` too")
+  @ExpectedToFail(
+      value = "A table keeps no trace of an alteration",
+      withExceptions = AssertionError.class)
+  void keyDoesNotReportALostAlterationAfterALaterCommit() throws Exception {
+    String backupUri = createBackup(false);
+    String sql = EXTERNAL_WRITE + "; ALTER TABLE t ADD COLUMN name STRING";
+    runKeyedJob(sql);
+
+    restoreWarehouse(backupUri);
+    fixture.runJob(APPEND);
 
     checkKeyIsRefused(sql);
   }
@@ -92,7 +121,7 @@ class RestoredTablesTest {
 
   @Test
   void keyReportsACommitToATableThatWasDroppedSince() {
-    String sql = formatExport() + "; " + APPEND;
+    String sql = EXTERNAL_WRITE + "; " + APPEND;
     runKeyedJob(sql);
 
     fixture.runJob("DROP TABLE t");
@@ -104,13 +133,13 @@ class RestoredTablesTest {
   @ValueSource(
       strings = {
         "INSERT INTO t SELECT 2; %s",
-        "%s; INSERT INTO t SELECT 2",
+        "CREATE TABLE n TBLPROPERTIES ('write.data.path' = '%2$s') AS SELECT 1 AS id; INSERT INTO t SELECT 2; %1$s",
         "INSERT INTO t SELECT 2; COMMIT; %s"
       })
   void laterKeyWithAnExportRunsAfterAFullRestore(String template) throws Exception {
     fixture.runJob(formatExport());
     String backupUri = createBackup(true);
-    String sql = template.formatted(formatExport());
+    String sql = template.formatted(formatExport(), getUri("external/n"));
     runKeyedJob(sql);
 
     fixture.restoreBackup(backupUri);
@@ -154,18 +183,23 @@ class RestoredTablesTest {
     checkKeyReportsSuccess(formatExport());
   }
 
+  private JobStatus submitKeyedJob(String sql) {
+    JobRequest request = new JobRequest(sql, Map.of("e", getUri("external/e")), null);
+    return fixture.getService().submitJob(request.withSubmissionKey(sql));
+  }
+
   private void runKeyedJob(String sql) {
-    fixture.waitForSuccess(fixture.submitJob(sql, sql));
+    fixture.waitForSuccess(submitKeyedJob(sql));
   }
 
   private void checkKeyReportsSuccess(String sql) {
-    JobStatus job = fixture.submitJob(sql, sql);
+    JobStatus job = submitKeyedJob(sql);
     assertThat(job.attached()).isTrue();
     assertThat(job.state()).isEqualTo(JobState.SUCCEEDED);
   }
 
   private void checkKeyIsRefused(String sql) {
-    assertThatThrownBy(() -> fixture.submitJob(sql, sql), "%s", sql)
+    assertThatThrownBy(() -> submitKeyedJob(sql), "%s", sql)
         .hasMessageContaining("lacks its commit");
   }
 
