@@ -6,6 +6,6 @@ Found by a model tester, in the probes that this round added. Six workers were c
 - **Cause.** Each repeated probe took the next worker of the remaining side, and that worker's access to the store counted for its whole side. The next probe, by another worker, changed the sides back.
 - **Fix.** A remaining prober that has reached the store also takes the next probe. The turn passes on only after a probe without a clear result, or if that worker leaves.
 - **Rejected.** Requiring two probes without the store, because two consecutive workers may lack it. Counting any member's latest success with the store, because a stage that only reads shuffles has none.
-- **Test.** `PartitionProbeTest.workersWithoutTheStoreDoNotMakeTheSidesAlternate`, whose four cases fail without the fix.
+- **Test.** `PartitionProbeTest.workersWithoutTheStoreDoNotMakeTheSidesAlternate`, whose four cases fail without the fix. With it, the same cut changed the sides once and the job took 40 s, on a less loaded machine.
 
 A side still loses its turn if that one prober's request to the store exceeds the probe's timeout while the other's does not. No run showed this.
