@@ -821,6 +821,12 @@ class RestCommitTest extends TransactionContract {
 
   @Override
   void hideTable() throws Exception {
-    renameTable("t", "old");
+    // A revocation would find the table in its own namespace.
+    postRequest("namespaces", "{\"namespace\": [\"other\"]}");
+    postRequest(
+        "tables/rename",
+        """
+        {"source": {"namespace": ["analytics"], "name": "t"},
+         "destination": {"namespace": ["other"], "name": "t"}}""");
   }
 }

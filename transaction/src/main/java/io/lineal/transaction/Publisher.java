@@ -109,7 +109,7 @@ final class Publisher {
   private @Nullable StagedUpdate stageIfUnpublished(TableUpdate update) {
     TableTarget target = update.target();
     while (earlyOutcome == null && !commitsByTableName.containsKey(target.name())) {
-      switch (TableProgress.readProgress(catalog, directory, record, target)) {
+      switch (TableProgress.readProgress(catalog::loadTable, directory, record, target)) {
         case TableProgress.Published(TableCommit commit) ->
             commitsByTableName.put(target.name(), commit);
         case TableProgress.Ended(Outcome outcome) -> earlyOutcome = outcome;

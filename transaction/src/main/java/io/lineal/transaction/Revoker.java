@@ -147,7 +147,7 @@ final class Revoker {
   private void forEachReadableTable(Consumer<LoadedTable> action) {
     for (TableUpdate update : record.updates()) {
       try {
-        action.accept(catalog.loadTable(update.target()));
+        action.accept(catalog.loadRenamedTable(update.target()));
       } catch (LinealException e) {
         LOGGER.log(System.Logger.Level.DEBUG, "Skipping table " + update.target().name(), e);
       }
@@ -157,7 +157,8 @@ final class Revoker {
   /** Returns the progress that the table had when it was revoked, or found to be irrevocable. */
   private TableProgress revokeTable(TableTarget target, boolean isForced) {
     for (int attempt = 0; attempt < TransactionErrors.MAX_ATTEMPT_COUNT; attempt++) {
-      TableProgress progress = TableProgress.readProgress(catalog, directory, record, target);
+      TableProgress progress =
+          TableProgress.readProgress(catalog::loadRenamedTable, directory, record, target);
       if (!(progress instanceof TableProgress.Unpublished unpublished)
           || !record.isExpectedTable(target, unpublished.table())
           || !(isForced || isConclusive(target, unpublished))) {

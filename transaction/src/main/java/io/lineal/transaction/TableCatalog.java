@@ -8,6 +8,11 @@ public interface TableCatalog {
   /** Returns the current version, also of a table that does not exist. */
   LoadedTable loadTable(TableTarget target);
 
+  /** Like {@link #loadTable}, but finds the table also if another job has renamed it since. */
+  default LoadedTable loadRenamedTable(TableTarget target) {
+    return loadTable(target);
+  }
+
   /**
    * Sends {@code updates} in one request, if their catalog has an endpoint for that. Not every such
    * endpoint is atomic, so the caller loads the tables to learn the result.

@@ -2,6 +2,7 @@ package io.lineal.transaction;
 
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
+import java.util.function.Function;
 
 /** How far a decided transaction has come in one of its tables. */
 sealed interface TableProgress {
@@ -23,13 +24,13 @@ sealed interface TableProgress {
    * lacks the update if there is no outcome after the table was loaded.
    */
   static TableProgress readProgress(
-      TableCatalog catalog,
+      Function<TableTarget, LoadedTable> loader,
       TransactionDirectory directory,
       TransactionRecord record,
       TableTarget target) {
     Outcome earlierOutcome = null;
     while (true) {
-      LoadedTable table = catalog.loadTable(target);
+      LoadedTable table = loader.apply(target);
       TableCommit markedCommit = table.findCommit(record.getId());
       if (markedCommit != null) {
         return new Published(markedCommit);

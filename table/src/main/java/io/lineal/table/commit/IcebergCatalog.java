@@ -6,6 +6,7 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.storage.BackgroundRequest;
 import io.lineal.storage.Store;
 import io.lineal.table.iceberg.MetadataCatalog;
+import io.lineal.table.iceberg.RenamedTables;
 import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.transaction.CommitBlockedException;
 import io.lineal.transaction.LoadedTable;
@@ -40,6 +41,23 @@ public final class IcebergCatalog implements TableCatalog {
       return new IcebergVersion(store, target, catalog, catalog.loadMetadata());
     } catch (LinealException e) {
       throw catalog instanceof RestCatalog ? CommitBlockedException.translateReadFailure(e) : e;
+    }
+  }
+
+  @Override
+  public LoadedTable loadRenamedTable(TableTarget target) {
+    LoadedTable table = loadTable(target);
+    String uuid = target.base() == null ? null : target.base().uuid();
+    if (uuid == null || uuid.equals(table.findUuid()) || target.catalogUrl() == null) {
+      return table;
+    }
+    try {
+      RestCatalog renamed = RenamedTables.findTable(new RestCatalog(target.catalogUrl()), uuid);
+      return renamed == null
+          ? table
+          : new IcebergVersion(store, target, renamed, renamed.loadMetadata());
+    } catch (LinealException e) {
+      throw CommitBlockedException.translateReadFailure(e);
     }
   }
 

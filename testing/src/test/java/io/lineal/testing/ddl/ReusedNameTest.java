@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.TableCommit;
 import io.lineal.fixtures.FaultyProxy;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.testsupport.KnownIssue;
@@ -209,6 +210,74 @@ class ReusedNameTest extends GatewayFixture {
     runJob(message.replaceFirst("(?s).*(DROP TABLE IF EXISTS \\w+).*", "$1"));
     runJob("INSERT INTO t SELECT 3 a");
     assertThat(readRows("TABLE t")).containsExactly("3");
+  }
+
+  /** The swap overtakes the job's first request that adds a snapshot. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"INSERT INTO t SELECT 3", "INSERT INTO t SELECT 3; INSERT INTO u SELECT 3"})
+  void commitThatASwapOvertakesFailsDefinitely(String script) {
+    runJob(TABLES + "; CREATE TABLE u AS SELECT 1 a");
+    AtomicBoolean hasSwapped = new AtomicBoolean();
+    gateway.setInterceptor(
+        (_, body, _) -> {
+          if (new String(body, StandardCharsets.UTF_8).contains("add-snapshot")
+              && !hasSwapped.getAndSet(true)) {
+            renameTable("t", "t_old");
+            renameTable("t_new", "t");
+          }
+          return null;
+        });
+
+    assertFailure(script, ErrorCode.COMMIT_CONFLICT, TableCommit.ABORT_NOTICE);
+
+    runJob("INSERT INTO t_old SELECT 4; INSERT INTO u SELECT 4");
+    assertThat(readRows("TABLE t")).containsExactly("2");
+    assertThat(readRows("TABLE t_old UNION ALL TABLE u"))
+        .containsExactlyInAnyOrder("1", "1", "4", "4");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "Another job renames a REST table after a transaction has published one of its tables, and before it has finished",
+      effect =
+          "`TRANSACTION_BLOCKED`, until the table has its name again or an operator abandons the transaction")
+  @ExpectedToFail(
+      value = "The renaming job may have copied the table, so the commit must not follow it",
+      withExceptions = LinealException.class)
+  void transactionThatASwapInterruptsCompletes() {
+    runJob(TABLES + "; CREATE TABLE u AS SELECT 1 a");
+    AtomicInteger commitCount = new AtomicInteger();
+    gateway.setInterceptor(
+        (header, body, _) -> {
+          if (header.contains("/transactions/commit")) {
+            return FaultyProxy.createErrorReply(404, "");
+          }
+          if (new String(body, StandardCharsets.UTF_8).contains("add-snapshot")
+              && commitCount.incrementAndGet() == 2) {
+            String name = header.contains("/tables/t ") ? "t" : "u";
+            renameTable(name, "old");
+            renameTable("t_new", name);
+          }
+          return null;
+        });
+
+    runJob("INSERT INTO t SELECT 3; INSERT INTO u SELECT 3");
+
+    assertThat(readRows("TABLE t UNION ALL TABLE u UNION ALL TABLE old"))
+        .containsExactlyInAnyOrder("1", "1", "2", "3", "3");
+  }
+
+  private void renameTable(String source, String destination) {
+    String identifier = "{\"namespace\": [\"" + namespace + "\"], \"name\": \"%s\"}";
+    String body =
+        "{\"source\": %s, \"destination\": %s}"
+            .formatted(identifier.replace("%s", source), identifier.replace("%s", destination));
+    RecordedRequest rename =
+        parseRequest("POST /v1/tables/rename ", body.getBytes(StandardCharsets.UTF_8));
+    assertThatCode(() -> sendCopies(List.of(rename))).doesNotThrowAnyException();
   }
 
   private boolean tryInsert() {
