@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.client.JobRequest;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.testsupport.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CatalogViewTest extends CatalogFixture {
   @BeforeEach
@@ -163,6 +165,24 @@ class CatalogViewTest extends CatalogFixture {
     runJob("ALTER VIEW w SET TBLPROPERTIES (k = 'v')");
     runJob("ALTER VIEW w RENAME TO x");
     assertThat(readRows("TABLE x")).containsExactlyInAnyOrder("10|3", "20|4");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "A column is moved below the `SELECT * ... UNION` of a temporary view, or of a view that Spark or release 0.4.0 has stored",
+      effect = "The rows of one operand have their values in other columns, as in Spark")
+  @ExpectedToFail(
+      value = "Such a view has no stored order of its inputs' columns",
+      withExceptions = AssertionError.class)
+  void temporaryViewKeepsThePositionsOfItsInputsColumns() {
+    runJob("CREATE TABLE items AS SELECT 10 price, 3 cost");
+
+    assertThat(
+            readRows(
+                "CREATE TEMP VIEW w AS SELECT 20 price, 4 cost UNION ALL TABLE items; ALTER TABLE items ALTER COLUMN cost FIRST; TABLE w"))
+        .containsExactlyInAnyOrder("10|3", "20|4");
   }
 
   @Test

@@ -3,10 +3,12 @@ package io.lineal.testing.ddl;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.testsupport.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Other jobs commit between a job's planning and its commit. */
 class WriteSkewTest extends CatalogFixture {
@@ -34,6 +36,26 @@ class WriteSkewTest extends CatalogFixture {
         .hasMessageContaining("since this job read it");
 
     runJob(sql);
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "A job publishes its result by replacing a view, which an overlapping job has read to write the first job's input",
+      effect = "Both commit, although no serial order gives their result (write skew)")
+  @ExpectedToFail(
+      value = "The definition of a view does not count as read",
+      withExceptions = AssertionError.class)
+  void replacedViewIsAChangeOfItsReader() {
+    runJob(SETUP + "; CREATE VIEW v AS TABLE b");
+
+    assertThatThrownBy(
+            () ->
+                runAroundAction(
+                    "INSERT OVERWRITE a TABLE v",
+                    () -> runJob("CREATE TABLE d AS TABLE a; CREATE OR REPLACE VIEW v AS TABLE d")))
+        .hasMessageContaining("since this job read it");
   }
 
   @Test
