@@ -8,7 +8,7 @@ Each step saw another time, and recovery had to reconcile them. Model testers fo
 1. List and copy everything. On a large warehouse this takes nearly all of the time.
 2. List again. The instant is the latest modification time among the objects that are new in this listing, or a [measured one](bugs/backups/backup-compared-two-clocks.md) if the stores have several clocks.
 3. Wait for the resolution of those times, and list a third time. The cut has the second listing, and the objects of the third up to the instant. An object is written after those that it depends on, so the third listing sees them.
-4. Copy the rest, and read each table's manifests from the copies. If something that existed at the instant has been deleted, go to step 2.
+4. Copy the rest, and read each table's manifests from the copies. If something that existed at the instant has been deleted, or [a pending job lacks a file](bugs/backups/pending-job-lacked-its-manifests.md), go to step 2.
 
 A deletion has no time, so `Cut` looks for its evidence: a version or log entry that has vanished, an emptied version, the marker of a drop, two different listings of an export.
 The log, the exports and a REST catalog change all the time. They are read last in step 2 and first in step 3, so their window does not grow with the warehouse.

@@ -79,3 +79,4 @@ transposed = contacts.select("email", "channel").transpose()
 assert transposed.columns == ["key", "a@b"]
 assert list(transposed.toPandas().columns) == ["key", "_c1"]
 assert [tuple(row) for row in transposed.transpose().collect()] == [("a@b", "email")]
+assert [tuple(row) for row in contacts.select("channel", "email").transpose("email").collect()] == [("channel", "email")]

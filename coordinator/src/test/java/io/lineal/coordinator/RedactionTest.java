@@ -7,6 +7,8 @@ import static io.lineal.coordinator.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.lineal.testsupport.KnownIssue;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
@@ -154,6 +156,26 @@ class RedactionTest {
     cluster.startLeader(cluster.createStore());
 
     waitUntil("the log is truncated", () -> listFilesWithSecret().isEmpty());
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.STRAY_FILES,
+      trigger = "A redacted job exports files with `OPTIONS`, such as `nullValue`",
+      effect =
+          "The values stay in the export's staging directory, and in the job log until its next truncation. No status shows them")
+  @ExpectedToFail(
+      value = "The options are a property of the staging table, whose versions are immutable",
+      withExceptions = AssertionError.class)
+  void exportLeavesNoOption() {
+    JobStatus job =
+        runScript(
+            "INSERT OVERWRITE DIRECTORY '%s' USING csv OPTIONS (nullValue 'secret') SELECT 1 a"
+                .formatted(cluster.getUri("export")),
+            true);
+
+    assertThat(client.redactJob(job.jobId()).state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(listFilesWithSecret()).isEmpty();
   }
 
   @Test
