@@ -7,8 +7,6 @@ import static io.lineal.coordinator.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.lineal.testsupport.KnownIssue;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
@@ -17,6 +15,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.type.Field;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
+import io.lineal.testsupport.KnownIssue;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -33,6 +32,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class RedactionTest {

@@ -1,6 +1,8 @@
 package io.lineal.table;
 
 import io.lineal.core.table.TableBase;
+import io.lineal.storage.MissingMounts;
+import io.lineal.storage.RestoreMarkers;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.MarkerProperties;
 import io.lineal.table.commit.TableChanges;
@@ -126,6 +128,10 @@ final class PinnedTables {
 
   private PinnedTable loadTable(MetadataCatalog catalog) {
     TableMetadata metadata = loadMetadata(catalog.getAddress(), catalog::loadMetadata);
+    if (metadata == null) {
+      MissingMounts.checkMounted(Uris.resolveUri(catalog.getAddress(), "metadata"));
+      RestoreMarkers.checkAncestors(catalog.getAddress());
+    }
     // A copy of a table, or one of its metadata files, has its UUID but does not follow its writes.
     if (metadata == null
         || metadata.uuid() == null

@@ -82,6 +82,11 @@ class BackupFilesTest {
       assertThatThrownBy(() -> fixture.submitJob(sql, null), sql)
           .hasMessageContaining("not mounted");
     }
+    JobRequest request =
+        new JobRequest(
+            "DROP TABLE IF EXISTS t", Map.of("t", getUri("warehouse/shop/sales/t")), null);
+    assertThatThrownBy(() -> fixture.getService().submitJob(request))
+        .hasMessageContaining("not mounted");
     fixture.runJob("INSERT INTO a SELECT 2; CREATE VIEW shop.v AS SELECT 1 AS id");
   }
 
