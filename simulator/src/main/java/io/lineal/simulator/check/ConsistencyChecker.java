@@ -2,8 +2,8 @@ package io.lineal.simulator.check;
 
 import io.lineal.core.message.SkewSplit;
 import io.lineal.core.plan.Determinism;
-import io.lineal.core.plan.JobPlan;
 import io.lineal.core.task.TaskRange;
+import io.lineal.simulator.plan.SimulatedPlan;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
  * run. It follows what each batch read, back to the sources.
  */
 public final class ConsistencyChecker {
-  private final JobPlan plan;
+  private final SimulatedPlan plan;
   private final Set<BatchOutput> visited = Collections.newSetFromMap(new IdentityHashMap<>());
 
   /**
@@ -34,9 +34,10 @@ public final class ConsistencyChecker {
   /** By stage id, the value of each partition in the outputs added so far. */
   private final Map<Integer, Map<Integer, Long>> partitionValues = new HashMap<>();
 
+  /** By original stage id, because a stage's fallback is a further attempt of it. */
   private final Map<Integer, Long> stageAttemptIds = new HashMap<>();
 
-  public ConsistencyChecker(JobPlan plan) {
+  public ConsistencyChecker(SimulatedPlan plan) {
     this.plan = plan;
   }
 
@@ -76,8 +77,8 @@ public final class ConsistencyChecker {
         output.getBatch());
     long attemptId = output.getAssignment().stageAttemptId();
     Violation.checkThat(
-        plan.getStage(stageId).determinism() == Determinism.DETERMINISTIC
-            || stageAttemptIds.computeIfAbsent(stageId, _ -> attemptId) == attemptId,
+        plan.plan().getStage(stageId).determinism() == Determinism.DETERMINISTIC
+            || stageAttemptIds.computeIfAbsent(plan.getOriginalId(stageId), _ -> attemptId) == attemptId,
         "P1: published rows carry two attempt tags of stage %d",
         stageId);
     NavigableMap<Integer, BatchOutput> tasks =
@@ -106,7 +107,7 @@ public final class ConsistencyChecker {
       tasks.set(range.start(), range.end());
     }
     Violation.checkThat(
-        tasks.nextClearBit(0) >= plan.getStage(stageId).taskCount(),
+        tasks.nextClearBit(0) >= plan.plan().getStage(stageId).taskCount(),
         "P2: task %d of stage %d is not published",
         tasks.nextClearBit(0),
         stageId);
@@ -133,7 +134,7 @@ public final class ConsistencyChecker {
       int producerId = parts.getFirst().producerStageId();
       int producerTaskCount = Objects.requireNonNull(contributions.get(producerId)).lastKey() + 1;
       Violation.checkThat(
-          nextTask == producerTaskCount && nextTask >= plan.getStage(producerId).taskCount(),
+          nextTask == producerTaskCount && nextTask >= plan.plan().getStage(producerId).taskCount(),
           "P2: the splits %s of stage %d omit tasks",
           parts,
           stageId);

@@ -75,7 +75,7 @@ public final class SimulatedClient {
     this.workerCount = workerCount;
     this.plan = plan;
     this.submissionKey = SubmissionKeys.formatGeneratedKey(Long.toString(world.allocateId()));
-    this.consistency = new ConsistencyChecker(plan.plan());
+    this.consistency = new ConsistencyChecker(plan);
     this.timeoutStartMillis = world.loop.getNowMillis();
   }
 
@@ -119,7 +119,7 @@ public final class SimulatedClient {
   /** A restored log may lack the job's end and its result, but the tables keep its commits. */
   void recordRestore() {
     finalStatus = statusAtBackup;
-    consistency = new ConsistencyChecker(plan.plan());
+    consistency = new ConsistencyChecker(plan);
     publishedFiles.forEach(consistency::checkOutput);
   }
 
@@ -210,10 +210,13 @@ public final class SimulatedClient {
 
   private void checkSuccess(EndedJob job) {
     world.countEvent(Counter.SUCCEEDED_JOB);
+    List<Integer> originalIds =
+        job.status().stages().stream().map(stage -> plan.getOriginalId(stage.id())).sorted().toList();
     Violation.checkThat(
-        job.status().stages().size() == plan.plan().stages().size(),
-        "P4: %s succeeded without some of its stages",
-        jobId);
+        originalIds.equals(plan.plan().stages().stream().map(StagePlan::id).toList()),
+        "P4: %s succeeded with the stages %s, not with each stage or its fallback once",
+        jobId,
+        originalIds);
     for (StageStatus stageStatus : job.status().stages()) {
       StagePlan stage = plan.plan().getStage(stageStatus.id());
       if (stage.output() instanceof StageOutput.Result) {
