@@ -6,6 +6,7 @@ import io.lineal.client.JobRequest;
 import io.lineal.client.JobStatus;
 import io.lineal.client.StageStatus;
 import io.lineal.testing.tables.LinealWarehouse;
+import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A join input that is measured to be far larger than its estimate is shuffled after all. */
 class FallbackPlanTest {
@@ -59,6 +61,24 @@ class FallbackPlanTest {
     assertThat(status.rollbackCount()).isZero();
     assertThat(listBroadcasts(status)).allMatch(stage -> stage.rowCount() <= 500);
     assertThat(warehouse.readRows("TABLE t")).isNotEmpty().isEqualTo(warehouse.readRows(query));
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger = "A join has no equality, and its larger input is estimated to be the smaller one",
+      effect =
+          "That input is broadcast. If it exceeds memory, every task reads and spills all of it. Give the smaller input a `BROADCAST` hint")
+  @ExpectedToFail(
+      value = "Only the broadcasts of equi-joins have a fallback",
+      withExceptions = AssertionError.class)
+  void aRangeJoinBroadcastsItsSmallerInput() {
+    JobStatus status =
+        runJob(
+            "CREATE TABLE t AS SELECT a.id, b.url FROM range(5000) a JOIN %s b ON b.id BETWEEN a.id AND a.id + 1"
+                .formatted(UNDERESTIMATED));
+
+    assertThat(listBroadcasts(status)).allMatch(stage -> stage.rowCount() <= 5000);
   }
 
   @Test

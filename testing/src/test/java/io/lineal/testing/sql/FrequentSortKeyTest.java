@@ -7,6 +7,7 @@ import io.lineal.client.JobStatus;
 import io.lineal.client.StageStatus;
 import io.lineal.core.plan.Determinism;
 import io.lineal.testing.tables.LinealWarehouse;
+import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sort spreads its rows over its tasks, however few values its keys have. */
 class FrequentSortKeyTest {
@@ -66,6 +68,25 @@ class FrequentSortKeyTest {
 
     assertThat(getMaxTaskRows(status)).isLessThan(3.0 * ROW_COUNT / TASK_COUNT);
     assertThat(status.stages()).allMatch(stage -> stage.determinism() == Determinism.DETERMINISTIC);
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "`ORDER BY` follows a shuffle, and most rows are equal in all columns while the others have many values",
+      effect =
+          "One task sorts most rows, and fails with `DISK_FULL` if they exceed its disk. Select a unique column too")
+  @ExpectedToFail(
+      value = "A task's equal rows share a hash, so their bucket usually samples another key",
+      withExceptions = AssertionError.class)
+  void spreadsIdenticalShuffledRows() {
+    JobStatus status =
+        runJob(
+            "CREATE TABLE t AS SELECT if(id %% 10 = 0, string(id), NULL) AS k FROM (SELECT id FROM range(%d) DISTRIBUTE BY id) ORDER BY k"
+                .formatted(ROW_COUNT));
+
+    assertThat(getMaxTaskRows(status)).isLessThan(3.0 * ROW_COUNT / TASK_COUNT);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.LinealException;
+import io.lineal.testsupport.KnownIssue;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Readers of one view get together the rows that each gets alone. */
 class SharedViewTest {
@@ -135,6 +137,22 @@ class SharedViewTest {
             .formatted(item);
 
     assertThat(runQuery(view, "SELECT n FROM v")).containsExactly(expected);
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A select item divides by zero, overflows or calls a failing function in a row that `QUALIFY` rejects",
+      effect = "The query fails. Compute the item in an outer query")
+  @ExpectedToFail(
+      value = "The select list precedes the window, and only cast errors are postponed",
+      withExceptions = LinealException.class)
+  void divisionSkipsRowsThatQualifyRejects() {
+    String view =
+        "SELECT 6 DIV d n FROM VALUES (1, 3), (2, 0) t(k, d) QUALIFY row_number() OVER (ORDER BY k) = 1";
+
+    assertThat(runQuery(view, "SELECT n FROM v")).containsExactly("2");
   }
 
   @Test
