@@ -78,7 +78,8 @@ public final class ConsistencyChecker {
     long attemptId = output.getAssignment().stageAttemptId();
     Violation.checkThat(
         plan.plan().getStage(stageId).determinism() == Determinism.DETERMINISTIC
-            || stageAttemptIds.computeIfAbsent(plan.getOriginalId(stageId), _ -> attemptId) == attemptId,
+            || stageAttemptIds.computeIfAbsent(plan.getOriginalId(stageId), _ -> attemptId)
+                == attemptId,
         "P1: published rows carry two attempt tags of stage %d",
         stageId);
     NavigableMap<Integer, BatchOutput> tasks =

@@ -211,7 +211,10 @@ public final class SimulatedClient {
   private void checkSuccess(EndedJob job) {
     world.countEvent(Counter.SUCCEEDED_JOB);
     List<Integer> originalIds =
-        job.status().stages().stream().map(stage -> plan.getOriginalId(stage.id())).sorted().toList();
+        job.status().stages().stream()
+            .map(stage -> plan.getOriginalId(stage.id()))
+            .sorted()
+            .toList();
     Violation.checkThat(
         originalIds.equals(plan.plan().stages().stream().map(StagePlan::id).toList()),
         "P4: %s succeeded with the stages %s, not with each stage or its fallback once",
