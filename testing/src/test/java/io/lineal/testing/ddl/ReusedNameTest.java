@@ -212,7 +212,7 @@ class ReusedNameTest extends GatewayFixture {
     assertThat(readRows("TABLE t")).containsExactly("3");
   }
 
-  /** The swap overtakes the job's first request that adds a snapshot. */
+  /** The swap overtakes the job's first request that adds rows. */
   @ParameterizedTest
   @ValueSource(
       strings = {"INSERT INTO t SELECT 3", "INSERT INTO t SELECT 3; INSERT INTO u SELECT 3"})
@@ -221,7 +221,7 @@ class ReusedNameTest extends GatewayFixture {
     AtomicBoolean hasSwapped = new AtomicBoolean();
     gateway.setInterceptor(
         (_, body, _) -> {
-          if (new String(body, StandardCharsets.UTF_8).contains("add-snapshot")
+          if (new String(body, StandardCharsets.UTF_8).contains("added-records")
               && !hasSwapped.getAndSet(true)) {
             renameTable("t", "t_old");
             renameTable("t_new", "t");
@@ -255,7 +255,7 @@ class ReusedNameTest extends GatewayFixture {
           if (header.contains("/transactions/commit")) {
             return FaultyProxy.createErrorReply(404, "");
           }
-          if (new String(body, StandardCharsets.UTF_8).contains("add-snapshot")
+          if (new String(body, StandardCharsets.UTF_8).contains("added-records")
               && commitCount.incrementAndGet() == 2) {
             String name = header.contains("/tables/t ") ? "t" : "u";
             renameTable(name, "old");
