@@ -114,6 +114,39 @@ class DecidedExportTest {
     assertRowIsMoved();
   }
 
+  /** The later export has another staging table, as if another tool had written the file. */
+  @Test
+  void latePublicationKeepsALaterExportToAPartition() {
+    store.denyWritesTo(ATTEMPT_URI_PART);
+    assertThat(fixture.runRequest(store, fixture.createRequest(sql, null)))
+        .isEqualTo("ACCESS_DENIED");
+    FaultyStore laterStore = cluster.createStore();
+    laterStore.denyWritesTo("_lineal-export-archive" + ATTEMPT_URI_PART);
+    String laterSql =
+        "INSERT OVERWRITE DIRECTORY '%s' USING csv SELECT 7"
+            .formatted(cluster.getUri("archive/day=1"));
+    assertThat(fixture.runRequest(laterStore, fixture.createRequest(laterSql, null)))
+        .isEqualTo("SUCCEEDED");
+
+    assertThat(fixture.readRows()).isEqualTo("a2 b3");
+
+    assertThat(readExport("archive/day=1")).containsExactly("7");
+    fixture.deleteDirectory("archive");
+    assertThat(fixture.readRows()).isEqualTo("a2 b3");
+    assertRowIsMoved();
+  }
+
+  @Test
+  void latePublicationReplacesEarlierFiles() {
+    Store writer = cluster.createStore().asStore();
+    writer.putIfAbsent(cluster.getUri("archive/old.csv"), "9".getBytes(StandardCharsets.UTF_8));
+    fixture.killRun(sql, null, "/start.json");
+
+    assertThat(fixture.readRows()).isEqualTo("a2 b3");
+
+    assertRowIsMoved();
+  }
+
   @Test
   void cancelledJobRepeatsItsCatalogUpdateAfterTransientErrors() throws InterruptedException {
     JobService service = startCluster();
@@ -150,8 +183,12 @@ class DecidedExportTest {
   }
 
   private List<String> readExport() {
+    return readExport("archive");
+  }
+
+  private List<String> readExport(String path) {
     Store reader = cluster.createStore().asStore();
-    return reader.listObjects(cluster.getUri("archive")).stream()
+    return reader.listObjects(cluster.getUri(path)).stream()
         .flatMap(
             object -> new String(reader.readObject(object.uri()), StandardCharsets.UTF_8).lines())
         .toList();

@@ -26,7 +26,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 
 /**
@@ -86,12 +85,30 @@ public final class ExportPublisher {
     }
   }
 
-  /** Does nothing if a later export has superseded {@code commit}, or the table was deleted. */
+  /**
+   * Publishes for a job that may have ended long ago. Does nothing if a later export has superseded
+   * {@code commit}, or the table was deleted.
+   */
   void publishIfCurrent(TableCommit commit) {
     TableMetadata table = catalog.loadMetadata();
-    Snapshot snapshot = table == null ? null : table.currentSnapshot();
-    if (snapshot != null && snapshot.snapshotId() == commit.snapshotId()) {
+    if (table != null
+        && table.currentSnapshot() != null
+        && table.currentSnapshot().snapshotId() == commit.snapshotId()) {
+      if (!isPublished(table)) {
+        checkNoLaterFiles(table);
+      }
       publishExport();
+    }
+  }
+
+  /** The staging table orders neither other tools nor exports to a parent or a partition. */
+  private void checkNoLaterFiles(TableMetadata table) {
+    String laterUri = new ExportedFiles(store, table).findLaterFile(destination.uri());
+    if (laterUri != null) {
+      throw new LinealException(
+          ErrorCode.COMMIT_CONFLICT,
+          "The export to %s would delete %s, which was written after its commit. Move that file, or delete %s to discard the export"
+              .formatted(destination.uri(), laterUri, destination.getStagingUri()));
     }
   }
 

@@ -2,9 +2,11 @@ package io.lineal.table.maintenance;
 
 import io.lineal.core.table.ExportFormat;
 import io.lineal.format.export.ExportFiles;
+import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.ExportPaths;
+import io.lineal.table.files.ExportDirectory;
 import io.lineal.table.iceberg.IcebergSchemas;
 import io.lineal.table.iceberg.Manifests;
 import java.nio.ByteBuffer;
@@ -33,7 +35,11 @@ final class ExportedFiles {
     this.store = store;
     this.table = table;
     this.format = Objects.requireNonNull(ExportFormat.findFormat(table.properties()));
-    this.nameSuffix = "-" + HexFormat.of().toHexDigits(table.currentSnapshot().snapshotId());
+    this.nameSuffix = formatSuffix(table.currentSnapshot().snapshotId());
+  }
+
+  private static String formatSuffix(long snapshotId) {
+    return "-" + HexFormat.of().toHexDigits(snapshotId);
   }
 
   ExportFormat getFormat() {
@@ -87,6 +93,37 @@ final class ExportedFiles {
     return path ->
         !Uris.getFileName(path).contains(nameSuffix + ".")
             && (isReplaced.test(path) || Store.isPendingWrite(path));
+  }
+
+  /** Returns a file in {@code directoryUri} that is newer than the export, which deletes it. */
+  @Nullable String findLaterFile(String directoryUri) {
+    Predicate<String> isReplaced = matchReplacedPaths(listFiles());
+    long commitMillis = readCommitTimeMillis();
+    return store.listObjects(directoryUri).stream()
+        .filter(object -> object.modifiedTimeMillis() > commitMillis)
+        .map(Store.ObjectInfo::uri)
+        .filter(uri -> isReplaced.test(uri.substring(directoryUri.length() + 1)))
+        .filter(uri -> !isPublisherFile(Uris.getFileName(uri)))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** The previous export's publisher can still reveal its files just after this one's commit. */
+  private boolean isPublisherFile(String name) {
+    Long parentId = table.currentSnapshot().parentId();
+    return name.startsWith(".")
+        || name.equals(ExportDirectory.SUCCESS_NAME)
+        || (parentId != null && name.contains(formatSuffix(parentId) + "."));
+  }
+
+  /** By the store's clock. A listing can be more precise than the header of one object. */
+  private long readCommitTimeMillis() {
+    String uri = Uris.normalizeUri(table.currentSnapshot().manifestListLocation());
+    return store.listDirectory(uri.substring(0, uri.lastIndexOf('/'))).objects().stream()
+        .filter(object -> object.uri().equals(uri))
+        .findFirst()
+        .orElseThrow(() -> ObjectChangedException.createForMissingObject(uri))
+        .modifiedTimeMillis();
   }
 
   byte[] encodeEmptyFile() {

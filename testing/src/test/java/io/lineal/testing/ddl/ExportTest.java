@@ -294,6 +294,7 @@ class ExportTest extends CatalogFixture {
 
     assertThat(warehouse.readRows("TABLE files", Map.of("files", destination + "/p=a")))
         .containsExactly("1");
+    assertThat(listNames(destination)).containsExactly("_SUCCESS", "p=a", "p=b");
     assertThat(obstacle).isRegularFile();
   }
 

@@ -1,0 +1,25 @@
+# The late publication of a failed export deleted later files
+
+**Found by** a model tester, in the unreleased [fix of unpublished exports](../commits/delete-published-without-its-export.md).
+
+**How it showed.** MinIO refused an export's publication until its job had failed. The directory was then written again, and the refusal ended. Within 80 s cleanup had deleted the later rows in three of five cases.
+
+| Failed export | Later write | Before the fix |
+| --- | --- | --- |
+| `out` | A confirmed export to `out` | Kept |
+| `out/day=1` | A confirmed export to `out` | Kept |
+| `out` | A confirmed export to `out/day=2` | Deleted |
+| `out/day=1` | A confirmed dynamic overwrite of `out` | Deleted |
+| `out` | Another tool's file | Deleted |
+
+**Cause.** A staging table orders only the exports to its own path. That sufficed while the job itself published, but cleanup tries for 30 days.
+
+**Fix.** A publication for an ended job is refused while it would delete a file that is newer than the snapshot's manifest list. Both times are the store's.
+The export stays staged, because the same transaction may have deleted its rows from a table, and it is published once the file is gone.
+Recording the directory's listing at the first attempt needs no clock, but was not built: the store that refuses the publication can refuse that record too.
+
+**Cost.** Two more listings per late attempt, and none for a running job.
+
+**Remains.** A file that is moved in with an old modification time is still replaced. After a restore the times are those of the copies, so a failed job's export can stay staged.
+
+**Tests.** `DecidedExportTest.latePublicationKeepsALaterExportToAPartition` and `latePublicationReplacesEarlierFiles`.
