@@ -189,8 +189,9 @@ final class FaultTestRun {
               ? new MaintenanceStream(
                   cluster.createClient(),
                   store,
-                  warehouse.getAddress(),
-                  Uris.resolveUri(rootUri, "exports/rows"))
+                  warehouse,
+                  Uris.resolveUri(rootUri, "exports/rows"),
+                  gate)
               : null;
       TransferStream transfers =
           options.runsTransfers

@@ -132,7 +132,7 @@ final class LoadGenerator {
   private Void runClient(JobClient client, int clientIndex) throws Exception {
     try {
       for (long marker = lastMarker.incrementAndGet();
-          (marker <= options.jobCount || gate.hasPendingFaults())
+          (marker <= options.jobCount || gate.hasPendingFaults() || gate.hasPendingMaintenance())
               && history.getTimeMillis() < options.duration.toMillis();
           marker = lastMarker.incrementAndGet()) {
         if (marker >= options.jobCount) {

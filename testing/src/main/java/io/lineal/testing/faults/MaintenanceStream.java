@@ -8,10 +8,11 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.testing.faults.commit.LoadGate;
 import io.lineal.testing.faults.workload.WorkloadData;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -50,32 +52,45 @@ final class MaintenanceStream {
 
   private final JobService service;
   private final Store store;
-  private final String warehouse;
+  private final Warehouse warehouse;
   private final String exportUri;
-  private final List<String> violations = new ArrayList<>();
+  private final LoadGate gate;
+  private final List<String> violations = new CopyOnWriteArrayList<>();
   private final Map<String, Integer> outcomeCounts = new TreeMap<>();
   private final CompletableFuture<Void> completion;
   private volatile boolean stopRequested;
+  private volatile boolean hasCompletedRound;
+  private int lastNumber;
   private int lastExportNumber;
 
-  MaintenanceStream(JobService service, Store store, String warehouse, String exportUri) {
+  MaintenanceStream(
+      JobService service, Store store, Warehouse warehouse, String exportUri, LoadGate gate) {
     this.service = service;
     this.store = store;
     this.warehouse = warehouse;
     this.exportUri = exportUri;
-    completion = CompletableFuture.runAsync(this::runScripts, Thread.ofPlatform().daemon()::start);
+    this.gate = gate;
+    gate.setPendingMaintenance(true);
+    completion =
+        CompletableFuture.runAsync(this::runRounds, Thread.ofPlatform().daemon()::start)
+            .whenComplete((_, _) -> gate.setPendingMaintenance(false));
   }
 
   /** Returns once every script has run at least once after the clients' jobs. */
   List<String> stopAndListViolations() {
+    if (!hasCompletedRound) {
+      violations.add("The load has ended before each maintenance script had run on its table");
+    }
     stopRequested = true;
     completion.join();
     System.out.println("Maintenance: " + outcomeCounts);
     return violations;
   }
 
-  private void runScripts() {
-    int number = 0;
+  private void runRounds() {
+    if (!exportUntilTableExists()) {
+      return;
+    }
     boolean isLast;
     do {
       isLast = stopRequested;
@@ -83,20 +98,53 @@ final class MaintenanceStream {
         ErrorCode code =
             runJob(
                 "script " + index,
-                SCRIPTS.get(index).formatted(WorkloadData.APPENDED_TABLE, ++number));
+                SCRIPTS.get(index).formatted(WorkloadData.APPENDED_TABLE, ++lastNumber));
         if (isLast && code != null) {
           violations.add(
               "Maintenance script %d ended with %s after the faults".formatted(index, code));
         }
       }
-      ErrorCode code =
-          runJob(
-              "export",
-              EXPORT.formatted(
-                  EXPORTED_ROW_COUNT, exportUri, exportUri.startsWith(Uris.FILE_PREFIX), ++number));
-      lastExportNumber = code == null ? number : lastExportNumber;
-      checkExport();
+      runExport();
+      hasCompletedRound = true;
+      gate.setPendingMaintenance(false);
     } while (!isLast);
+  }
+
+  /** The first successful append creates the table. Returns false if none has in time. */
+  private boolean exportUntilTableExists() {
+    Instant deadline = Instant.MAX;
+    while (!hasTable()) {
+      if (!gate.hasPendingJobs() && deadline.equals(Instant.MAX)) {
+        deadline = Instant.now().plus(END_TIMEOUT);
+      }
+      if (stopRequested || Instant.now().isAfter(deadline)) {
+        return false;
+      }
+      runExport();
+    }
+    return true;
+  }
+
+  private boolean hasTable() {
+    try {
+      return warehouse.loadTable(store, WorkloadData.APPENDED_TABLE) != null;
+    } catch (RuntimeException e) {
+      if (!TableObserver.isStoreUnavailable(e)) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private void runExport() {
+    int number = ++lastNumber;
+    String sql =
+        EXPORT.formatted(
+            EXPORTED_ROW_COUNT, exportUri, exportUri.startsWith(Uris.FILE_PREFIX), number);
+    if (runJob("export", sql) == null) {
+      lastExportNumber = number;
+    }
+    checkExport();
   }
 
   /** Returns null if the job has succeeded. */
@@ -110,7 +158,7 @@ final class MaintenanceStream {
                   new JobRequest(
                       sql,
                       Map.of(),
-                      warehouse,
+                      warehouse.getAddress(),
                       Map.of("scan.tasks", "4"),
                       Map.of(),
                       List.of(),
@@ -127,7 +175,11 @@ final class MaintenanceStream {
       message = e.getMessage();
     }
     outcomeCounts.merge(name + " " + (code == null ? JobState.SUCCEEDED : code), 1, Integer::sum);
+    if (code != null && code != ErrorCode.COMMIT_CONFLICT) {
+      System.out.printf("Maintenance %s ended with %s: %s%n", name, code, message);
+    }
     if (code == ErrorCode.INTERNAL
+        || code == ErrorCode.TABLE_NOT_FOUND
         || code == ErrorCode.CORRUPT_INPUT
         || code == ErrorCode.INPUT_CHANGED) {
       violations.add("P4: maintenance %s ended with %s: %s".formatted(name, code, message));

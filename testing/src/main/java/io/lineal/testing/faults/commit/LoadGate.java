@@ -23,6 +23,7 @@ public final class LoadGate {
   private final Set<Long> runningMarkers = ConcurrentHashMap.newKeySet();
   private final AtomicInteger restoreCount = new AtomicInteger();
   private volatile boolean hasPendingFaults;
+  private volatile boolean hasPendingMaintenance;
   private volatile boolean hasPendingJobs = true;
 
   /** Covers a submit, a cancellation, or the recording of an outcome and its result. */
@@ -53,12 +54,21 @@ public final class LoadGate {
     return hasPendingFaults;
   }
 
+  /** Returns whether the load must continue, because a maintenance script has not run yet. */
+  public boolean hasPendingMaintenance() {
+    return hasPendingMaintenance;
+  }
+
+  public void setPendingMaintenance(boolean pending) {
+    hasPendingMaintenance = pending;
+  }
+
   /** Reports that the requested jobs have started, so that no further round of faults starts. */
   public void markJobsStarted() {
     hasPendingJobs = false;
   }
 
-  boolean hasPendingJobs() {
+  public boolean hasPendingJobs() {
     return hasPendingJobs;
   }
 
