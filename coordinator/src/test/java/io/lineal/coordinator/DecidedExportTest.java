@@ -137,9 +137,21 @@ class DecidedExportTest {
   }
 
   @Test
-  void latePublicationReplacesEarlierFiles() {
+  void finishedTransactionKeepsFilesThatFollowItsDecision() throws InterruptedException {
+    fixture.killRun(sql, null, "/start.json");
+    long killMillis = System.currentTimeMillis();
     Store writer = cluster.createStore().asStore();
-    writer.putIfAbsent(cluster.getUri("archive/old.csv"), "9".getBytes(StandardCharsets.UTF_8));
+    // A file system's clock can lag by some milliseconds.
+    TestCluster.waitUntil("a later modification time", () -> writeFile(writer) > killMillis);
+
+    assertThat(fixture.readRows()).isEqualTo("a2 b3");
+
+    assertThat(readExport()).containsExactly("9");
+  }
+
+  @Test
+  void latePublicationReplacesEarlierFiles() {
+    var _ = writeFile(cluster.createStore().asStore());
     fixture.killRun(sql, null, "/start.json");
 
     assertThat(fixture.readRows()).isEqualTo("a2 b3");
@@ -169,6 +181,13 @@ class DecidedExportTest {
     JobStatus status = service.waitForJob(jobId, TestCluster.TIMEOUT);
     assertThat(status.state()).as(status.errorMessage()).isEqualTo(JobState.SUCCEEDED);
     assertRowIsMoved();
+  }
+
+  /** Writes the row 9 to the export's directory, and returns the file's modification time. */
+  private long writeFile(Store writer) {
+    String uri = cluster.getUri("archive/other.csv");
+    writer.putObject(uri, List.of(StandardCharsets.UTF_8.encode("9")));
+    return writer.findObject(uri).modifiedTimeMillis();
   }
 
   private JobService startCluster() throws InterruptedException {

@@ -6,6 +6,7 @@ import io.lineal.storage.Store;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +69,14 @@ public final class TransactionDirectory {
 
   public boolean isDecided() {
     return findDecision() != null;
+  }
+
+  /** By the store's clock. A listing can be more precise than the header of one object. */
+  public OptionalLong findDecisionTimeMillis() {
+    return store.listDirectory(uri).objects().stream()
+        .filter(object -> object.uri().equals(getObjectUri("decision")))
+        .mapToLong(Store.ObjectInfo::modifiedTimeMillis)
+        .findFirst();
   }
 
   /** Prevents the commit while the files are deleted. Returns false if it is too late. */

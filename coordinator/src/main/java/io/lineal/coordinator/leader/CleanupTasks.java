@@ -92,7 +92,7 @@ final class CleanupTasks {
       // The log of a blocked transaction has only some of its commits.
       if (job.status().errorCode() != ErrorCode.TRANSACTION_BLOCKED
           && job.commits().stream().anyMatch(commit -> commit.isTo(exports.getFirst()))) {
-        decidedExports.publishCommits(exports, job.commits());
+        decidedExports.publishCommits(exports, job.commits(), job.transactionUris().getLast());
         return true;
       }
       return job.transactionUris().stream().allMatch(decidedExports::publishTransaction);

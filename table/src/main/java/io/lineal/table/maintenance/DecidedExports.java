@@ -41,7 +41,7 @@ public record DecidedExports(Store store) {
       // Only the markers of several tables make other jobs finish a transaction.
       return !record.hasSeveralTables() || !directory.isDecided();
     }
-    publishCommits(exports, outcome.commits());
+    publishCommits(exports, outcome.commits(), transactionUri);
     if (outcome.isCommitted() && record.job().catalogChanges().size() == exports.size()) {
       writeCatalogMarker(transactionUri);
     }
@@ -60,13 +60,14 @@ public record DecidedExports(Store store) {
   }
 
   /** Publishes those of {@code exports} that have one of {@code commits}, even if others fail. */
-  public void publishCommits(List<TableTarget> exports, List<TableCommit> commits) {
+  public void publishCommits(List<TableTarget> exports, List<TableCommit> commits, String transactionUri) {
+    TransactionDirectory transaction = new TransactionDirectory(store, transactionUri);
     RuntimeException failure = null;
     for (TableTarget export : exports) {
       try {
         commits.stream()
             .filter(commit -> commit.isTo(export))
-            .forEach(new ExportPublisher(store, export)::publishIfCurrent);
+            .forEach(commit -> new ExportPublisher(store, export).publishIfCurrent(commit, transaction));
       } catch (RuntimeException e) {
         failure = e;
       }

@@ -15,6 +15,7 @@ import io.lineal.storage.Uris;
 import io.lineal.storage.file.DirectoryExchange;
 import io.lineal.table.files.ExportDirectory;
 import io.lineal.table.iceberg.DirectoryCatalog;
+import io.lineal.transaction.TransactionDirectory;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -89,25 +90,28 @@ public final class ExportPublisher {
    * Publishes for a job that may have ended long ago. Does nothing if a later export has superseded
    * {@code commit}, or the table was deleted.
    */
-  void publishIfCurrent(TableCommit commit) {
+  void publishIfCurrent(TableCommit commit, TransactionDirectory transaction) {
     TableMetadata table = catalog.loadMetadata();
     if (table != null
         && table.currentSnapshot() != null
         && table.currentSnapshot().snapshotId() == commit.snapshotId()) {
       if (!isPublished(table)) {
-        checkNoLaterFiles(table);
+        checkNoLaterFiles(table, transaction);
       }
       publishExport();
     }
   }
 
   /** The staging table orders neither other tools nor exports to a parent or a partition. */
-  private void checkNoLaterFiles(TableMetadata table) {
-    String laterUri = new ExportedFiles(store, table).findLaterFile(destination.uri());
+  private void checkNoLaterFiles(TableMetadata table, TransactionDirectory transaction) {
+    // A blocked transaction commits long after its decision, which a purge can delete.
+    long decisionMillis =
+        transaction.findDecisionTimeMillis().orElse(table.currentSnapshot().timestampMillis());
+    String laterUri = new ExportedFiles(store, table).findLaterFile(destination.uri(), decisionMillis);
     if (laterUri != null) {
       throw new LinealException(
           ErrorCode.COMMIT_CONFLICT,
-          "The export to %s would delete %s, which was written after its commit. Move that file, or delete %s to discard the export"
+          "The export to %s would delete %s, which was written after its decision. Move that file, or delete %s to discard the export"
               .formatted(destination.uri(), laterUri, destination.getStagingUri()));
     }
   }

@@ -2,7 +2,6 @@ package io.lineal.table.maintenance;
 
 import io.lineal.core.table.ExportFormat;
 import io.lineal.format.export.ExportFiles;
-import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.ExportPaths;
@@ -95,12 +94,11 @@ final class ExportedFiles {
             && (isReplaced.test(path) || Store.isPendingWrite(path));
   }
 
-  /** Returns a file in {@code directoryUri} that is newer than the export, which deletes it. */
-  @Nullable String findLaterFile(String directoryUri) {
+  /** Returns a file that the export deletes, and that is newer than {@code decisionMillis}. */
+  @Nullable String findLaterFile(String directoryUri, long decisionMillis) {
     Predicate<String> isReplaced = matchReplacedPaths(listFiles());
-    long commitMillis = readCommitTimeMillis();
     return store.listObjects(directoryUri).stream()
-        .filter(object -> object.modifiedTimeMillis() > commitMillis)
+        .filter(object -> object.modifiedTimeMillis() > decisionMillis)
         .map(Store.ObjectInfo::uri)
         .filter(uri -> isReplaced.test(uri.substring(directoryUri.length() + 1)))
         .filter(uri -> !isPublisherFile(Uris.getFileName(uri)))
@@ -108,22 +106,12 @@ final class ExportedFiles {
         .orElse(null);
   }
 
-  /** The previous export's publisher can still reveal its files just after this one's commit. */
+  /** The previous export's publisher can still reveal its files after this one's decision. */
   private boolean isPublisherFile(String name) {
     Long parentId = table.currentSnapshot().parentId();
     return name.startsWith(".")
         || name.equals(ExportDirectory.SUCCESS_NAME)
         || (parentId != null && name.contains(formatSuffix(parentId) + "."));
-  }
-
-  /** By the store's clock. A listing can be more precise than the header of one object. */
-  private long readCommitTimeMillis() {
-    String uri = Uris.normalizeUri(table.currentSnapshot().manifestListLocation());
-    return store.listDirectory(uri.substring(0, uri.lastIndexOf('/'))).objects().stream()
-        .filter(object -> object.uri().equals(uri))
-        .findFirst()
-        .orElseThrow(() -> ObjectChangedException.createForMissingObject(uri))
-        .modifiedTimeMillis();
   }
 
   byte[] encodeEmptyFile() {
