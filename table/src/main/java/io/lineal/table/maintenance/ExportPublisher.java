@@ -107,7 +107,8 @@ public final class ExportPublisher {
     // A blocked transaction commits long after its decision, which a purge can delete.
     long decisionMillis =
         transaction.findDecisionTimeMillis().orElse(table.currentSnapshot().timestampMillis());
-    String laterUri = new ExportedFiles(store, table).findLaterFile(destination.uri(), decisionMillis);
+    String laterUri =
+        new ExportedFiles(store, table).findLaterFile(destination.uri(), decisionMillis);
     if (laterUri != null) {
       throw new LinealException(
           ErrorCode.COMMIT_CONFLICT,
