@@ -32,9 +32,12 @@ class ScenarioTest {
         .isEmpty();
   }
 
-  /** Two failovers restart the count of missed turns; an isolated job yields its worker. */
+  /**
+   * Two failovers restart the count of missed turns; an isolated job yields its worker; a worker
+   * joins before the death of another is known.
+   */
   @ParameterizedTest
-  @ValueSource(longs = {2_710_105_289L, 2_710_083_542L})
+  @ValueSource(longs = {2_710_105_289L, 2_710_083_542L, 2_930_348_603L})
   void jobThatHasWaitedLongestGetsTheNextSlot(long seed) {
     assertThat(ScheduleSummary.runSchedules(seed, 1, 1, RemovedProtection.NONE, true).getFailures())
         .isEmpty();

@@ -29,6 +29,7 @@ final class SlotShares {
 
   private final Map<ShareGroup.Key, ShareGroup> groups = new LinkedHashMap<>();
   private final Map<JobRun, Member> members = new HashMap<>();
+  private final Map<JobRun, Integer> slotCountsAtTurn = new HashMap<>();
   private double maxWorkNanos;
 
   /** The candidates of a group that the current round tries in vain while no slot is free. */
@@ -48,6 +49,7 @@ final class SlotShares {
   }
 
   void removeJob(JobRun job) {
+    slotCountsAtTurn.remove(job);
     Member member = members.remove(job);
     if (member != null) {
       member.group().removeMember(member);
@@ -203,11 +205,12 @@ final class SlotShares {
   /**
    * Bounds the wait of a job whose group's share is held by long batches. It must have missed two
    * turns of every job on every slot, so any number of jobs get one start per two waves by this
-   * rule.
+   * rule. Slots that joined during its wait do not prolong it, since they may replace dead ones.
    */
   boolean isOverdue(JobRun job) {
+    int slotCount = Math.min(sharedSlotCount, slotCountsAtTurn.getOrDefault(job, sharedSlotCount));
     return job.getExecutionCount() == 0
-        && turnCount - job.getTurnIndex() > 2L * members.size() * sharedSlotCount;
+        && turnCount - job.getTurnIndex() > 2L * members.size() * slotCount;
   }
 
   /**
@@ -223,6 +226,7 @@ final class SlotShares {
   /** Makes a job that has got a batch a candidate again. */
   void recordTurn(JobRun job) {
     job.setTurnIndex(turnCount++);
+    slotCountsAtTurn.put(job, sharedSlotCount);
     replaceMember(job, getGroup(job), getMember(job).competing(), true);
   }
 
