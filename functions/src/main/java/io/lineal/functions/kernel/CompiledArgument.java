@@ -2,6 +2,7 @@ package io.lineal.functions.kernel;
 
 import io.lineal.core.Heap;
 import io.lineal.core.plan.Expression;
+import java.lang.ref.SoftReference;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -15,14 +16,14 @@ public final class CompiledArgument<T> {
   /** The most heap that a character of a pattern takes, as a node of its compiled form. */
   private static final int BYTES_PER_CHARACTER = 256;
 
-  private static final int MAX_CACHED_BYTES = 256 << 10;
-
   private final int argument;
   private final boolean isConstant;
   private final Function<Slice, String> decoder;
   private final BiFunction<String, Arguments, T> compiler;
-  private final Map<String, T> cache = new HashMap<>();
-  private long cachedBytes;
+
+  /** Soft, because the compiled forms of long texts can exceed the heap. */
+  private @Nullable SoftReference<Map<String, T>> cache;
+
   private byte[] lastText = new byte[0];
   private @Nullable T lastValue;
 
@@ -65,21 +66,39 @@ public final class CompiledArgument<T> {
 
   public T getValue(Arguments row) {
     if (lastValue == null || (!isConstant && !row.getSlice(argument).hasSameBytes(lastText))) {
-      if (cache.size() == MAX_CACHED_COUNT || cachedBytes > MAX_CACHED_BYTES) {
-        cache.clear();
-        cachedBytes = 0;
+      String text = decoder.apply(row.getSlice(argument));
+      T value = isConstant ? null : getCache().get(text);
+      if (value == null) {
+        value = compileText(text, row);
+        cacheValue(text, value);
       }
-      lastValue =
-          cache.computeIfAbsent(
-              decoder.apply(row.getSlice(argument)), text -> compileText(text, row));
+      lastValue = value;
       lastText = row.getSlice(argument).copyBytes();
     }
     return lastValue;
   }
 
+  private void cacheValue(String text, T value) {
+    if (!isConstant) {
+      Map<String, T> values = getCache();
+      if (values.size() == MAX_CACHED_COUNT) {
+        values.clear();
+      }
+      values.put(text, value);
+    }
+  }
+
+  private Map<String, T> getCache() {
+    Map<String, T> values = cache == null ? null : cache.get();
+    if (values == null) {
+      values = new HashMap<>();
+      cache = Heap.createSoftReference(values);
+    }
+    return values;
+  }
+
   /** A {@code try_} variant absorbs a malformed value, but not a malformed pattern or time zone. */
   private T compileText(String text, Arguments row) {
-    cachedBytes += text.length();
     try {
       return compiler.apply(text, row);
     } catch (RuntimeException e) {

@@ -21,35 +21,35 @@ import java.text.NumberFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** FORMAT_NUMBER and FORMAT_STRING, on Java's formatters. */
 final class Formatting {
-  private static final Pattern CONVERSION = Pattern.compile("%[^a-zA-Z%]*([a-zA-Z%])");
+  /** The groups are the argument index, the flags with the width and precision, and the letter. */
+  private static final Pattern CONVERSION = Pattern.compile("%(?:(\\d{1,9})\\$)?([^a-zA-Z%]*)([a-zA-Z%])");
   private static final Pattern NUMBER = Pattern.compile("\\d{1,10}");
   private static final Set<TypeKind> OTHER_FORMATTED_KINDS =
       Set.of(TypeKind.NULL, TypeKind.BOOLEAN, TypeKind.STRING);
 
-  /** Only a conversion such as {@code %1$s} or {@code %<s} can repeat an argument. */
-  private static final Pattern INDEXED_CONVERSION = Pattern.compile("%[^a-zA-Z%$<]*[$<]");
-
   /** The length that is charged for a number, or for the object of its conversion. */
   private static final int CONVERSION_LENGTH = 32;
 
-  /** {@code fixedLength} includes the widths and precisions. */
-  private record FormatSize(long fixedLength, long repetitionCount) {
+  /**
+   * @param fixedLength includes the widths and precisions
+   * @param useCounts the number of conversions of each argument, by its index in the call
+   */
+  private record Format(String text, long fixedLength, int[] useCounts) {
     long estimateResultBytes(Arguments row) {
-      long totalBytes = 0;
-      long maxBytes = 0;
-      for (int i = 1; i < row.getArgumentCount(); i++) {
+      long byteCount = fixedLength;
+      for (int i = 1; i < useCounts.length; i++) {
         if (row.getSite().getType(i).kind() == TypeKind.STRING && !row.isNull(i)) {
-          totalBytes += row.getSlice(i).getLength();
-          maxBytes = Math.max(maxBytes, row.getSlice(i).getLength());
+          byteCount += (long) useCounts[i] * row.getSlice(i).getLength();
         }
       }
-      return fixedLength + totalBytes + repetitionCount * maxBytes;
+      return byteCount;
     }
   }
 
@@ -106,44 +106,52 @@ final class Formatting {
   }
 
   private static Kernel createFormatter(CallSite site) {
-    CompiledArgument<String> format = new CompiledArgument<>(site, 0, Formatting::checkConversions);
-    CompiledArgument<FormatSize> size = new CompiledArgument<>(site, 0, Formatting::measureFormat);
+    CompiledArgument<Format> formats =
+        new CompiledArgument<>(site, 0, text -> parseFormat(text, site.getArgumentCount()));
     return Kernels.computeObject(
-        row ->
-            row.isNull(0)
-                ? null
-                : Heap.convertValue(
-                    size.getValue(row).estimateResultBytes(row),
-                    () ->
-                        String.format(
-                            Locale.US,
-                            format.getValue(row),
-                            IntStream.range(1, row.getArgumentCount())
-                                .mapToObj(i -> boxArgument(row, i))
-                                .toArray())));
+        row -> row.isNull(0) ? null : formatArguments(formats.getValue(row), row));
   }
 
-  private static FormatSize measureFormat(String format) {
-    long widthSum =
-        CONVERSION
-            .matcher(format)
-            .results()
-            .flatMap(conversion -> NUMBER.matcher(conversion.group()).results())
-            .mapToLong(number -> Long.parseLong(number.group()))
-            .sum();
-    long conversionCount = CONVERSION.matcher(format).results().count();
-    long repetitionCount = INDEXED_CONVERSION.matcher(format).results().count();
-    return new FormatSize(
-        format.length() + widthSum + CONVERSION_LENGTH * conversionCount, repetitionCount);
+  private static String formatArguments(Format format, Arguments row) {
+    return Heap.convertValue(
+        format.estimateResultBytes(row),
+        () ->
+            String.format(
+                Locale.US,
+                format.text(),
+                IntStream.range(1, row.getArgumentCount())
+                    .mapToObj(i -> boxArgument(row, i))
+                    .toArray()));
   }
 
   /** %h shows a Java hash code, and %t depends on the time zone of the worker's JVM. */
-  private static String checkConversions(String format) {
-    if (CONVERSION.matcher(format).results().anyMatch(match -> "hHtT".contains(match.group(1)))) {
-      throw RowErrors.createInvalidArgument(
-          "the conversions %h and %t are not supported. Use hash or date_format");
+  private static Format parseFormat(String text, int argumentCount) {
+    long fixedLength = text.length();
+    int[] useCounts = new int[argumentCount];
+    int argument = 0;
+    int ordinaryCount = 0;
+    for (Matcher conversion = CONVERSION.matcher(text); conversion.find(); ) {
+      String flags = conversion.group(2);
+      String letter = conversion.group(3);
+      if ("hHtT".contains(letter)) {
+        throw RowErrors.createInvalidArgument(
+            "the conversions %h and %t are not supported. Use hash or date_format");
+      }
+      fixedLength += CONVERSION_LENGTH;
+      for (Matcher number = NUMBER.matcher(flags); number.find(); ) {
+        fixedLength += Long.parseLong(number.group());
+      }
+      if (!"%n".contains(letter)) {
+        if (!flags.contains("<")) {
+          String index = conversion.group(1);
+          argument = index == null ? ++ordinaryCount : Integer.parseInt(index);
+        }
+        if (argument < argumentCount) {
+          useCounts[argument]++;
+        }
+      }
     }
-    return format;
+    return new Format(text, fixedLength, useCounts);
   }
 
   /** The width of the Java type decides the digits of %x and %s. */

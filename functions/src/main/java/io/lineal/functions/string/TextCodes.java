@@ -21,8 +21,31 @@ final class TextCodes {
   /** The digit of each letter from A to Z; 0 for a vowel, and 7 for H and W. */
   private static final String SOUNDEX_DIGITS = "01230127022455012623017202";
 
-  /** A word or a space of one character is a String in a list. */
-  private static final int SENTENCE_BYTES_PER_BYTE = 96;
+  /** Splits one text, and checks the heap as its sentences, words and spaces accumulate. */
+  private static final class TextSplitter {
+    /** A short String, with the references to it. */
+    private static final int PART_BYTES = 96;
+
+    private static final long CHECK_INTERVAL = Math.ceilDiv(Heap.LARGE_BYTES, PART_BYTES);
+
+    private long partCount;
+
+    List<String> splitText(String text, BreakIterator boundaries) {
+      boundaries.setText(text);
+      List<String> parts = new ArrayList<>();
+      for (int start = 0, end = boundaries.next();
+          end != BreakIterator.DONE;
+          start = end, end = boundaries.next()) {
+        if (++partCount % CHECK_INTERVAL == 0) {
+          // The second term is for the growth and the copy of a list.
+          Heap.checkAvailableBytes(
+              "The result of SENTENCES", PART_BYTES * CHECK_INTERVAL + Long.BYTES * partCount);
+        }
+        parts.add(text.substring(start, end));
+      }
+      return parts;
+    }
+  }
 
   private TextCodes() {}
 
@@ -78,26 +101,14 @@ final class TextCodes {
         index -> index < row.getArgumentCount() && !row.isNull(index) ? row.getString(index) : "";
     Locale locale =
         option.apply(1).isEmpty() ? Locale.US : Locale.of(option.apply(1), option.apply(2));
-    Heap.checkAvailableBytes(
-        "The result of SENTENCES", (long) SENTENCE_BYTES_PER_BYTE * row.getSlice(0).getLength());
-    return splitText(row.getString(0), BreakIterator.getSentenceInstance(locale)).stream()
+    TextSplitter splitter = new TextSplitter();
+    return splitter.splitText(row.getString(0), BreakIterator.getSentenceInstance(locale)).stream()
         .map(
             sentence ->
-                splitText(sentence, BreakIterator.getWordInstance(locale)).stream()
+                splitter.splitText(sentence, BreakIterator.getWordInstance(locale)).stream()
                     .filter(word -> Character.isLetterOrDigit(word.charAt(0)))
                     .toList())
         .toList();
-  }
-
-  private static List<String> splitText(String text, BreakIterator boundaries) {
-    boundaries.setText(text);
-    List<String> parts = new ArrayList<>();
-    for (int start = 0, end = boundaries.next();
-        end != BreakIterator.DONE;
-        start = end, end = boundaries.next()) {
-      parts.add(text.substring(start, end));
-    }
-    return parts;
   }
 
   /** Returns {@code text} itself unless it starts with an ASCII letter. */

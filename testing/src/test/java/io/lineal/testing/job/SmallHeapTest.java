@@ -106,6 +106,8 @@ class SmallHeapTest {
   @ValueSource(
       strings = {
         "format_string(repeat('%1$s', 1000), repeat(CAST(id AS STRING), 1000000))",
+        "format_string(concat('%s%s', repeat('%<s', 1000)), '', repeat(CAST(id AS STRING), 1000000))",
+        "sentences(repeat('A! ', 3000000 + CAST(id AS INT)))",
         "format_string(repeat('%%', 5000000 + CAST(id AS INT)))",
         "'a' RLIKE repeat('[ab]', 3000000 + CAST(id AS INT))",
         "date_format(TIMESTAMP '2024-01-01 00:00:00', repeat('d-', 5000000 + CAST(id AS INT)))",
@@ -115,6 +117,26 @@ class SmallHeapTest {
     assertThat(runQuery("SELECT hash(%s) FROM range(1)".formatted(call)).errorOutput())
         .contains("OUT_OF_MEMORY")
         .doesNotContain("OutOfMemoryError");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          length(format_string(concat('%1$s', repeat('%2$s', 30)), repeat('x', 1000000 + id), 'y')) | 1000030
+          size(sentences(repeat('Ordinary sentences contain longer words. ', 70000 + id)))          | 70000
+          """)
+  void evaluatesALongCallThatFitsInTheHeap(String call, String expected) {
+    String query = "SELECT %s FROM (SELECT CAST(id AS INT) AS id FROM range(1))".formatted(call);
+    assertThat(runQuery(query).getCheckedOutput().lines()).last().isEqualTo(expected);
+  }
+
+  @Test
+  void releasesCompiledPatternsThatTogetherExceedTheHeap() {
+    String query = "SELECT count_if('a' RLIKE concat(repeat('[ab]', 5000), '|', id)) FROM range(250)";
+    assertThat(runQuery(query).getCheckedOutput().lines()).last().isEqualTo("0");
   }
 
   @Test
