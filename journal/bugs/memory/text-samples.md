@@ -6,7 +6,7 @@
 - **Fix.**
   - The keys of an object are dropped at the 2,001st, and those of rows are refused at the 100,001st. A growing schema checks the heap.
   - A read that outgrows 2 MiB waits for `SampleMemory`, so such files are read one at a time. Its window is reserved in `Heap`, also on workers.
-  - A sample keeps the first 64 KiB of a value.
+  - A sample keeps the first 4 KiB of a value.
   - CSV inference has JSON's limit of 100,000 columns. Columns are found and merged by an index, for Parquet and Avro too, and the reads check the cancellation.
 - **Test.** `LargeInputHeapTest`, whose cases all fail without the fix.
 

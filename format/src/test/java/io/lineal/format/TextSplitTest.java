@@ -14,6 +14,9 @@ import io.lineal.core.table.TableScan;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.text.TypeParser;
+import io.lineal.format.scan.PinnedFile;
+import io.lineal.format.scan.ReadOptions;
+import io.lineal.format.text.TextSampling;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -23,6 +26,7 @@ import java.nio.file.Path;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -255,6 +259,17 @@ class TextSplitTest {
                   .rowCount())
           .isBetween(160_000L, 240_000L);
     }
+  }
+
+  @Test
+  void dividesTheSampleAmongTheFiles() throws IOException {
+    InputFile file = pinFile(writeText(directory.resolve("t.csv"), "id\n1\n"));
+
+    long byteCount =
+        TextSampling.divideSample(Collections.nCopies(16, file), new ReadOptions(Map.of()))
+            .applyAsLong(new PinnedFile(STORE, file));
+
+    assertThat(16 * byteCount).isEqualTo(4 << 20);
   }
 
   private static Optional<List<List<Object>>> tryReadRows(TableScan scan, int taskCount) {

@@ -12,7 +12,7 @@ import java.util.function.ToLongFunction;
 /** Reads the parts of a text file from which its schema and size are estimated. */
 public final class TextSampling {
   /** The share of each file in the sample is at least this, unless the whole sample is smaller. */
-  private static final long MIN_FILE_BYTES = 664 << 10;
+  private static final long MIN_FILE_BYTES = 64 << 10;
 
   private static final int MAX_WHOLE_FILE_COUNT = 256;
   private static final Set<String> SAMPLE_OPTIONS = Set.of("sample_files", "sample_bytes");
